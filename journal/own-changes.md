@@ -19,4 +19,10 @@ a later statement asks. A large load therefore pays for a few references and not
 - Once a write is shared, any dependent change is refused, since another stream may hold the same key.
   So a parallel load must send whole rows.
 
+**DELETE by key** may never be refused, since the later change must win, yet its count depends on the staged
+rows. At first it counted committed rows only and warned, which is a wrong answer with an apology. It now asks
+the holders what each chunk does to its keys, until their answers add up to the manifest (`StagedChanges`).
+Fetching the chunks would have needed no new request, but moves megabytes for each statement. A COPY that is
+still running on another connection is not counted: waiting for it would hang a client that drives both.
+
 A seeded test runs 150 random updates, deletes and partial upserts, 25 to a write, against a map.

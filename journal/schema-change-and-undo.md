@@ -20,10 +20,7 @@ Roughly, on a machine with a load of about 70 on 32 cores and 512 MB nodes: rest
 4.7 s and 9.7 s, and reverting them with 200,000 skipped keys, which scans twice, 13.3 s. Shards are
 folded one after another; folding several at once is untried.
 
-## Two things that are warned of, not fixed
-
-A DELETE by key after changes that are out of sight cannot know PostgreSQL's count. Refusing it would
-break the rule that the later change wins, so it runs and warns.
+## One thing that is warned of, not fixed
 
 A definition among other statements commits at once. Making it atomic needs a schema that only its own
 write sees, and shards placed before their table exists. Refusing it would break the common

@@ -139,14 +139,24 @@ class ChangesTest extends GatewayTest {
   }
 
   @Test
-  void aDeleteByKeyStillWinsOutOfSightAndWarnsOfItsCount() throws SQLException {
-    assertThat(one.warning("BEGIN; UPSERT INTO # VALUES (3, 'c', 3); DELETE FROM # WHERE id = 3"))
-        .isNull();
-    one.run("SELECT write_id(); UPSERT INTO # VALUES (4, 'd', 4)");
-    assertThat(one.warning("DELETE FROM # WHERE id = 4"))
-        .contains("the count is of those with a committed row");
+  void aDeleteByKeyCountsTheRowsOfALargeCopyBeforeIt() throws Exception {
+    one.run("BEGIN");
+    one.copy("id, name, n, sys_op", lines(300_000, i -> i + 10 + ",x,1,0") + "2,,,1\n");
+    assertThat(one.run("DELETE FROM # WHERE id IN (1, 2, 3, 500, 501)")).isEqualTo("3");
+    assertThat(one.run("DELETE FROM # WHERE id IN (1, 500, 502)")).isEqualTo("1");
+    one.run("ROLLBACK");
+  }
+
+  @Test
+  void aDeleteByKeyCountsTheRowsOfOtherConnectionsInItsWrite() throws SQLException {
+    one.run("BEGIN; UPSERT INTO # VALUES (3, 'c', 3); DELETE FROM # WHERE id = 2");
+    two.run("SET write = '" + one.run("SELECT write_id()") + "'");
+    two.run("UPSERT INTO # VALUES (4, 'd', 4), (5, 'e', 5)");
+    assertThat(two.run("DELETE FROM # WHERE id IN (2, 3, 6)")).isEqualTo("1");
+    assertThat(one.run("DELETE FROM # WHERE id IN (1, 3, 4)")).isEqualTo("2");
     one.run("COMMIT");
-    assertThat(two.rows()).isEqualTo("1,a,10;2,b,20");
+    two.run("RESET write");
+    assertThat(two.rows()).isEqualTo("5,e,5");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.isochron.protocol;
 
 import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.Staged;
 import io.isochron.core.run.Done;
 import io.isochron.engine.CopyId;
@@ -8,6 +9,7 @@ import io.isochron.rpc.Lane;
 import io.isochron.rpc.Method;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Requests that move a write's rows onto engine nodes' disks. All may be repeated. */
@@ -31,6 +33,24 @@ public final class StageCalls {
   /** Gives some of a shard's chunks that the caller lacks; none if the node has no more. */
   public static final Method<Fetch, Chunks> FETCH =
       Method.of("fetch", Lane.BULK, Fetch.class, Chunks.class);
+
+  /** Says what each chunk that the node has of an open write's shard does to some keys. */
+  public static final Method<Peek, Findings> PEEK =
+      Method.of("peek", Lane.BULK, Peek.class, Findings.class);
+
+  public record Peek(long write, CopyId shard, List<byte[]> keys) {}
+
+  public record Findings(List<Finding> chunks) {}
+
+  /** The changes in one chunk, by the position of their key in the request. */
+  public record Finding(Chunk.Place place, Manifest manifest, Map<Integer, Fate> fates) {}
+
+  /** What a write has done to a key. */
+  public enum Fate {
+    UNTOUCHED,
+    UPSERTED,
+    DELETED
+  }
 
   public record Chunks(long write, List<Chunk> chunks) {}
 

@@ -1,6 +1,9 @@
 package io.isochron.coordinator.write;
 
 import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.protocol.StageCalls.Fate;
+import java.util.List;
 
 /** The changes of one statement, on their way to the stage. One thread at a time. */
 public interface ChangeStream {
@@ -11,6 +14,12 @@ public interface ChangeStream {
    * @param changes KEY, OP and whole rows, in any order; keys and rows within their limits
    */
   void add(int table, Batch changes);
+
+  /**
+   * What the write's statements that had finished when this one began did last to each key. It may
+   * show this statement's own changes too.
+   */
+  List<Fate> fates(int table, BytesVector keys);
 
   /** Ends a statement that succeeded. */
   void finish();

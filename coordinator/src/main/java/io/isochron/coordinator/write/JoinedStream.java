@@ -1,8 +1,15 @@
 package io.isochron.coordinator.write;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.Staged;
 import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.protocol.StageCalls.Fate;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.LongPredicate;
 
 /** A stream that the catalog knows of, so that its write cannot commit without all of it. */
 final class JoinedStream implements ChangeStream {
@@ -11,6 +18,10 @@ final class JoinedStream implements ChangeStream {
   private final long id;
   private final Duration maxWait;
   private final Stager stager;
+
+  /** As it was when this stream had just opened. */
+  private final CatalogState atStart;
+
   private boolean ended;
 
   JoinedStream(Writes writes, long write, long id, Duration maxWait) {
@@ -18,6 +29,7 @@ final class JoinedStream implements ChangeStream {
     this.write = write;
     this.id = id;
     this.maxWait = maxWait;
+    atStart = writes.peers().catalog().state();
     stager = new Stager(writes.peers(), writes.couriers(), write, id, maxWait);
   }
 
@@ -27,9 +39,26 @@ final class JoinedStream implements ChangeStream {
   }
 
   @Override
+  public List<Fate> fates(int table, BytesVector keys) {
+    OpenWrite open = Write.requireOpen(atStart, write);
+    LongPredicate closed = it -> it <= atStart.index() && !open.streams().containsKey(it);
+    return new StagedChanges(writes.peers(), write, open.staged(), closed, maxWait)
+        .fates(table, keys);
+  }
+
+  @Override
   public void finish() {
     try {
-      writes.run(new Command.CloseStream(write, id, stager.drain()), maxWait);
+      finish(stager.drain());
+    } finally {
+      fail();
+    }
+  }
+
+  /** Ends the stream as having staged these chunks. */
+  void finish(List<Staged> staged) {
+    try {
+      writes.run(new Command.CloseStream(write, id, staged), maxWait);
       end();
     } finally {
       fail();

@@ -9,11 +9,13 @@ import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Staged;
 import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BytesVector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Futures;
 import io.isochron.engine.CopyId;
+import io.isochron.protocol.StageCalls.Fate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +69,18 @@ public final class Write {
       writes.leases().submitUnsaved(new Command.Extend(id, claim), maxWait);
       tables.addAll(claim.tables());
       label = newLabel ? claim.label() : label;
-      shared |= claim.shared();
+      if (claim.shared() && !shared) {
+        share();
+      }
+    }
+  }
+
+  /** Tells the catalog what has been staged so far, since other connections learn of it there. */
+  private void share() {
+    shared = true;
+    List<Staged> mine = own.drain();
+    if (!mine.isEmpty()) {
+      writes.openStream(id, user, mine.getFirst().table(), readDelta, maxWait).finish(mine);
     }
   }
 
@@ -85,6 +98,12 @@ public final class Write {
       @Override
       public void add(int table, Batch changes) {
         own.add(table, changes);
+      }
+
+      @Override
+      public List<Fate> fates(int table, BytesVector keys) {
+        return new StagedChanges(writes.peers(), id, own.drain(), _ -> true, maxWait)
+            .fates(table, keys);
       }
 
       @Override
@@ -107,7 +126,7 @@ public final class Write {
    */
   public long commit(@Nullable String fingerprint) {
     try {
-      List<Staged> mine = own.drain();
+      List<Staged> mine = shared ? List.of() : own.drain();
       Sealing sealing = new Sealing(writes.peers(), id, sum(mine, stagedByOthers()));
       Deadline deadline = writes.peers().scheduler().deadline(maxWait);
       while (true) {

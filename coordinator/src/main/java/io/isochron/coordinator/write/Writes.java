@@ -45,6 +45,11 @@ public final class Writes {
   /** Opens one statement's stream into a shared write, which any gateway may be coordinating. */
   public ChangeStream join(
       long write, String user, int table, @Nullable Long readDelta, Duration maxWait) {
+    return openStream(write, user, table, readDelta, maxWait);
+  }
+
+  JoinedStream openStream(
+      long write, String user, int table, @Nullable Long readDelta, Duration maxWait) {
     return new JoinedStream(
         this,
         write,

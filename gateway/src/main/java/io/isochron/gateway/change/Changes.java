@@ -70,8 +70,7 @@ public final class Changes {
             case INSERT, UPSERT -> "INSERT 0 " + rows;
             case UPDATE -> "UPDATE " + rows;
             case DELETE -> "DELETE " + rows;
-          },
-          writer.warning());
+          });
     } finally {
       writer.fail();
     }

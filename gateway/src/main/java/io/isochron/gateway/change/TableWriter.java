@@ -9,7 +9,6 @@ import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.StoredRow;
-import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.executor.context.OpenTable;
 import io.isochron.gateway.read.ReadRules;
@@ -17,12 +16,12 @@ import io.isochron.gateway.read.TableAccess;
 import io.isochron.gateway.session.Overlay;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Settings;
+import io.isochron.protocol.StageCalls.Fate;
 import io.isochron.sql.statement.TableName;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** One statement's changes to one table, which it holds from its start. One thread at a time. */
 final class TableWriter {
@@ -35,7 +34,6 @@ final class TableWriter {
   private final KeySet keys;
 
   private long rows;
-  private boolean countsBlindly;
 
   /** Takes the table. The caller must end with {@link #finish} or {@link #fail}. */
   TableWriter(SessionState session, TableName name, CatalogState fresh) {
@@ -127,11 +125,19 @@ final class TableWriter {
 
   /** Deletes keys that may have no row. The lookup serves only to count those that do. */
   void deleteNamed(Batch deletes) {
-    countsBlindly = !overlay.isComplete(table().id());
-    OpenTable seen = countsBlindly ? committed : visible();
-    List<StoredRow> before = seen.lookup(deletes.keys());
-    for (int row = 0; row < deletes.rows(); row++) {
-      rows += before.get(row).exists() && keys.add(deletes.keys().get(row)) ? 1 : 0;
+    BytesVector named = deletes.keys();
+    boolean inSight = overlay.isComplete(table().id());
+    List<Fate> fates =
+        inSight
+            ? Collections.nCopies(named.size(), Fate.UNTOUCHED)
+            : stream.fates(table().id(), named);
+    List<StoredRow> before = (inSight ? visible() : committed).lookup(named);
+    for (int row = 0; row < named.size(); row++) {
+      boolean exists =
+          fates.get(row) == Fate.UNTOUCHED
+              ? before.get(row).exists()
+              : fates.get(row) == Fate.UPSERTED;
+      rows += exists && keys.add(named.get(row)) ? 1 : 0;
     }
     send(deletes);
   }
@@ -151,15 +157,6 @@ final class TableWriter {
     stream.finish();
     overlay.endStatement(table().id());
     return rows;
-  }
-
-  /** Says so if the count may be wrong. The deletes themselves may not be refused. */
-  @Nullable IsochronException warning() {
-    return countsBlindly
-        ? SqlState.NOT_SUPPORTED.error(
-            "the keys are deleted, but the count is of those with a committed row: this write's other changes to \"%s\" are out of sight"
-                .formatted(table().name()))
-        : null;
   }
 
   /** Rolls the write back, unless the statement has finished. */

@@ -1,13 +1,17 @@
 package io.isochron.host.stage;
 
 import io.isochron.catalog.state.Manifest;
+import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.packed.PackedBatch;
 import io.isochron.protocol.Chunk;
+import io.isochron.protocol.StageCalls;
+import io.isochron.protocol.StageCalls.Fate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -122,6 +126,24 @@ public final class ShardStage {
       forget(entry);
       throw SqlState.UNAVAILABLE.error("a staged chunk is unreadable: " + e.getMessage(), e);
     }
+  }
+
+  /** What each chunk here does to some keys. */
+  List<StageCalls.Finding> peek(List<byte[]> keys) {
+    List<StageCalls.Finding> findings = new ArrayList<>();
+    for (Entry entry : entries()) {
+      PackedBatch chunk = PackedBatch.wrap(new ByteSource(read(entry).packed()));
+      Map<Integer, Fate> fates = new TreeMap<>();
+      for (int key = 0; key < keys.size(); key++) {
+        int row = chunk.find(keys.get(key));
+        if (row >= 0) {
+          boolean deleted = chunk.row(row).longs(ColumnIds.OP).get(0) == ColumnIds.DELETE;
+          fates.put(key, deleted ? Fate.DELETED : Fate.UPSERTED);
+        }
+      }
+      findings.add(new StageCalls.Finding(entry.place, entry.manifest, fates));
+    }
+    return findings;
   }
 
   synchronized void clear() {

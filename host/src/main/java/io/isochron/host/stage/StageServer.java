@@ -42,6 +42,8 @@ public final class StageServer {
 
   public void serve(Network network) {
     network.serve(StageCalls.STAGE, this::enqueue);
+    network.serve(
+        StageCalls.PEEK, request -> scheduler.compute(Scheduler.Pool.SYNC, () -> peek(request)));
     network.serve(StageCalls.SEAL, request -> scheduler.spawn(() -> seal(request)));
     network.serve(
         StageCalls.FETCH, request -> scheduler.compute(Scheduler.Pool.SYNC, () -> fetch(request)));
@@ -97,6 +99,12 @@ public final class StageServer {
         StageCalls.SEAL_PATIENCE);
     sealing.values().removeIf(it -> it.state() != Future.State.SUCCESS);
     return new StageCalls.Sealed(catalog.boot(), List.copyOf(sealing.keySet()));
+  }
+
+  private StageCalls.Findings peek(StageCalls.Peek request) {
+    Stage stage = stages.find(request.write());
+    return new StageCalls.Findings(
+        stage == null ? List.of() : stage.shard(request.shard()).peek(request.keys()));
   }
 
   private StageCalls.Chunks fetch(StageCalls.Fetch request) {
