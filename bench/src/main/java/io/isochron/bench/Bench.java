@@ -6,6 +6,9 @@ import io.isochron.cli.config.ClusterConfig;
 import io.isochron.cli.config.NodeConfig;
 import io.isochron.cli.kestrel.Key;
 import io.isochron.cli.kestrel.Scratch;
+import io.isochron.cli.kestrel.Shape;
+import io.isochron.cli.kestrel.ShipmentsTable;
+import io.isochron.cli.kestrel.Width;
 import io.isochron.cli.kestrel.Workload;
 import io.isochron.core.error.SqlState;
 import java.io.IOException;
@@ -53,8 +56,31 @@ public final class Bench implements Callable<Integer> {
   @Option(names = "--small-deltas", paramLabel = "N", description = "How many, with --history.")
   int smallDeltas = 1000;
 
-  @Option(names = "--key", paramLabel = "KEY", description = "bigint, or uuid for (UUID, INTEGER).")
+  @Option(
+      names = "--key",
+      paramLabel = "KEY",
+      description = "bigint, text, or uuid for (UUID, INTEGER).")
   Key key = Key.BIGINT;
+
+  @Option(
+      names = "--width",
+      paramLabel = "WIDTH",
+      description = "usual (10 columns), narrow (3) or sparse (150).")
+  Width width = Width.USUAL;
+
+  @Option(names = "--even", description = "Spreads updates evenly over the table.")
+  boolean even;
+
+  @Option(
+      names = "--throttle",
+      paramLabel = "ENGINE",
+      description = "Caps this engine at a tenth of its speed, and does not wait for it.")
+  @Nullable String throttled;
+
+  @Option(
+      names = "--stalls",
+      description = "Adds two deltas, in which a memory node is paused, and killed.")
+  boolean stalls;
 
   @Option(names = "--seed", paramLabel = "N", description = "Decides the data and the reads.")
   long seed = 1;
@@ -125,8 +151,12 @@ public final class Bench implements Callable<Integer> {
           } else {
             long base = Objects.requireNonNullElse(rows, 50_000_000L);
             Workload workload =
-                new Workload(seed, base, Objects.requireNonNullElse(deltaRows, base / 5), key);
-            new MainJob(this, workload, connect(scratch), scratch.folder()).run();
+                new Workload(
+                    seed,
+                    base,
+                    Objects.requireNonNullElse(deltaRows, base / 5),
+                    shape(Shape.USUAL_NEW_PERCENT));
+            runMainJob(workload, scratch);
           }
         });
   }
@@ -139,9 +169,9 @@ public final class Bench implements Callable<Integer> {
     }
     long base = Objects.requireNonNullElse(rows, 22_000_000L);
     Workload large =
-        new Workload(seed, base, Objects.requireNonNullElse(deltaRows, base / 2), key, 0);
+        new Workload(seed, base, Objects.requireNonNullElse(deltaRows, base / 2), shape(0));
     Workload small =
-        new Workload(seed, Math.max(100, base / 10), Math.max(100, base / 4000), key, 0);
+        new Workload(seed, Math.max(100, base / 10), Math.max(100, base / 4000), shape(0));
     LocalCluster cluster = start(scratch);
     new ColdMove(this, large, cluster, scratch.folder()).run();
     new Ageing(small, smallDeltas, cluster.connection(), scratch.folder()).run();
@@ -151,13 +181,27 @@ public final class Bench implements Callable<Integer> {
     return folder != null || environment;
   }
 
-  private ConnectionSettings connect(Scratch scratch) throws IOException {
-    if (folder != null) {
-      return ConnectionSettings.read(folder);
-    } else if (environment) {
-      return ConnectionSettings.of(System.getenv());
+  private Shape shape(int newPercent) {
+    return new Shape(key, width, newPercent, even);
+  }
+
+  private void runMainJob(Workload workload, Scratch scratch) throws SQLException, IOException {
+    if (throttled != null && !ShipmentsTable.ENGINES.contains(throttled)) {
+      throw SqlState.INVALID_PARAMETER.error("--throttle takes one of " + ShipmentsTable.ENGINES);
     }
-    return start(scratch).connection();
+    if (!usesRunningCluster()) {
+      LocalCluster cluster = start(scratch);
+      new MainJob(
+              this, workload, cluster.connection(), new Mishaps(cluster, scratch), scratch.folder())
+          .run();
+    } else if (stalls || throttled != null) {
+      throw SqlState.INVALID_PARAMETER.error(
+          "--stalls and --throttle stop nodes of their own cluster; leave out --dir and --env");
+    } else {
+      ConnectionSettings settings =
+          folder != null ? ConnectionSettings.read(folder) : ConnectionSettings.of(System.getenv());
+      new MainJob(this, workload, settings, null, scratch.folder()).run();
+    }
   }
 
   private LocalCluster start(Scratch scratch) throws IOException {

@@ -65,7 +65,7 @@ public final class Readers implements AutoCloseable {
     taken = new AtomicLongArray(sources.size());
     for (int i = 0; i < sources.size(); i++) {
       int reader = i;
-      Lookup lookup = new Lookup(settings, reader, workload.key(), sources.get(i));
+      Lookup lookup = new Lookup(settings, reader, workload.shape().key(), sources.get(i));
       SplittableRandom random = schedule.split();
       threads.add(
           Thread.ofPlatform()

@@ -73,14 +73,7 @@ public final class ShipmentsTable implements AutoCloseable {
   }
 
   private void create() throws SQLException {
-    Sql.run(
-        connection,
-        "CREATE TABLE %s (%s, %s, PRIMARY KEY (%s))"
-            .formatted(
-                NAME,
-                workload.key().definition,
-                String.join(", ", Shipment.COLUMNS),
-                workload.key().columns));
+    Sql.run(connection, "CREATE TABLE " + NAME + " " + workload.shape().definition());
   }
 
   /** Looks at {@code sys.shards} at each interval, until {@code enough} says so. */
@@ -129,11 +122,7 @@ public final class ShipmentsTable implements AutoCloseable {
 
   /** Loads one of the workload's files on this connection, and returns its delta. */
   public long copyIn(Path file) throws SQLException, IOException {
-    String values =
-        Shipment.COLUMNS.stream()
-            .map(column -> column.substring(0, column.indexOf(' ')))
-            .collect(Collectors.joining(", "));
-    return copyIn(file, " (%s, %s, sys_op)".formatted(workload.key().columns, values));
+    return copyIn(file, " " + workload.shape().copyColumns());
   }
 
   private long copyIn(Path file, String columns) throws SQLException, IOException {
@@ -186,20 +175,27 @@ public final class ShipmentsTable implements AutoCloseable {
 
   /** Asks one engine for a version's totals, and throws unless they are the workload's. */
   public void checkTotals(int version, long delta, String engine) throws SQLException {
+    Totals found = askTotals(delta, engine);
+    if (!found.equals(totals(version))) {
+      throw SqlState.INTERNAL.error(
+          "at delta %d the %s engine has %s, but should have %s"
+              .formatted(delta, engine, found, totals(version)));
+    }
+  }
+
+  /** What one engine says the totals are at a delta. */
+  public Totals askTotals(long delta, String engine) throws SQLException {
     Sql.run(connection, "SET engine = " + Sql.literal(engine));
+    String query =
+        "%s FROM %s FOR SYSTEM_TIME AS OF DELTA %d"
+            .formatted(Totals.select(workload.shape().width()), NAME, delta);
     try (Statement statement = connection.createStatement();
-        ResultSet row =
-            statement.executeQuery(
-                Totals.SELECT + " FROM " + NAME + " FOR SYSTEM_TIME AS OF DELTA " + delta)) {
+        ResultSet row = statement.executeQuery(query)) {
       row.next();
       Totals found = Totals.read(row);
-      if (!found.equals(totals(version))) {
-        throw SqlState.INTERNAL.error(
-            "at delta %d the %s engine has %s, but should have %s"
-                .formatted(delta, engine, found, totals(version)));
-      }
+      Sql.run(connection, "RESET engine");
+      return found;
     }
-    Sql.run(connection, "RESET engine");
   }
 
   /** Each engine's checksum at a delta, in the order of {@link #ENGINES}. */

@@ -6,7 +6,11 @@ import java.sql.SQLException;
 /** Sums over a version of the table, or by how much a delta changes them. */
 public record Totals(long rows, long cents, long grams, long references) {
   static final Totals NONE = new Totals(0, 0, 0, 0);
-  static final String SELECT = "SELECT count(*), sum(charge), sum(weight_kg), count(reference)";
+
+  static String select(Width width) {
+    return "SELECT count(*), sum(charge), sum(weight_kg), "
+        + (width == Width.NARROW ? "0" : "count(reference)");
+  }
 
   static Totals read(ResultSet row) throws SQLException {
     return new Totals(

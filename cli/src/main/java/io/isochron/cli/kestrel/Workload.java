@@ -3,7 +3,7 @@ package io.isochron.cli.kestrel;
 import io.isochron.cli.config.TextFiles;
 import io.isochron.core.error.SqlState;
 import java.io.IOException;
-import java.io.Writer;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,13 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Every version of the table, as a function of a seed. Version 0 is the base, in order of shipment
- * number. Each later one is a shuffled delta with no key twice: {@code newPercent} new shipments,
- * and the rest updates and deletes, twelve to one, leaning to recent shipments. Nothing is stored,
- * so any size takes no memory.
+ * number. Each later one is a shuffled delta with no key twice: some new shipments, and the rest
+ * updates and deletes, twelve to one. Nothing is stored, so any size takes no memory.
  */
-public record Workload(long seed, long baseRows, long deltaRows, Key key, int newPercent) {
+public record Workload(long seed, long baseRows, long deltaRows, Shape shape) {
   private static final long MOST_ROWS = 1L << 32;
-  private static final int WRITE_CHARS = 1 << 16;
+  private static final int WRITE_BYTES = 1 << 16;
 
   public Workload {
     if (deltaRows < 100 || deltaRows > baseRows || baseRows > MOST_ROWS) {
@@ -28,9 +27,9 @@ public record Workload(long seed, long baseRows, long deltaRows, Key key, int ne
     }
   }
 
-  /** The main job's mix: 35% new shipments, 60% updates and 5% deletes. */
+  /** The main job's columns and mix. */
   public Workload(long seed, long baseRows, long deltaRows, Key key) {
-    this(seed, baseRows, deltaRows, key, 35);
+    this(seed, baseRows, deltaRows, new Shape(key, Width.USUAL, Shape.USUAL_NEW_PERCENT, false));
   }
 
   /**
@@ -55,14 +54,15 @@ public record Workload(long seed, long baseRows, long deltaRows, Key key, int ne
   }
 
   private long inserts() {
-    return deltaRows * newPercent / 100;
+    return deltaRows * shape.newPercent() / 100;
   }
 
-  /** A fifth of the updates and deletes fall on the older three quarters of the table. */
+  /** The older three quarters of the table get a fifth of the changes, or else an even share. */
   private Span older(int version) {
-    long count = (deltaRows - inserts()) / 5;
+    long changes = deltaRows - inserts();
+    long count = shape.even() ? changes * 3 / 4 : changes / 5;
     long before = ids(version - 1);
-    long recent = Math.max(before / 4, deltaRows - inserts() - count);
+    long recent = Math.max(before / 4, changes - count);
     return new Span(seed + version, 0, before - recent, count);
   }
 
@@ -116,9 +116,9 @@ public record Workload(long seed, long baseRows, long deltaRows, Key key, int ne
     if (shipment == null) {
       return null;
     }
-    StringBuilder row = new StringBuilder();
-    key.append(id, row);
-    shipment.appendValues(row);
+    Csv row = new Csv();
+    shape.key().append(id, row);
+    shipment.appendValues(shape.width(), row);
     return row.toString();
   }
 
@@ -135,8 +135,8 @@ public record Workload(long seed, long baseRows, long deltaRows, Key key, int ne
         .reduce(Totals.NONE, Totals::plus);
   }
 
-  private static Totals totals(@Nullable Shipment shipment) {
-    return shipment == null ? Totals.NONE : shipment.totals();
+  private Totals totals(@Nullable Shipment shipment) {
+    return shipment == null ? Totals.NONE : shipment.totals(shape.width());
   }
 
   /** Writes a version as CSV with no header: the table's columns, then {@code sys_op}. */
@@ -154,25 +154,32 @@ public record Workload(long seed, long baseRows, long deltaRows, Key key, int ne
   }
 
   private void writeLines(int version, long from, long to, Path file) {
-    StringBuilder text = new StringBuilder();
-    try (Writer out = Files.newBufferedWriter(file)) {
-      for (long line = from; line < to; line++) {
-        long id = idOnLine(version, line);
-        Shipment shipment = written(id, version);
-        key.append(id, text);
-        if (shipment == null) {
-          text.repeat(',', Shipment.COLUMNS.size()).append(",1\n");
-        } else {
-          shipment.appendValues(text);
-          text.append(",0\n");
-        }
-        if (text.length() >= WRITE_CHARS || line == to - 1) {
-          out.append(text);
-          text.setLength(0);
-        }
+    Csv text = new Csv();
+    try (OutputStream out = Files.newOutputStream(file)) {
+      for (long line = from; line < to; ) {
+        line = fill(version, line, to, text);
+        out.write(text.bytes(), 0, text.length());
       }
     } catch (IOException e) {
       throw TextFiles.failure("write", file, e);
     }
+  }
+
+  /** Replaces the text with a buffer's worth of a version's lines, and returns the next line. */
+  public long fill(int version, long from, long to, Csv text) {
+    text.clear();
+    long line = from;
+    for (; line < to && text.length() < WRITE_BYTES; line++) {
+      long id = idOnLine(version, line);
+      Shipment shipment = written(id, version);
+      shape.key().append(id, text);
+      if (shipment == null) {
+        shape.width().definitions.forEach(_ -> text.symbol(','));
+      } else {
+        shipment.appendValues(shape.width(), text);
+      }
+      text.symbol(',').symbol(shipment == null ? '1' : '0').symbol('\n');
+    }
+    return line;
   }
 }

@@ -22,10 +22,16 @@ class WorkloadTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @CsvSource({"1, 20000, 4000, BIGINT", "2, 5003, 5003, UUID", "3, 30011, 2999, UUID"})
-  void theModelIsWhatReplayingTheFilesGives(long seed, long baseRows, long deltaRows, Key key)
+  @CsvSource({
+    "1, 20000, 4000, BIGINT, USUAL, false",
+    "2, 5003, 5003, UUID, USUAL, false",
+    "3, 30011, 2999, UUID, NARROW, true",
+    "4, 3001, 3001, TEXT, SPARSE, true"
+  })
+  void theModelIsWhatReplayingTheFilesGives(
+      long seed, long baseRows, long deltaRows, Key key, Width width, boolean even)
       throws IOException {
-    Workload workload = new Workload(seed, baseRows, deltaRows, key);
+    Workload workload = new Workload(seed, baseRows, deltaRows, new Shape(key, width, 35, even));
     Map<String, String> table = new HashMap<>();
     Totals totals = Totals.NONE;
     for (int version = 0; version <= 4; version++) {
@@ -34,7 +40,7 @@ class WorkloadTest {
       for (Path file : workload.write(version, 3, folder)) {
         for (String line : Files.readAllLines(file)) {
           List<String> fields = List.of(line.split(",", -1));
-          String id = fields.subList(0, fields.size() - Shipment.COLUMNS.size() - 1).toString();
+          String id = fields.subList(0, fields.size() - width.definitions.size() - 1).toString();
           changed.add(id);
           if (line.endsWith(",1")) {
             table.remove(id);
@@ -51,7 +57,9 @@ class WorkloadTest {
       assertThat(modelRows(workload, version)).isEqualTo(Set.copyOf(table.values()));
       assertThat(totals)
           .isEqualTo(
-              table.values().stream().map(WorkloadTest::totals).reduce(Totals.NONE, Totals::plus));
+              table.values().stream()
+                  .map(row -> totals(row, width))
+                  .reduce(Totals.NONE, Totals::plus));
     }
   }
 
@@ -62,12 +70,17 @@ class WorkloadTest {
         .collect(Collectors.toSet());
   }
 
-  private static Totals totals(String row) {
-    List<String> fromEnd = List.of(row.split(",", -1)).reversed();
+  private static Totals totals(String row, Width width) {
+    List<String> fields = List.of(row.split(",", -1));
+    Map<String, String> values = new HashMap<>();
+    for (int i = 1; i <= width.definitions.size(); i++) {
+      values.put(
+          width.definitions.get(width.definitions.size() - i), fields.get(fields.size() - i));
+    }
     return new Totals(
         1,
-        Long.parseLong(fromEnd.get(4).replace(".", "")),
-        Long.parseLong(fromEnd.get(5).replace(".", "")),
-        fromEnd.getFirst().isEmpty() ? 0 : 1);
+        Long.parseLong(values.getOrDefault("charge DECIMAL(12,2)", "").replace(".", "")),
+        Long.parseLong(values.getOrDefault("weight_kg DECIMAL(10,3)", "").replace(".", "")),
+        values.getOrDefault("reference VARCHAR(24)", "").isEmpty() ? 0 : 1);
   }
 }
