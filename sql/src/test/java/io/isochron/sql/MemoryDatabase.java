@@ -24,6 +24,7 @@ import io.isochron.sql.logical.Relation;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.Statements;
 import io.isochron.sql.statement.TableName;
+import io.isochron.testkit.postgres.Answer;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;

@@ -2,15 +2,11 @@ package io.isochron.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.testkit.postgres.Answer;
 import io.isochron.testkit.postgres.PostgresServer;
 import java.io.IOException;
 import java.sql.Connection;
-import java.sql.ResultSet;
-import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.StringJoiner;
 import java.util.regex.Pattern;
 
 /** A real PostgreSQL and a {@link MemoryDatabase}, given the same statements. */
@@ -48,31 +44,7 @@ final class Oracle implements AutoCloseable {
   }
 
   Answer postgres(String sql) {
-    try (java.sql.Statement statement = connection.createStatement()) {
-      statement.setEscapeProcessing(false);
-      return statement.execute(sql)
-          ? read(statement.getResultSet())
-          : Answer.of(List.of(), List.of(Integer.toString(statement.getUpdateCount())));
-    } catch (SQLException e) {
-      return Answer.failure(e.getSQLState());
-    }
-  }
-
-  private static Answer read(ResultSet result) throws SQLException {
-    ResultSetMetaData shape = result.getMetaData();
-    List<String> columns = new ArrayList<>();
-    for (int i = 1; i <= shape.getColumnCount(); i++) {
-      columns.add(shape.getColumnLabel(i) + " " + shape.getColumnTypeName(i));
-    }
-    List<String> rows = new ArrayList<>();
-    while (result.next()) {
-      StringJoiner row = new StringJoiner("|");
-      for (int i = 1; i <= columns.size(); i++) {
-        row.add(result.getString(i));
-      }
-      rows.add(row.toString());
-    }
-    return Answer.of(columns, rows);
+    return Answer.of(connection, sql);
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.plan.Plan;
+import io.isochron.testkit.postgres.Answer;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import io.isochron.core.schema.DataType;
+import io.isochron.testkit.postgres.Answer;
 import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 /** A throw-away PostgreSQL on loopback, with UTF-8, the C collation and a password of its own. */
 public final class PostgresServer implements AutoCloseable {
   /** Below the ports that the kernel hands to clients, so that none is taken while we start. */
-  private static final int FIRST_PORT = 11_300;
+  private static final int FIRST_PORT = Integer.getInteger("postgres.port", 11_300);
 
   private static final int PORTS = 100;
   private static final String USER = "postgres";
