@@ -6,8 +6,9 @@ import org.jspecify.annotations.Nullable;
 /** A change to a table's columns. None touches a stored row. */
 public sealed interface ColumnChange {
   /**
-   * Adds a column under an id of its own, so every earlier row has NULL in it.
+   * Adds a column under an id of its own, so no earlier row stores a value in it.
    *
+   * @param backfill the default, as {@link io.isochron.core.schema.Backfill#valueOf} gives it
    * @param emptyAt a delta at which the table had no rows, if the change depends on that; {@code
    *     ROLLED_BACK} if the table has changed since
    */
@@ -16,6 +17,7 @@ public sealed interface ColumnChange {
       DataType type,
       boolean notNull,
       @Nullable String defaultValue,
+      byte @Nullable [] backfill,
       @Nullable Long emptyAt)
       implements ColumnChange {}
 

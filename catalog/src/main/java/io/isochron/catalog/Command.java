@@ -67,8 +67,20 @@ public sealed interface Command {
 
   /** Creates a table as a delta of its own, and places its shards. */
   record CreateTable(
-      String name, Schema schema, List<String> engines, String user, @Nullable String label)
-      implements Command {}
+      String name,
+      Schema schema,
+      List<String> engines,
+      @Nullable Age hotFor,
+      @Nullable Age retainFor,
+      String user,
+      @Nullable String label)
+      implements Command {
+    /** A table that keeps all its history hot. */
+    public CreateTable(
+        String name, Schema schema, List<String> engines, String user, @Nullable String label) {
+      this(name, schema, engines, null, null, user, label);
+    }
+  }
 
   /** Drops a table as a delta of its own. {@code TABLE_BUSY} if a write holds it. */
   record DropTable(int table, boolean purge, String user, @Nullable String label)

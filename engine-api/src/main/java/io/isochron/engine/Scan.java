@@ -51,6 +51,14 @@ public record Scan(
     return new Scan(first, last, changedOnly, columns, range, bounds, ordered);
   }
 
+  public Scan withColumns(int[] ids) {
+    return new Scan(first, last, changedOnly, ids, keys, bounds, ordered);
+  }
+
+  public Scan withBounds(List<Bound> hints) {
+    return new Scan(first, last, changedOnly, columns, keys, hints, ordered);
+  }
+
   public Scan inOrder() {
     return new Scan(first, last, changedOnly, columns, keys, bounds, true);
   }

@@ -81,7 +81,7 @@ class SchemaChangesTest extends GatewayTest {
     one.refuses(SqlState.DUPLICATE_COLUMN, "ALTER TABLE # RENAME n TO name");
     one.refuses(SqlState.UNDEFINED_COLUMN, "ALTER TABLE # DROP absent");
     one.refuses(SqlState.NOT_SUPPORTED, "ALTER TABLE # DROP id");
-    one.refuses(SqlState.NOT_SUPPORTED, "ALTER TABLE # ADD x INT DEFAULT 1");
+
     one.refuses(SqlState.NOT_NULL_VIOLATION, "ALTER TABLE # ADD x INT NOT NULL");
     one.refuses(SqlState.INVALID_TEXT, "ALTER TABLE # ADD x INT DEFAULT 'one'");
     one.refuses(SqlState.UNAVAILABLE, "ALTER TABLE # SET (engines = 'row')");
@@ -91,12 +91,59 @@ class SchemaChangesTest extends GatewayTest {
   }
 
   @Test
-  void anEmptyTableTakesAColumnWithADefault() throws SQLException {
-    one.run("TRUNCATE #");
-    one.run("ALTER TABLE # ADD x INT NOT NULL DEFAULT 5; INSERT INTO # (id) VALUES (9)");
-    assertThat(two.rows()).isEqualTo("9,null,7,5");
+  void rowsOlderThanAColumnShowItsDefaultOnEveryPath() throws Exception {
+    long added = one.commit("ALTER TABLE # ADD x INT NOT NULL DEFAULT 5");
+    one.run("INSERT INTO # (id, x) VALUES (3, 9)");
+    one.run("ALTER TABLE # ADD y TEXT DEFAULT 'why'");
+    one.run("INSERT INTO # (id, x, y) VALUES (4, 9, NULL); UPSERT INTO # (id, n) VALUES (2, 21)");
+
+    for (String engine : List.of("row", "column")) {
+      two.run("SET engine = " + engine);
+      assertThat(two.rows()).isEqualTo("1,a,10,5,why;2,b,21,5,why;3,null,7,9,why;4,null,7,9,null");
+      assertThat(two.run("SELECT x, y FROM # WHERE id = 1")).isEqualTo("5,why");
+      assertThat(two.run("SELECT y FROM # WHERE id IN (3, 4, 5) ORDER BY id"))
+          .isEqualTo("why;null");
+      assertThat(two.run("SELECT count(*) FROM # WHERE x = 5 AND y = 'why'")).isEqualTo("2");
+      assertThat(two.run("SELECT count(*) FROM # WHERE x > 5")).isEqualTo("2");
+      assertThat(two.run("SELECT id FROM # WHERE y IS NULL")).isEqualTo("4");
+      assertThat(two.run("SELECT * FROM #" + asOf(added) + "WHERE id = 2")).isEqualTo("2,b,20,5");
+      assertThat(two.run("SELECT * FROM #" + asOf(loaded) + "WHERE id = 2")).isEqualTo("2,b,20");
+    }
+    one.run("UPDATE # SET x = x + 1, y = NULL WHERE y = 'why' AND n = 10");
+    assertThat(two.run("SELECT x, y FROM # FOR SYSTEM_TIME ALL WHERE id = 1 ORDER BY sys_from"))
+        .isEqualTo("5,why;6,null");
     one.run("RESTORE TABLE # TO DELTA " + loaded);
-    assertThat(two.rows()).isEqualTo("1,a,10,5;2,b,20,5");
+    assertThat(two.rows()).isEqualTo("1,a,10,5,why;2,b,20,5,why");
+  }
+
+  @Test
+  void aLongDefaultIsGivenToManyRowsInSmallBatches() throws SQLException {
+    one.run("INSERT INTO # (id) SELECT g FROM generate_series(3, 2000) g");
+    one.run("ALTER TABLE # ADD x TEXT DEFAULT '" + "x".repeat(200_000) + "'");
+
+    assertThat(two.run("SELECT count(*), sum(octet_length(x)) FROM #")).isEqualTo("2000,400000000");
+  }
+
+  @Test
+  void onlyAnEmptyTableTakesANotNullColumnWithNoDefault() throws SQLException {
+    one.run("TRUNCATE #");
+    one.run("ALTER TABLE # ADD x INT NOT NULL; INSERT INTO # (id, x) VALUES (9, 5)");
+
+    assertThat(two.rows()).isEqualTo("9,null,7,5");
+    one.refuses(SqlState.NOT_NULL_VIOLATION, "RESTORE TABLE # TO DELTA " + loaded);
+  }
+
+  @Test
+  void aNewTableTakesItsPolicies() throws SQLException {
+    String create = "CREATE TABLE #_kept (id INT PRIMARY KEY) WITH (hot_history = '7 days', ";
+    one.refuses(SqlState.INVALID_PARAMETER, create + "retain_history = 'long')");
+    one.refuses(SqlState.INVALID_PARAMETER, create + "cold_history = '1 day')");
+    one.run(create + "retain_history = '1000 deltas')");
+
+    assertThat(
+            two.run(
+                "SELECT hot_history, retain_history FROM sys.tables WHERE table_name = '#_kept'"))
+        .isEqualTo("7 days,1000 deltas");
   }
 
   @Test

@@ -1,19 +1,25 @@
 package io.isochron.protocol;
 
 import io.isochron.catalog.state.ColdFile;
+import io.isochron.core.schema.Backfill;
 import io.isochron.core.schema.Schema;
 import java.util.List;
 
 /** What an engine node does with the rows of a scan. */
 public sealed interface Program {
+  /** The defaults to put into the rows first. With none, it sees them as they are stored. */
+  default List<Backfill> backfills() {
+    return List.of();
+  }
+
   /** Runs the executor's program. */
-  record Fragment(byte[] bytes) implements Program {}
+  record Fragment(byte[] bytes, List<Backfill> backfills) implements Program {}
 
   /**
-   * Sends the rows as they are, a {@code PackedBatch} to a page. The scan must return KEY. One
-   * key's versions may fill many pages, so after a change of copy some of them may come again.
+   * Sends the rows themselves, a {@code PackedBatch} to a page. The scan must return KEY. One key's
+   * versions may fill many pages, so after a change of copy some of them may come again.
    */
-  record Versions() implements Program {}
+  record Versions(List<Backfill> backfills) implements Program {}
 
   /** Sends one page that is equal on any two copies with equal rows, in whatever order. */
   record Digest() implements Program {}

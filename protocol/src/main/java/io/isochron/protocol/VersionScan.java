@@ -10,6 +10,7 @@ import io.isochron.core.packed.PackedBatch;
 import io.isochron.engine.Scan;
 import io.isochron.engine.fragment.Page;
 import io.isochron.engine.fragment.PageCursor;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a shard's versions as they are stored, each exactly once, even if copies fail part-way. */
@@ -25,7 +26,7 @@ public final class VersionScan implements BatchCursor {
 
   /** Starts a scan such as {@link Scan#history} makes. */
   public static BatchCursor open(Peers peers, Route route, Scan scan) {
-    return new VersionScan(new ShardScan(peers, route, scan, new Program.Versions()));
+    return new VersionScan(new ShardScan(peers, route, scan, new Program.Versions(List.of())));
   }
 
   @Override

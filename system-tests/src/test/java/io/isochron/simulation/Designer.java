@@ -58,7 +58,7 @@ final class Designer {
     String other = "extra" + random.nextInt(3);
     if (schema.column(name).isEmpty()) {
       return new ColumnChange.Add(
-          name, random.nextBoolean() ? DataType.BIGINT : DataType.TEXT, false, null, null);
+          name, random.nextBoolean() ? DataType.BIGINT : DataType.TEXT, false, null, null, null);
     }
     return schema.column(other).isEmpty()
         ? new ColumnChange.Rename(name, other)

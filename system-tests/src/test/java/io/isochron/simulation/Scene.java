@@ -242,7 +242,8 @@ final class Scene {
       return versions;
     }
     Scan anyOrder = new Scan(0, last, false, history.columns(), KeyRange.ALL, List.of(), false);
-    try (PageCursor pages = new ShardScan(peers, route, anyOrder, new Program.Versions())) {
+    try (PageCursor pages =
+        new ShardScan(peers, route, anyOrder, new Program.Versions(List.of()))) {
       for (Page page = pages.next(); page != null; page = pages.next()) {
         note.accept(PackedBatch.wrap(new ByteSource(page.bytes())).unpack());
       }

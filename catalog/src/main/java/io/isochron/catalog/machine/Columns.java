@@ -7,6 +7,7 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Backfill;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
 import java.util.ArrayList;
@@ -36,9 +37,20 @@ final class Columns {
     Table table = draft.livingTable(command.table());
     Writes.requireUnlocked(draft, table);
     List<Column> columns = new ArrayList<>(table.schema().columns());
+    List<Backfill> backfills = new ArrayList<>(table.schemas().getLast().backfills());
     switch (command.change()) {
-      case ColumnChange.Add add -> columns.add(added(table, add));
-      case ColumnChange.Drop(String name) -> columns.remove(droppable(table, name));
+      case ColumnChange.Add add -> {
+        Column column = added(table, add);
+        columns.add(column);
+        if (add.backfill() != null) {
+          backfills.add(new Backfill(column.id(), draft.nextDelta(), add.backfill()));
+        }
+      }
+      case ColumnChange.Drop(String name) -> {
+        Column column = droppable(table, name);
+        columns.remove(column);
+        backfills.removeIf(backfill -> backfill.column() == column.id());
+      }
       case ColumnChange.Rename(String from, String to) -> {
         Column old = table.column(from);
         requireFreeName(table, to);
@@ -47,9 +59,9 @@ final class Columns {
             new Column(old.id(), to, old.type(), old.notNull(), old.defaultValue()));
       }
     }
+    Schema schema = new Schema(List.copyOf(columns), table.schema().keyIds());
     draft.put(
-        table.withSchema(
-            draft.nextDelta(), new Schema(List.copyOf(columns), table.schema().keyIds())));
+        table.withColumns(new Table.Columns(draft.nextDelta(), schema, List.copyOf(backfills))));
     requireRoom(draft);
     draft.makeDelta(draft.index, command.label(), command.user(), List.of(table.name()), 0, null);
   }

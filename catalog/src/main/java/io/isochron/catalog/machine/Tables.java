@@ -39,12 +39,12 @@ final class Tables {
         new Table(
             id,
             create.name(),
-            List.of(new Table.Columns(delta, create.schema())),
+            List.of(new Table.Columns(delta, create.schema(), List.of())),
             engines,
             0,
             delta,
             0,
-            TableHistory.WHOLE,
+            TableHistory.whole(create.hotFor(), create.retainFor()),
             shards));
     Columns.requireRoom(draft);
     draft.tableIds =

@@ -2,6 +2,7 @@ package io.isochron.catalog.state;
 
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Backfill;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
 import java.util.List;
@@ -27,8 +28,12 @@ public record Table(
     TableHistory history,
     List<Shard> shards) {
 
-  /** The columns that a table has from one delta on. */
-  public record Columns(long since, Schema schema) {}
+  /**
+   * The columns that a table has from one delta on.
+   *
+   * @param backfills for those that were added with a default, oldest first
+   */
+  public record Columns(long since, Schema schema, List<Backfill> backfills) {}
 
   public long createdAt() {
     return schemas.getFirst().since();
@@ -53,12 +58,21 @@ public record Table(
   }
 
   public Schema schemaAt(long delta) {
+    return columnsAt(delta).schema();
+  }
+
+  /** What a read at a delta must put into the stored rows. */
+  public List<Backfill> backfillsAt(long delta) {
+    return columnsAt(delta).backfills();
+  }
+
+  private Columns columnsAt(long delta) {
     for (int i = schemas.size() - 1; i > 0; i--) {
       if (schemas.get(i).since() <= delta) {
-        return schemas.get(i).schema();
+        return schemas.get(i);
       }
     }
-    return schemas.getFirst().schema();
+    return schemas.getFirst();
   }
 
   /** The id of every value column that the table ever had, ascending. */
@@ -100,9 +114,9 @@ public record Table(
   }
 
   /** This table with other columns from a delta on. */
-  public Table withSchema(long delta, Schema schema) {
-    List<Columns> all =
-        Stream.concat(schemas.stream(), Stream.of(new Columns(delta, schema))).toList();
+  public Table withColumns(Columns columns) {
+    List<Columns> all = Stream.concat(schemas.stream(), Stream.of(columns)).toList();
+    long delta = columns.since();
     return new Table(id, name, all, engines, droppedAt, delta, lockedBy, history, shards);
   }
 

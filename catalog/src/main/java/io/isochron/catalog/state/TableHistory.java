@@ -23,8 +23,10 @@ public record TableHistory(
     List<ColdRange> cold,
     @Nullable Age hotFor,
     @Nullable Age retainFor) {
-  /** Everything is hot, and kept for ever. */
-  public static final TableHistory WHOLE = new TableHistory(0, 0, 0, List.of(), null, null);
+  /** That of a new table. */
+  public static TableHistory whole(@Nullable Age hotFor, @Nullable Age retainFor) {
+    return new TableHistory(0, 0, 0, List.of(), hotFor, retainFor);
+  }
 
   /** Engines need no version with {@code sys_to} up to here. */
   public long oldestHot() {

@@ -12,6 +12,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Scheduler;
+import io.isochron.core.schema.Backfill;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
 import io.isochron.engine.fragment.PageCursor;
@@ -83,13 +84,14 @@ public final class Reads {
   /** Starts one shard's part of a scan, with the executor's program run beside the data. */
   public PageCursor scan(Table table, int shard, Scan scan, byte[] program, ReadOptions options) {
     Route route = route(table, shard, scan.last(), preference(scan.keys()), options);
-    return new ShardScan(peers, route, scan, new Program.Fragment(program));
+    return new ShardScan(
+        peers, route, scan, new Program.Fragment(program, table.backfillsAt(scan.last())));
   }
 
   /** Starts fetching one shard's rows as they are; see {@link Program.Versions}. */
   public PageCursor versions(Table table, int shard, Scan scan, ReadOptions options) {
     Route route = route(table, shard, scan.last(), preference(scan.keys()), options);
-    return new ShardScan(peers, route, scan, new Program.Versions());
+    return new ShardScan(peers, route, scan, new Program.Versions(table.backfillsAt(scan.last())));
   }
 
   /** The engine that a lookup asks first. */
@@ -112,7 +114,13 @@ public final class Reads {
     } catch (IsochronException e) {
       return CompletableFuture.failedFuture(e);
     }
-    return ShardLookup.start(peers, cold ? coldHedges : hedges.get(), route, delta, keys);
+    CompletableFuture<List<StoredRow>> stored =
+        ShardLookup.start(peers, cold ? coldHedges : hedges.get(), route, delta, keys);
+    List<Backfill> backfills = table.backfillsAt(delta);
+    return backfills.isEmpty()
+        ? stored
+        : stored.thenApply(
+            rows -> rows.stream().map(row -> Backfill.fill(row, backfills)).toList());
   }
 
   private static Route route(

@@ -99,7 +99,16 @@ class ReleasesTest {
     }
     List<Shard> shards = Collections.nCopies(Shards.COUNT, new Shard(HOLDERS, 0, pending));
     Table table =
-        new Table(1, "t", List.of(), List.of("row"), 0, writes, 0, TableHistory.WHOLE, shards);
+        new Table(
+            1,
+            "t",
+            List.of(),
+            List.of("row"),
+            0,
+            writes,
+            0,
+            TableHistory.whole(null, null),
+            shards);
     return new CatalogState(
         writes,
         new UUID(0, 0),

@@ -123,9 +123,7 @@ final class ColumnarCopy<P extends Piece> implements Copy {
   }
 
   private static Scan withSortColumns(Scan scan) {
-    int[] columns = ColumnIds.union(scan.columns(), ColumnIds.SYS_FROM, ColumnIds.KEY);
-    return new Scan(
-        scan.first(), scan.last(), scan.changedOnly(), columns, scan.keys(), scan.bounds(), true);
+    return scan.withColumns(ColumnIds.union(scan.columns(), ColumnIds.SYS_FROM, ColumnIds.KEY));
   }
 
   private static BatchCursor inTurn(Deque<BatchCursor> cursors) {

@@ -8,8 +8,8 @@ import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.Shards;
-import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Backfill;
 import io.isochron.engine.Scan;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.read.TableAccess;
@@ -19,8 +19,8 @@ import io.isochron.pgwire.Result;
 import io.isochron.sql.statement.Alteration;
 import io.isochron.sql.statement.ColumnDefinition;
 import io.isochron.sql.statement.Statement;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -74,27 +74,23 @@ public final class Alterations {
     return table.schema().column(column).isPresent();
   }
 
-  /** Rows are never rewritten, so a column that may not be NULL in them needs an empty table. */
   private ColumnChange addition(ColumnDefinition column) {
     String defaultValue = Definitions.storedDefault(column, session.settings().zone());
-    boolean needsValues = column.notNull() || defaultValue != null;
-    if (needsValues && !has(column.name()) && hasRows()) {
-      throw defaultValue == null
-          ? SqlState.NOT_NULL_VIOLATION.error(
-              "column \"%s\" of relation \"%s\" contains null values"
-                  .formatted(column.name(), table.name()))
-          : SqlState.NOT_SUPPORTED
-              .error("a column with a DEFAULT can be added only to an empty table")
-              .with(
-                  IsochronException.Field.HINT,
-                  "Add the column without one, then UPDATE the rows.");
+    boolean needsEmptyTable = column.notNull() && defaultValue == null;
+    if (needsEmptyTable && !has(column.name()) && hasRows()) {
+      throw SqlState.NOT_NULL_VIOLATION.error(
+          "column \"%s\" of relation \"%s\" contains null values"
+              .formatted(column.name(), table.name()));
     }
     return new ColumnChange.Add(
         column.name(),
         column.type(),
         column.notNull(),
         defaultValue,
-        needsValues ? table.lastDelta() : null);
+        defaultValue == null
+            ? null
+            : Backfill.valueOf(ChangeLayout.defaultOf(column.type(), defaultValue, ZoneOffset.UTC)),
+        needsEmptyTable ? table.lastDelta() : null);
   }
 
   private boolean hasRows() {
@@ -119,15 +115,13 @@ public final class Alterations {
 
   /** Checks every option before it changes any. */
   private void changeOptions(Map<String, String> set, List<String> reset) {
-    List<String> others = new ArrayList<>(reset);
-    others.addAll(set.keySet());
-    boolean anyPolicy = others.removeAll(HistoryStatements.POLICIES);
-    Definitions.requireKnown(others);
+    List<String> named = new ArrayList<>(reset);
+    named.addAll(set.keySet());
+    Definitions.requireKnown(named);
+    boolean anyPolicy = named.removeAll(HistoryStatements.POLICIES);
     Command policies = HistoryStatements.policies(table, set, reset);
-    if (!others.isEmpty()) {
-      Map<String, String> rest = new HashMap<>(set);
-      rest.keySet().retainAll(others);
-      List<String> engines = Definitions.engines(session.cluster(), rest);
+    if (!named.isEmpty()) {
+      List<String> engines = Definitions.engines(session.cluster(), set);
       Definitions.submit(session, TAG, new Command.SetEngines(table.id(), engines));
     }
     if (anyPolicy) {

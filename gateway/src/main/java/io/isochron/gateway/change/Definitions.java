@@ -48,11 +48,14 @@ public final class Definitions {
     if (statement.table().schema() != null) {
       throw SqlState.NOT_SUPPORTED.error("tables can be created only in the schema public");
     }
+    requireKnown(statement.options().keySet());
     Command create =
         new Command.CreateTable(
             statement.table().name(),
             schema(statement, session.settings().zone()),
             engines(session.cluster(), statement.options()),
+            HistoryStatements.age(statement.options(), HistoryStatements.HOT, null),
+            HistoryStatements.age(statement.options(), HistoryStatements.RETAIN, null),
             session.user(),
             session.settings().ifSet(Setting.LABEL));
     try {
@@ -143,17 +146,17 @@ public final class Definitions {
 
   static void requireKnown(Collection<String> options) {
     for (String option : options) {
-      if (!option.equals(ENGINES_OPTION)) {
+      if (!option.equals(ENGINES_OPTION) && !HistoryStatements.POLICIES.contains(option)) {
         throw SqlState.INVALID_PARAMETER.error(
             "unrecognized parameter \""
                 + option
-                + "\"; a table takes \"engines\", and in ALTER TABLE also \"hot_history\" and \"retain_history\"");
+                + "\"; a table takes \"engines\", \"hot_history\" and \"retain_history\"");
       }
     }
   }
 
   static List<String> engines(Cluster cluster, Map<String, String> options) {
-    requireKnown(options.keySet());
+
     String named = options.get(ENGINES_OPTION);
     if (named == null) {
       return cluster.defaultEngines();

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The forms of ALTER TABLE that look after history. They take no delta and no lock. */
 final class HistoryStatements {
-  private static final String HOT = "hot_history";
-  private static final String RETAIN = "retain_history";
+  static final String HOT = "hot_history";
+  static final String RETAIN = "retain_history";
 
   /** The table options that are policies. */
   static final List<String> POLICIES = List.of(HOT, RETAIN);
@@ -44,13 +44,13 @@ final class HistoryStatements {
   static Command policies(Table table, Map<String, String> set, Collection<String> reset) {
     return new Command.SetPolicies(
         table.id(),
-        age(set, reset, HOT, table.history().hotFor()),
-        age(set, reset, RETAIN, table.history().retainFor()));
+        age(set, HOT, reset.contains(HOT) ? null : table.history().hotFor()),
+        age(set, RETAIN, reset.contains(RETAIN) ? null : table.history().retainFor()));
   }
 
-  private static @Nullable Age age(
-      Map<String, String> set, Collection<String> reset, String name, @Nullable Age present) {
-    String text = set.get(name);
-    return text != null ? Age.parse(text) : reset.contains(name) ? null : present;
+  /** The age that some options give a policy, if they name it. */
+  static @Nullable Age age(Map<String, String> options, String name, @Nullable Age otherwise) {
+    String text = options.get(name);
+    return text != null ? Age.parse(text) : otherwise;
   }
 }

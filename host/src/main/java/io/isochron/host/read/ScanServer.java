@@ -94,7 +94,11 @@ public final class ScanServer {
             isCold ? Scheduler.Pool.COLD : Scheduler.Pool.QUERY,
             handle,
             request.scan().ordered(),
-            () -> cold.scan(handle, request.copy(), request.scan(), moving),
+            () ->
+                FilledScan.open(
+                    request.scan(),
+                    request.program().backfills(),
+                    scan -> cold.scan(handle, request.copy(), scan, moving)),
             rows -> programs.run(request, rows)));
     return next(new ReadCalls.NextPage(cursor, 0));
   }
