@@ -16,7 +16,20 @@ giving such rows at the end of each batch would show the batch size. And conditi
 must be tested first, or `1/x > 0 AND y = 5` fails only on engines that do not skip blocks. The tests run
 plans on a fake cluster that takes all these freedoms at random, and that resumes scans midway.
 
-Not solved: under a LIMIT, a filter can raise an error on a row past the limit on one engine only.
+## Errors in their row's place
+
+The first version raised an error as soon as a batch held a bad row. Under a LIMIT, a filter then failed
+on a row past the limit on one engine only. Reading the operators for the same cause found more: of two
+bad rows, the one reported depended on which column a batch evaluated first, and in an unordered scan on
+the engine's own order; a join's residual condition and sort keys had both faults; and a batch could be
+refused as too large on one engine and not on another.
+
+Cutting every stream at fixed row counts would have made the outcome equal, but still arbitrary: a LIMIT
+would fail for a row that it does not return. Carrying an error mark beside each value would have touched
+every kernel. We chose to leave the kernels alone and try a failed batch again in halves, which costs
+nothing until a row fails and then at most three evaluations of that batch. A node sends the error inside a
+page, with its row's key, so the merge of shards can raise it in its place. An unordered scan that fails
+is run again for that shard in key order, rather than finished with one exception for each bad row.
 
 ## Decimals
 

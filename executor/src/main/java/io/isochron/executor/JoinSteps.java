@@ -3,7 +3,6 @@ package io.isochron.executor;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.batch.Shards;
-import io.isochron.core.batch.Vector;
 import io.isochron.executor.operator.HashJoin;
 import io.isochron.executor.operator.JoinCondition;
 import io.isochron.executor.operator.JoinInputs;
@@ -141,11 +140,14 @@ final class JoinSteps {
     for (int i : side.filterable) {
       Expr otherKey = sides.get(1 - target).keys.get(i);
       Set<Expr> values = new LinkedHashSet<>();
-      for (Rows rows : small) {
-        Vector keys = run.evaluators().projection(List.of(otherKey)).apply(rows).column(0);
-        IntStream.range(0, rows.count())
-            .forEach(row -> values.add(Expr.Literal.of(otherKey.type(), keys, row)));
-      }
+      Cursors.concat(small.stream().map(RowCursor::of).toList())
+          .map(run.evaluators().projection(List.of(otherKey)))
+          .drain(
+              keys ->
+                  IntStream.range(0, keys.count())
+                      .forEach(
+                          row ->
+                              values.add(Expr.Literal.of(otherKey.type(), keys.column(0), row))));
       filtered = requireNonNull(KeyFilter.push(filtered, side.keys.get(i), List.copyOf(values)));
     }
     Step step = Steps.of(filtered);

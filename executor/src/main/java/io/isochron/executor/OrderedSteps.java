@@ -1,13 +1,8 @@
 package io.isochron.executor;
 
-import io.isochron.core.batch.Batch;
-import io.isochron.core.batch.BatchCursor;
-import io.isochron.core.batch.ColumnIds;
-import io.isochron.core.batch.KeyMerge;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
-import io.isochron.executor.fragment.Pages;
 import io.isochron.executor.fragment.Work;
 import io.isochron.executor.operator.Sorter;
 import io.isochron.executor.plan.Expr;
@@ -18,7 +13,6 @@ import io.isochron.executor.plan.SortKey;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.rows.Cursors;
 import io.isochron.executor.rows.RowCursor;
-import io.isochron.executor.rows.Rows;
 import io.isochron.executor.scan.Pipeline;
 import io.isochron.executor.scan.TableRead;
 import java.util.List;
@@ -92,17 +86,15 @@ final class OrderedSteps {
             : new TableRead(pipeline, new Work.Top(columns, keys, Work.ALL));
     FirstRows first =
         merged
-            ? (run, wanted) -> mergeByKey(run.open(stream, wanted))
+            ? (run, wanted) -> run.openByKey(stream, wanted)
             : (run, wanted) -> {
               boolean onNodes =
                   wanted <= MAX_TOP_ROWS && limit != null && pipeline.allowsAnyOrder();
-              RowCursor rows =
-                  Cursors.concat(onNodes ? run.open(top, wanted) : run.open(stream, Work.ALL));
+              RowCursor rows = onNodes ? run.open(top, wanted) : run.open(stream, Work.ALL);
               return Sorter.sort(
                   rows, ExprTrees.types(columns), keys, wanted, run.evaluators(), run.memory());
             };
-    Step shown =
-        new Step(top.describe(), List.of(), run -> Cursors.concat(run.open(stream, Work.ALL)));
+    Step shown = new Step(top.describe(), List.of(), run -> run.open(stream, Work.ALL));
     return Steps.project(
         limited(merged ? "Merge by key" : "Sort", shown, limit, first),
         ExprTrees.map(pipeline.columns(), carried::apply));
@@ -114,26 +106,6 @@ final class OrderedSteps {
             order.stream(),
             tieBreakers.stream().filter(it -> !used.contains(it)).map(SortKey::ascending))
         .toList();
-  }
-
-  /** Merges streams whose first column is the key. */
-  private static RowCursor mergeByKey(List<RowCursor> parts) {
-    BatchCursor merged = KeyMerge.all(parts.stream().map(OrderedSteps::keyed).toList());
-    RowCursor rows =
-        () -> {
-          Batch batch = merged.next();
-          return batch == null ? null : new Rows(batch.rows(), batch.vectors());
-        };
-    return rows.onClose(() -> parts.forEach(RowCursor::close));
-  }
-
-  private static BatchCursor keyed(RowCursor part) {
-    return () -> {
-      Rows rows = part.next();
-      return rows == null
-          ? null
-          : Pages.toBatch(rows.columnRange(1, rows.width())).with(ColumnIds.KEY, rows.column(0));
-    };
   }
 
   private static Step limited(

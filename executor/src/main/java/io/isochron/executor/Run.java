@@ -1,6 +1,7 @@
 package io.isochron.executor;
 
 import io.isochron.core.batch.Vector;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.aggregate.SingleValue;
 import io.isochron.executor.context.QueryContext;
@@ -27,7 +28,11 @@ final class Run implements Scope {
 
   private static final int KEPT_ANSWER_BYTES = 256;
 
-  private record Subquery(Step step, Map<List<Expr.Literal>, Vector> answers) {}
+  /** The last failure is kept too, since a batch that fails is tried again in halves. */
+  private record Subquery(
+      Step step,
+      Map<List<Expr.Literal>, Vector> answers,
+      Map<List<Expr.Literal>, IsochronException> lastFailure) {}
 
   private final QueryContext context;
   private final Memory memory;
@@ -75,8 +80,13 @@ final class Run implements Scope {
             });
   }
 
-  List<RowCursor> open(TableRead read, long limit) {
-    return read.open(context, evaluators, memory, limit);
+  RowCursor open(TableRead read, long limit) {
+    return read.open(context, evaluators, memory, limit, false);
+  }
+
+  /** The rows of a read whose first column is the key, in its order. */
+  RowCursor openByKey(TableRead read, long limit) {
+    return read.open(context, evaluators, memory, limit, true);
   }
 
   @Override
@@ -100,7 +110,7 @@ final class Run implements Scope {
   private Vector answers(Expr.Subquery expr, Rows arguments) {
     Subquery subquery =
         subqueries.computeIfAbsent(
-            expr.plan(), plan -> new Subquery(Steps.of(plan), new HashMap<>()));
+            expr.plan(), plan -> new Subquery(Steps.of(plan), new HashMap<>(), new HashMap<>()));
     Vector out = expr.type().newVector(arguments.count());
     for (int row = 0; row < arguments.count(); row++) {
       List<Expr.Literal> values = new ArrayList<>();
@@ -109,7 +119,7 @@ final class Run implements Scope {
       }
       Vector answer = subquery.answers.get(values);
       if (answer == null) {
-        answer = new Run(this, values).onlyValue(subquery.step, expr.type());
+        answer = answer(subquery, values, expr.type());
         long bytes = answer.byteSize() + arguments.byteSize() / arguments.count();
         if (values.isEmpty()
             || subquery.answers.size() < KEPT_ANSWERS && bytes <= KEPT_ANSWER_BYTES) {
@@ -120,6 +130,20 @@ final class Run implements Scope {
       Arguments.checkSize(out.byteSize());
     }
     return out;
+  }
+
+  private Vector answer(Subquery subquery, List<Expr.Literal> values, DataType type) {
+    IsochronException known = subquery.lastFailure.get(values);
+    if (known != null) {
+      throw known;
+    }
+    try {
+      return new Run(this, values).onlyValue(subquery.step, type);
+    } catch (IsochronException e) {
+      subquery.lastFailure.clear();
+      subquery.lastFailure.put(values, e);
+      throw e;
+    }
   }
 
   private Vector onlyValue(Step step, DataType type) {

@@ -41,7 +41,7 @@ final class Steps {
   }
 
   private static Step read(TableRead read) {
-    return new Step(read.describe(), List.of(), run -> Cursors.concat(run.open(read, Work.ALL)));
+    return new Step(read.describe(), List.of(), run -> run.open(read, Work.ALL));
   }
 
   private static Step inGateway(Plan plan) {

@@ -68,8 +68,32 @@ final class FakeCluster implements QueryContext {
     return first;
   }
 
+  /** The rows that a plan gives and then its error, if any, checked on many unlike engines. */
+  static List<String> agreedOutcome(History table, Plan plan) {
+    List<String> first = new FakeCluster(table, 0).outcome(plan);
+    for (long seed = 1; seed < 12; seed++) {
+      assertThat(new FakeCluster(table, seed).outcome(plan)).as("seed %d", seed).isEqualTo(first);
+    }
+    return first;
+  }
+
+  private List<String> outcome(Plan plan) {
+    List<String> lines = new ArrayList<>();
+    try {
+      run(plan, lines);
+    } catch (IsochronException e) {
+      lines.add(e.state().code() + " " + e.getMessage());
+    }
+    return lines;
+  }
+
   List<String> run(Plan plan) {
     List<String> lines = new ArrayList<>();
+    run(plan, lines);
+    return lines;
+  }
+
+  private void run(Plan plan, List<String> lines) {
     try {
       Query.prepare(plan)
           .run(this)
@@ -81,7 +105,6 @@ final class FakeCluster implements QueryContext {
     } finally {
       assertThat(openCursors).as("cursors left open").isZero();
     }
-    return lines;
   }
 
   /** The SQLSTATE with which a plan fails. */

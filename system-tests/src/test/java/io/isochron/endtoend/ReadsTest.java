@@ -3,9 +3,11 @@ package io.isochron.endtoend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,6 +103,34 @@ class ReadsTest extends OnCluster {
       assertThat(second.rows("CHECK TABLE versions AS OF DELTA " + delta))
           .hasSize(4)
           .allMatch(row -> row.contains("," + rows.size() + ",") && row.endsWith(",t"));
+    }
+  }
+
+  @Test
+  void aRowThatFailsHasTheSameEffectOnEveryEngine() throws SQLException {
+    first.run(
+        "CREATE TABLE spoiled (id BIGINT PRIMARY KEY, n BIGINT, t TEXT)",
+        "INSERT INTO spoiled SELECT i, i, i::text FROM generate_series(1, 40000) AS i",
+        "UPDATE spoiled SET t = 'row ' || id WHERE id > 30000 AND id % 7 = 0");
+    String numbers = "SELECT id FROM spoiled WHERE t::bigint > 0";
+
+    assertThat(first.rowsOfEveryEngine(numbers + " OFFSET 30000 LIMIT 1")).containsExactly("30001");
+    assertThat(
+            first.rowsOfEveryEngine(
+                "SELECT count(*) FROM spoiled WHERE 1 / (n - 5) >= 0 AND n > 39000"))
+        .containsExactly("1000");
+    for (String sql :
+        List.of(
+            numbers + " OFFSET 30000 LIMIT 2",
+            numbers,
+            "SELECT sum(t::bigint) FROM spoiled",
+            "SELECT id FROM spoiled ORDER BY t::bigint LIMIT 1")) {
+      Set<String> errors = new HashSet<>();
+      for (String engine : Client.ENGINES) {
+        second.run("SET engine = '" + engine + "'");
+        errors.add(second.refusal("22P02", sql).getMessage());
+      }
+      assertThat(errors).as(sql).hasSize(1);
     }
   }
 

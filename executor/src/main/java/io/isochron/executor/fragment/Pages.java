@@ -5,13 +5,12 @@ import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
+import io.isochron.core.bytes.Codec;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.packed.PackedBatch;
-import io.isochron.engine.fragment.Page;
-import io.isochron.engine.fragment.PageCursor;
-import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Rows as the bytes of a page: a packed batch whose column ids rise with the positions. */
 public final class Pages {
@@ -20,39 +19,42 @@ public final class Pages {
   /** Well within what a message may take. */
   private static final int MAX_BYTES = 48 << 20;
 
+  private static final Codec<Failure> FAILURE = Codec.of(Failure.class);
+
+  /** Some rows, and then perhaps the error of the next. */
+  record Content(Rows rows, @Nullable Failure failure) {}
+
   private Pages() {}
 
-  static byte[] encode(Rows rows) {
+  static byte[] encode(Failure failure) {
+    return encode(new Rows(0), failure);
+  }
+
+  static byte[] encode(Rows rows, @Nullable Failure failure) {
     if (rows.byteSize() > MAX_BYTES) {
       throw SqlState.LIMIT_EXCEEDED.error(
-          "one batch of results takes more than %d MB; select shorter values or fewer versions"
+          "one row, or the versions of one key, take more than %d MB; select shorter values or fewer versions"
               .formatted(MAX_BYTES >> 20));
     }
     ByteSink out = HEADER.begin((int) rows.byteSize() / 2);
+    out.writeByte(failure == null ? 0 : 1);
+    if (failure != null) {
+      FAILURE.write(failure, out);
+    }
     if (rows.count() > 0) {
       PackedBatch.pack(toBatch(rows), out);
     }
     return out.toArray();
   }
 
-  /** The rows of these pages. Calls {@code check} before it waits for each. */
-  public static RowCursor decode(PageCursor pages, Runnable check) {
-    RowCursor rows =
-        () -> {
-          while (true) {
-            check.run();
-            Page page = pages.next();
-            if (page == null) {
-              return null;
-            }
-            ByteSource in = HEADER.open(page.bytes());
-            if (in.remaining() > 0) {
-              Batch batch = PackedBatch.wrap(in).unpack();
-              return new Rows(batch.rows(), batch.vectors());
-            }
-          }
-        };
-    return rows.onClose(pages::close);
+  static Content decode(byte[] bytes) {
+    ByteSource in = HEADER.open(bytes);
+    Failure failure = in.readByte() == 0 ? null : FAILURE.read(in);
+    if (in.remaining() == 0) {
+      return new Content(new Rows(0), failure);
+    }
+    Batch batch = PackedBatch.wrap(in).unpack();
+    return new Content(new Rows(batch.rows(), batch.vectors()), failure);
   }
 
   /** The rows as a batch whose vectors are in the same order. */

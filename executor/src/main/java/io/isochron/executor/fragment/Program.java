@@ -23,6 +23,12 @@ public record Program(
   private static final Header HEADER = new Header('Q', "program", 1);
   private static final Codec<Program> CODEC = Codec.of(Program.class);
 
+  /** This program computing its columns in key order, and no more. */
+  public Program rowByRow() {
+    return new Program(
+        layout, changesAfter, conditions, new Work.Pass(work.computed(), Work.ALL), zone);
+  }
+
   /** The bytes for each shard. */
   public IntFunction<byte[]> encoder() {
     byte[] body = CODEC.encode(this);

@@ -3,6 +3,7 @@ package io.isochron.executor.fragment;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.Vector;
+import io.isochron.core.error.IsochronException;
 import io.isochron.engine.fragment.Page;
 import io.isochron.engine.fragment.PageCursor;
 import io.isochron.executor.eval.Evaluators;
@@ -36,33 +37,15 @@ final class ShardRun implements Scope {
   }
 
   PageCursor pages() {
-    return program.work() instanceof Work.Pass pass ? inKeyOrder(pass.limit()) : atTheEnd();
-  }
-
-  /** A page for each batch, even if no row passes, so that a scan always shows its progress. */
-  private PageCursor inKeyOrder(long limit) {
-    BatchCursor whole = new WholeKeys(batches);
-    return new PageCursor() {
-      private long left = limit;
-
-      @Override
-      public @Nullable Page next() {
-        Batch batch = left == 0 ? null : whole.next();
-        if (batch == null) {
-          return null;
-        }
-        Long after = program.changesAfter();
-        Rows rows = sieve.apply(reader.apply(after == null ? batch : NetChanges.of(batch, after)));
-        int count = (int) Math.min(left, rows.count());
-        left -= count;
-        return new Page(Pages.encode(rows.slice(0, count)), batch.keys().get(batch.rows() - 1));
-      }
-
-      @Override
-      public void close() {
-        batches.close();
-      }
-    };
+    if (!(program.work() instanceof Work.Pass pass)) {
+      return atTheEnd();
+    }
+    Long after = program.changesAfter();
+    return new KeyOrderPages(
+        batches,
+        after == null ? reader : reader.compose(batch -> NetChanges.of(batch, after)),
+        sieve,
+        pass.limit());
   }
 
   private PageCursor atTheEnd() {
@@ -73,10 +56,17 @@ final class ShardRun implements Scope {
         };
     RowCursor results = program.work().over(read.map(sieve), evaluators, new Memory(MEMORY_BYTES));
     return new PageCursor() {
+      private boolean failed;
+
       @Override
       public @Nullable Page next() {
-        Rows rows = results.next();
-        return rows == null ? null : new Page(Pages.encode(rows), null);
+        try {
+          Rows rows = failed ? null : results.next();
+          return rows == null ? null : new Page(Pages.encode(rows, null), null);
+        } catch (IsochronException e) {
+          failed = true;
+          return new Page(Pages.encode(Failure.of(e, null)), null);
+        }
       }
 
       @Override

@@ -11,6 +11,7 @@ import io.isochron.executor.rows.Cursors;
 import io.isochron.executor.rows.Memory;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -21,6 +22,16 @@ public sealed interface Work {
 
   /** The columns that are computed from each row. */
   List<Expr> columns();
+
+  /** Everything that is computed from each row, the keys of a sort included. */
+  default List<Expr> computed() {
+    List<Expr> all = new ArrayList<>(columns());
+    if (this instanceof Top top) {
+      top.order.forEach(
+          key -> all.add(ExprTrees.mapInputs(key.value(), it -> top.columns.get(it.index()))));
+    }
+    return all;
+  }
 
   /** The same work with each expression over the scan's columns replaced. */
   Work mapColumns(UnaryOperator<Expr> f);

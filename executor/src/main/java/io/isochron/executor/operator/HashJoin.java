@@ -1,6 +1,7 @@
 package io.isochron.executor.operator;
 
 import io.isochron.core.batch.Vector;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.eval.Evaluators;
 import io.isochron.executor.plan.Expr;
@@ -10,6 +11,7 @@ import io.isochron.executor.plan.Plan;
 import io.isochron.executor.rows.Cursors;
 import io.isochron.executor.rows.Memory;
 import io.isochron.executor.rows.RowCursor;
+import io.isochron.executor.rows.RowErrors;
 import io.isochron.executor.rows.Rows;
 import io.isochron.executor.rows.Selection;
 import java.util.BitSet;
@@ -56,10 +58,13 @@ public final class HashJoin implements RowCursor {
   private final JoinTable table;
   private final long widestHeld;
   private final BitSet heldMatched = new BitSet();
-  private final UnaryOperator<Rows> streamedKeys;
+
   private final Narrowing residualInputs;
   private final @Nullable Function<Rows, Selection> residual;
+
+  /** Its columns, and then its keys. */
   private final RowCursor streamed;
+
   private final Runnable check;
 
   // The streamed batch in hand: each row's next candidate, and whether it has matched.
@@ -72,6 +77,9 @@ public final class HashJoin implements RowCursor {
 
   private boolean streamEnded;
   private int nextHeld;
+
+  /** The error of a pair, to be raised once the rows before it are given. */
+  private @Nullable IsochronException failure;
 
   private HashJoin(
       Plan.Join join,
@@ -94,13 +102,14 @@ public final class HashJoin implements RowCursor {
             evaluators,
             share);
     widestHeld = table.rows().widestRow();
-    streamedKeys = evaluators.projection(holdsLeft ? condition.rightKeys() : condition.leftKeys());
+    UnaryOperator<Rows> streamedKeys =
+        evaluators.projection(holdsLeft ? condition.rightKeys() : condition.leftKeys());
     residualInputs = new Narrowing(condition.residual());
     residual =
         condition.residual().isEmpty()
             ? null
             : evaluators.matcher(ExprTrees.map(condition.residual(), residualInputs::apply));
-    streamed = inputs.larger();
+    streamed = inputs.larger().map(rows -> rows.beside(streamedKeys.apply(rows)));
     streamEnded = table.size() == 0 && streamedAlone == Alone.NEVER;
     this.check = check;
   }
@@ -127,7 +136,9 @@ public final class HashJoin implements RowCursor {
   public @Nullable Rows next() {
     while (!streamEnded) {
       check.run();
-      if (row == batch.count()) {
+      if (failure != null) {
+        throw failure;
+      } else if (row == batch.count()) {
         nextBatch();
       } else {
         Rows rows = joinSome();
@@ -143,8 +154,8 @@ public final class HashJoin implements RowCursor {
     Rows rows = streamed.next();
     streamEnded = rows == null;
     if (rows != null) {
-      batch = rows;
-      candidates = table.firstMatches(streamedKeys.apply(rows));
+      batch = rows.columnRange(0, streamedTypes.size());
+      candidates = table.firstMatches(rows.columnRange(batch.width(), rows.width()));
       matched = new boolean[rows.count()];
       pairsAtOnce = Rows.perBatch(widestHeld + rows.widestRow());
       row = 0;
@@ -154,18 +165,14 @@ public final class HashJoin implements RowCursor {
   private Rows joinSome() {
     int firstRow = row;
     Pairs tried = candidatePairs();
-    Selection passed =
-        residual == null ? new Selection(tried.count) : residual.apply(residualColumns(tried));
+    Selection passed = residual == null ? new Selection(tried.count) : passing(tried, residual);
     Pairs out = new Pairs(passed.size() + row - firstRow);
     int next = 0;
     // The last row may have more candidates to come; only those before it are finished.
     for (int streamedRow = firstRow; streamedRow <= row; streamedRow++) {
       for (; next < passed.size() && tried.streamed[passed.get(next)] == streamedRow; next++) {
         int heldRow = tried.held[passed.get(next)];
-        matched[streamedRow] = true;
-        if (heldAlone != Alone.NEVER) {
-          heldMatched.set(heldRow);
-        }
+        markMatched(streamedRow, heldRow);
         if (givesPairs) {
           out.add(streamedRow, heldRow);
         }
@@ -177,15 +184,61 @@ public final class HashJoin implements RowCursor {
     return output(batch, out);
   }
 
+  private Selection passing(Pairs tried, Function<Rows, Selection> test) {
+    Rows columns = residualColumns(tried);
+    try {
+      return test.apply(columns);
+    } catch (IsochronException e) {
+      if (!RowErrors.include(e)) {
+        throw e;
+      }
+      return new Selection(tried.count)
+          .keep(
+              pair ->
+                  failure == null
+                      && passesAlone(tried, pair, () -> test.apply(columns.slice(pair, pair + 1))));
+    }
+  }
+
+  /**
+   * Tries a pair only if it would be tried in batches of one. Ends the join at a pair that fails.
+   */
+  private boolean passesAlone(Pairs tried, int pair, Supplier<Selection> test) {
+    int streamedRow = tried.streamed[pair];
+    if (isKnown(streamedRow, tried.held[pair])) {
+      return false;
+    }
+    try {
+      if (test.get().size() == 0) {
+        return false;
+      }
+    } catch (IsochronException e) {
+      failure = e;
+      row = streamedRow;
+      return false;
+    }
+    markMatched(streamedRow, tried.held[pair]);
+    return true;
+  }
+
+  /** Whether a pair can tell a semi or anti join nothing new. */
+  private boolean isKnown(int streamedRow, int heldRow) {
+    return !givesPairs && (holdsLeft ? heldMatched.get(heldRow) : matched[streamedRow]);
+  }
+
+  private void markMatched(int streamedRow, int heldRow) {
+    matched[streamedRow] = true;
+    if (heldAlone != Alone.NEVER) {
+      heldMatched.set(heldRow);
+    }
+  }
+
   /** The next pairs with equal keys, less those that can tell a semi or anti join nothing new. */
   private Pairs candidatePairs() {
     Pairs pairs = new Pairs(pairsAtOnce);
     while (row < batch.count() && pairs.count < pairsAtOnce) {
       int candidate = candidates[row];
-      boolean known =
-          !givesPairs
-              && candidate != JoinTable.END
-              && (holdsLeft ? heldMatched.get(candidate) : matched[row]);
+      boolean known = candidate != JoinTable.END && isKnown(row, candidate);
       // Without a residual, the held rows of one key all match at once.
       if (candidate == JoinTable.END || known && (!holdsLeft || residual == null && startsChain)) {
         row++;

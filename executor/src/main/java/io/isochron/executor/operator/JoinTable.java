@@ -8,6 +8,7 @@ import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.rows.KeyTable;
 import io.isochron.executor.rows.Memory;
 import io.isochron.executor.rows.RowBuffer;
+import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -38,14 +39,16 @@ final class JoinTable {
     UnaryOperator<Rows> keyValues = evaluators.projection(keyExprs);
     RowBuffer buffer = new RowBuffer(types, share, 2 * Integer.BYTES);
     nextOfKey = new int[batches.stream().mapToInt(Rows::count).sum()];
-    while (!batches.isEmpty()) {
-      Rows batch = batches.remove();
-      long before = keys.byteSize();
-      System.arraycopy(
-          keys.add(keyValues.apply(batch)), 0, nextOfKey, buffer.count(), batch.count());
-      share.add(keys.byteSize() - before);
-      buffer.add(batch);
-    }
+    RowCursor taken = batches::poll;
+    taken
+        .map(batch -> keyValues.apply(batch).beside(batch))
+        .drain(
+            keyed -> {
+              long before = keys.byteSize();
+              System.arraycopy(keys.add(keyed), 0, nextOfKey, buffer.count(), keyed.count());
+              share.add(keys.byteSize() - before);
+              buffer.add(keyed.columnRange(keyExprs.size(), keyed.width()));
+            });
     buffer.add(Rows.ofNulls(types));
     rows = buffer.rows();
 

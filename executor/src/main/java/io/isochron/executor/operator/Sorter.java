@@ -62,7 +62,7 @@ public final class Sorter {
       Evaluators evaluators,
       Memory memory) {
     Sorter sorter = new Sorter(types, keys, wanted, evaluators, memory);
-    input.drain(sorter::add);
+    input.map(rows -> sorter.keyValues.apply(rows).beside(rows)).drain(sorter::add);
     Rows rows = sorter.buffer.rows();
     return Cursors.inOrder(
             rows.columnRange(keys.size(), rows.width()),
@@ -71,8 +71,7 @@ public final class Sorter {
         .onClose(sorter.share::close);
   }
 
-  private void add(Rows input) {
-    Rows rows = keyValues.apply(input).beside(input);
+  private void add(Rows rows) {
     Rows last = threshold;
     buffer.add(
         last == null

@@ -17,7 +17,6 @@ import io.isochron.executor.rows.Rows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -55,14 +54,15 @@ public final class Windows {
         sections.stream()
             .map(it -> new RowBuffer(ExprTrees.types(it), share, Integer.BYTES))
             .toList();
-    List<UnaryOperator<Rows>> projections = sections.stream().map(evaluators::projection).toList();
-    sorted.drain(
-        rows -> {
-          check.run();
-          for (int i = 0; i < buffers.size(); i++) {
-            buffers.get(i).add(projections.get(i).apply(rows));
-          }
-        });
+    sorted
+        .map(evaluators.projection(sections.stream().flatMap(List::stream).toList()))
+        .drain(
+            rows -> {
+              check.run();
+              for (int i = 0, from = 0; i < buffers.size(); from += sections.get(i++).size()) {
+                buffers.get(i).add(rows.columnRange(from, from + sections.get(i).size()));
+              }
+            });
 
     Rows rows = buffers.getFirst().rows();
     Rows keyValues = buffers.get(1).rows();

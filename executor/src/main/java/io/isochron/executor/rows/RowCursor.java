@@ -36,19 +36,12 @@ public interface RowCursor extends AutoCloseable {
     };
   }
 
-  /** This stream with each batch transformed, less those that come out empty. */
+  /**
+   * This stream with each batch transformed, less those that come out empty. The transform treats
+   * each row by itself, so that an error can be put in its row's place; see {@link RowErrors}.
+   */
   default RowCursor map(UnaryOperator<Rows> transform) {
-    RowCursor mapped =
-        () -> {
-          for (Rows rows = next(); rows != null; rows = next()) {
-            Rows transformed = transform.apply(rows);
-            if (transformed.count() > 0) {
-              return transformed;
-            }
-          }
-          return null;
-        };
-    return mapped.onClose(this::close);
+    return RowErrors.map(this, transform).onClose(this::close);
   }
 
   /** This stream, running {@code action} when it is first closed. */

@@ -4,14 +4,12 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.batch.Vector;
-import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.engine.Scan;
 import io.isochron.executor.context.OpenTable;
 import io.isochron.executor.context.QueryContext;
 import io.isochron.executor.eval.Evaluators;
 import io.isochron.executor.fragment.Layout;
-import io.isochron.executor.fragment.Pages;
 import io.isochron.executor.fragment.Program;
 import io.isochron.executor.fragment.Work;
 import io.isochron.executor.plan.Expr;
@@ -26,7 +24,6 @@ import io.isochron.executor.rows.Selection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -84,19 +81,21 @@ public final class TableRead {
    * Starts the read. Gives the results of the work on each part of the table, in a fixed order.
    *
    * @param limit replaces the work's own, if it has one
+   * @param byKey whether to merge the parts by their first column, which is then the key
    */
-  public List<RowCursor> open(
-      QueryContext context, Evaluators evaluators, Memory memory, long limit) {
+  public RowCursor open(
+      QueryContext context, Evaluators evaluators, Memory memory, long limit, boolean byKey) {
     Work limited = work.limitedTo(limit);
     OpenTable open = context.open(table, arguments(evaluators));
     if (lookup == null) {
-      return scan(open, limited, context, evaluators);
+      ShardScans scans = scans(open, limited, context, evaluators);
+      return scans == null ? () -> null : byKey ? scans.inKeyOrder() : scans.inTurn();
     }
     RowCursor rows =
         lookup
             .open(open, evaluators, context::checkCancelled)
             .map(evaluators.sieve(conditions, limited.columns()));
-    return List.of(limited.over(rows, evaluators, memory));
+    return limited.over(rows, evaluators, memory);
   }
 
   private long[] arguments(Evaluators evaluators) {
@@ -112,11 +111,12 @@ public final class TableRead {
     return arguments;
   }
 
-  private List<RowCursor> scan(
+  /** Null if no row can pass. */
+  private @Nullable ShardScans scans(
       OpenTable open, Work limited, QueryContext context, Evaluators evaluators) {
     Ranges ranges = new Ranges(restrictions, layout, evaluators);
     if (ranges.isEmpty()) {
-      return List.of();
+      return null;
     }
     boolean changes = table.period() == TableRef.Period.CHANGES;
     boolean ordered = limited instanceof Work.Pass;
@@ -130,32 +130,20 @@ public final class TableRead {
             ranges.keys(),
             changes ? List.of() : ranges.bounds(), // A net change needs every version of its key.
             ordered);
-    IntFunction<byte[]> programs =
+    Program program =
         new Program(
-                layout,
-                changes ? open.first() : null,
-                ExprTrees.map(conditions, it -> bind(it, evaluators)),
-                limited.map(it -> bind(it, evaluators)),
-                context.timeZone().getId())
-            .encoder();
+            layout,
+            changes ? open.first() : null,
+            ExprTrees.map(conditions, it -> bind(it, evaluators)),
+            limited.map(it -> bind(it, evaluators)),
+            context.timeZone().getId());
 
     Selection shards = shards(evaluators);
     if (ranges.isOneKey()) {
       int only = Shards.of(scan.keys().from());
       shards.keep(position -> shards.get(position) == only);
     }
-    List<RowCursor> parts = new ArrayList<>();
-    try {
-      for (int position = 0; position < shards.size(); position++) {
-        int shard = shards.get(position);
-        parts.add(
-            Pages.decode(open.scan(shard, scan, programs.apply(shard)), context::checkCancelled));
-      }
-    } catch (IsochronException e) {
-      parts.forEach(RowCursor::close);
-      throw e;
-    }
-    return parts;
+    return new ShardScans(open, scan, program, shards, context::checkCancelled);
   }
 
   /** Replaces what only the gateway knows with its value. */

@@ -1,0 +1,100 @@
+package io.isochron.executor.fragment;
+
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.error.IsochronException;
+import io.isochron.engine.fragment.Page;
+import io.isochron.engine.fragment.PageCursor;
+import io.isochron.executor.rows.RowCursor;
+import io.isochron.executor.rows.RowErrors;
+import io.isochron.executor.rows.Rows;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pages of an ordered scan: one for each batch, even if no row passes, so that the scan always
+ * shows its progress. A batch that fails is tried again in halves, down to one key.
+ */
+final class KeyOrderPages implements PageCursor {
+  private final BatchCursor batches;
+  private final BatchCursor whole;
+  private final Function<Batch, Rows> reader;
+  private final UnaryOperator<Rows> compute;
+  private final Deque<Batch> halves = new ArrayDeque<>();
+  private long left;
+
+  KeyOrderPages(
+      BatchCursor batches, Function<Batch, Rows> reader, UnaryOperator<Rows> compute, long limit) {
+    this.batches = batches;
+    this.reader = reader;
+    this.compute = compute;
+    whole = new WholeKeys(batches);
+    left = limit;
+  }
+
+  @Override
+  public @Nullable Page next() {
+    while (left > 0) {
+      Batch batch = halves.isEmpty() ? whole.next() : halves.pop();
+      if (batch == null) {
+        break;
+      }
+      byte[] lastKey = batch.keys().get(batch.rows() - 1);
+      try {
+        Rows rows = compute.apply(reader.apply(batch));
+        int count = (int) Math.min(left, rows.count());
+        Page page = new Page(Pages.encode(rows.slice(0, count), null), lastKey);
+        left -= count;
+        return page;
+      } catch (IsochronException e) {
+        int cut = cut(batch.keys());
+        if (!RowErrors.include(e)) {
+          throw e;
+        } else if (cut == 0) {
+          return ofOneKey(batch, lastKey);
+        }
+        halves.push(batch.slice(cut, batch.rows()));
+        halves.push(batch.slice(0, cut));
+      }
+    }
+    return null;
+  }
+
+  /** Where a key begins near the middle, or 0 if there is only one. */
+  private static int cut(BytesVector keys) {
+    int middle = keys.lowerBound(keys.get(keys.size() / 2));
+    return middle > 0 ? middle : keys.lowerBound(keys.get(keys.size() - 1));
+  }
+
+  /** The versions of a key up to the first that fails. */
+  private Page ofOneKey(Batch versions, byte[] key) {
+    List<Batch> passed = new ArrayList<>();
+    Failure failure = null;
+    try {
+      RowCursor.of(reader.apply(versions))
+          .map(compute)
+          .drain(rows -> passed.add(Pages.toBatch(rows)));
+    } catch (IsochronException e) {
+      failure = Failure.of(e, key);
+    }
+    Batch all = Batch.concat(passed);
+    left = failure == null ? left - all.rows() : 0;
+    try {
+      return new Page(Pages.encode(new Rows(all.rows(), all.vectors()), failure), key);
+    } catch (IsochronException tooLarge) {
+      left = 0;
+      return new Page(Pages.encode(Failure.of(tooLarge, key)), key);
+    }
+  }
+
+  @Override
+  public void close() {
+    batches.close();
+  }
+}
