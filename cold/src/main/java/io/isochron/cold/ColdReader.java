@@ -12,7 +12,6 @@ import io.isochron.core.batch.StoredRow;
 import io.isochron.engine.Scan;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -35,16 +34,22 @@ public final class ColdReader {
    * The row groups that may hold versions for a scan, by key and then by SYS_FROM. They have the
    * scan's columns, and the caller picks the rows.
    *
-   * @param aheadBytes how much more to fetch with each request, unless the keys have an end
+   * @param aheadBytes how much more to fetch with each request, where most groups are wanted
    */
   public BatchCursor scan(List<ColdFile> files, Scan scan, int aheadBytes) {
-    int ahead = scan.keys().to() == null ? aheadBytes : 0;
     return BatchCursor.chain(
         files.stream()
             .filter(file -> mayHold(file, scan.keys(), scan.last()))
-            .<Supplier<BatchCursor>>map(
-                file -> () -> groups(open(file), it -> mayHold(it, scan), scan.columns(), ahead))
+            .<Supplier<BatchCursor>>map(file -> () -> scan(open(file), scan, aheadBytes))
             .toList());
+  }
+
+  private static BatchCursor scan(GroupReader reader, Scan scan, int aheadBytes) {
+    List<FileIndex.Group> wanted =
+        (scan.changedOnly() ? reader.changedGroups(scan.first(), scan.last()) : reader.groups())
+            .stream().filter(group -> mayHold(group, scan)).toList();
+    boolean dense = 2 * wanted.size() > reader.groups().size();
+    return groups(reader, wanted, scan.columns(), dense ? aheadBytes : 0);
   }
 
   /** Every version with every column, after checking each byte of each file as it is stored now. */
@@ -53,11 +58,16 @@ public final class ColdReader {
         files.stream().<Supplier<BatchCursor>>map(file -> () -> readBack(file)).toList());
   }
 
+  /** Checks each byte of a file as it is stored now. */
+  public void verify(ColdFile file) {
+    new Extents(store, file).fetchWhole();
+  }
+
   private BatchCursor readBack(ColdFile file) {
     Extents extents = new Extents(store, file);
     extents.fetchWhole();
     GroupReader reader = new GroupReader(extents, FileIndex.decode(extents.read(file.index(), 0)));
-    return groups(reader, _ -> true, ColumnIds.union(LIVES, reader.valueIds()), 0);
+    return groups(reader, reader.groups(), ColumnIds.union(LIVES, reader.valueIds()), 0);
   }
 
   /**
@@ -119,8 +129,8 @@ public final class ColdReader {
   }
 
   private static BatchCursor groups(
-      GroupReader reader, Predicate<FileIndex.Group> wanted, int[] ids, int aheadBytes) {
-    Iterator<FileIndex.Group> rest = reader.groups().stream().filter(wanted).iterator();
+      GroupReader reader, List<FileIndex.Group> wanted, int[] ids, int aheadBytes) {
+    Iterator<FileIndex.Group> rest = wanted.iterator();
     return () -> rest.hasNext() ? reader.read(rest.next(), ids, aheadBytes) : null;
   }
 

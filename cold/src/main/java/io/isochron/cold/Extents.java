@@ -2,6 +2,7 @@ package io.isochron.cold;
 
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.cold.store.ColdStore;
+import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.bytes.Hash;
@@ -26,6 +27,12 @@ final class Extents {
     CRC32 crc = new CRC32();
     crc.update(bytes, from, length);
     return (int) crc.getValue();
+  }
+
+  /** The bytes of a file in the making, from an offset to its end so far. */
+  static ColdFile.Extent since(int offset, ByteSink file) {
+    int length = file.size() - offset;
+    return new ColdFile.Extent(offset, length, checksum(file.array(), offset, length));
   }
 
   /** An extent's bytes. If they have to be fetched, so is all up to {@code aheadTo}. */

@@ -17,12 +17,15 @@ import java.util.LongSummaryStatistics;
 
 /** One cold file, built in memory a row group at a time. */
 final class FileBuilder {
+  /** Compressing is the largest cost of a move, and the usual level 3 saves few bytes more. */
+  private static final int ZSTD_LEVEL = 1;
 
   private final List<Field> fields;
   private final Schema schema;
   private final ParquetMetadata metadata;
   private final List<FileIndex.Group> groups = new ArrayList<>();
-  private final ZstdCompressor zstd = ZstdCompressor.create();
+  private final DeltaIndex deltas = new DeltaIndex();
+  private final ZstdCompressor zstd = ZstdCompressor.create(ZSTD_LEVEL);
   private final ByteSink file = new ByteSink();
   private final ByteSink plain = new ByteSink();
   private final ByteSink packed = new ByteSink();
@@ -50,6 +53,8 @@ final class FileBuilder {
       plainBytes[place] = plain.size();
     }
 
+    deltas.add(groups.size(), versions.longs(ColumnIds.SYS_FROM));
+    deltas.add(groups.size(), versions.longs(ColumnIds.SYS_TO));
     groups.add(
         new FileIndex.Group(
             versions.rows(),
@@ -63,10 +68,10 @@ final class FileBuilder {
 
   /** Ends a file of at least one group, and stores it. */
   ColdFile finish(ColdStore store, String name, int shard) {
-    byte[] index = new FileIndex(fields, schema.keyIds().size(), groups).encode();
-    ColdFile.Extent place =
-        new ColdFile.Extent(file.size(), index.length, Extents.checksum(index, 0, index.length));
-    file.write(index);
+    List<DeltaIndex.Page> deltaPages = deltas.write(file);
+    int indexAt = file.size();
+    file.write(new FileIndex(fields, schema.keyIds().size(), groups, deltaPages).encode());
+    ColdFile.Extent place = Extents.since(indexAt, file);
     metadata.writeFooter(file);
     store.put(name, file.array(), file.size());
     return new ColdFile(

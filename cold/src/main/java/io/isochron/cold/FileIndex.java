@@ -14,7 +14,8 @@ import java.util.List;
  *
  * @param keyFields how many fields make the key
  */
-record FileIndex(List<Field> fields, int keyFields, List<Group> groups) {
+record FileIndex(
+    List<Field> fields, int keyFields, List<Group> groups, List<DeltaIndex.Page> deltas) {
   private static final String KIND = "ISOCCOLD";
   private static final int VERSION = 1;
   private static final Codec<FileIndex> CODEC = Codec.of(FileIndex.class);

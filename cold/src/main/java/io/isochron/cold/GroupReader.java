@@ -30,6 +30,13 @@ final class GroupReader {
     return index.groups();
   }
 
+  /** The groups with a version that began or ended after one delta, up to another. */
+  List<FileIndex.Group> changedGroups(long after, long through) {
+    return DeltaIndex.changedGroups(index.deltas(), extents, after, through).stream()
+        .mapToObj(index.groups()::get)
+        .toList();
+  }
+
   /** The ids of the file's columns outside the key. */
   int[] valueIds() {
     return index.fields().stream().skip(index.firstValuePlace()).mapToInt(Field::id).toArray();

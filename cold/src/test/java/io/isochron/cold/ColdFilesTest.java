@@ -26,6 +26,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -217,5 +218,29 @@ class ColdFilesTest {
     assertThat(catchThrowableOfType(IsochronException.class, read::run))
         .extracting(IsochronException::state)
         .isEqualTo(SqlState.DAMAGED);
+  }
+
+  @Test
+  void theChangesOfOneDeltaAreReadFromTheGroupsThatHaveThem() {
+    int rows = 25 * Batch.ROWS;
+    // Every group has deltas from the whole span, so the least and greatest tell nothing.
+    long[] from = LongStream.range(0, rows).map(row -> 2 * (row * 7919 % rows) + 1).toArray();
+    long[] to = LongStream.of(from).map(delta -> delta + 1).toArray();
+    Batch versions =
+        versions(rows, 1, 1)
+            .with(ColumnIds.SYS_FROM, new LongVector(from, rows))
+            .with(ColumnIds.SYS_TO, new LongVector(to, rows));
+    List<ColdFile> files = write(versions, ColdWriter.FILE_BYTES);
+    ColdReader reader = new ColdReader(store);
+
+    for (int row : new int[] {0, 4095, 4096, 50_001, rows - 1}) {
+      for (long delta : new long[] {from[row], to[row]}) {
+        long before = disk.bytesRead();
+        int first = row / Batch.ROWS * Batch.ROWS;
+        assertThat(lines(reader.scan(files, EVERYTHING.over(delta - 1, delta, true), 1 << 20)))
+            .isEqualTo(lines(BatchCursor.of(List.of(versions.slice(first, first + Batch.ROWS)))));
+        assertThat(disk.bytesRead() - before).isLessThan(disk.usedBytes() / 15);
+      }
+    }
   }
 }

@@ -51,6 +51,11 @@ public record Scan(
     return new Scan(first, last, changedOnly, columns, range, bounds, ordered);
   }
 
+  /** This scan of other deltas. */
+  public Scan over(long from, long to, boolean onlyChanged) {
+    return new Scan(from, to, onlyChanged, columns, keys, bounds, ordered);
+  }
+
   public Scan withColumns(int[] ids) {
     return new Scan(first, last, changedOnly, ids, keys, bounds, ordered);
   }

@@ -15,6 +15,7 @@ import io.isochron.rpc.Network;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +32,7 @@ public final class Archiver {
   /** A long move is recorded in steps of about this many changes, so a crash loses only one. */
   private static final long STEP_ROWS = 50_000_000;
 
-  private static final int STEP_DELTAS = 4096;
+  private static final int DELTAS_A_CALL = 4096;
 
   /**
    * How hard a move may work.
@@ -92,15 +93,29 @@ public final class Archiver {
   }
 
   private long stepEnd(Table table, long after, long horizon) {
+    return stepEnd(
+        table,
+        after,
+        horizon,
+        from ->
+            catalog.deltas(
+                from,
+                (int) Math.min(DELTAS_A_CALL, horizon - from),
+                peers.scheduler().deadline(CATALOG_PATIENCE)));
+  }
+
+  /** The first delta by which a step's rows have changed, or else the horizon. */
+  static long stepEnd(
+      Table table, long after, long horizon, LongFunction<List<DeltaRecord>> someDeltasAfter) {
     long rows = 0;
-    for (DeltaRecord delta :
-        catalog.deltas(
-            after,
-            (int) Math.min(STEP_DELTAS, horizon - after),
-            peers.scheduler().deadline(CATALOG_PATIENCE))) {
-      rows += delta.tables().contains(table.name()) ? delta.rowCount() : 0;
-      if (rows >= STEP_ROWS) {
-        return delta.delta();
+    for (long seen = Math.max(after, table.createdAt());
+        seen < Math.min(horizon, table.lastDelta()); ) {
+      for (DeltaRecord delta : someDeltasAfter.apply(seen)) {
+        seen = delta.delta();
+        rows += delta.tables().contains(table.name()) ? delta.rowCount() : 0;
+        if (rows >= STEP_ROWS) {
+          return seen;
+        }
       }
     }
     return horizon;

@@ -7,6 +7,7 @@ import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.coordinator.read.Reads;
+import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.bytes.Codec;
@@ -156,7 +157,7 @@ final class Move {
             true,
             columns,
             KeyRange.ALL,
-            List.of(),
+            List.of(new Scan.LongBound(ColumnIds.SYS_TO, first + 1, through)),
             program instanceof Program.Export);
     try (PageCursor pages = new ShardScan(peers, route, scan, program)) {
       return requireNonNull(pages.next()).bytes();

@@ -4,6 +4,7 @@ import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
+import io.isochron.engine.Lives;
 import io.isochron.engine.Scan;
 import io.isochron.engine.columns.Layout;
 import io.isochron.engine.columns.Lookup;
@@ -11,9 +12,18 @@ import io.isochron.engine.columns.Run;
 import io.isochron.engine.columns.Versions;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /** Parts that never change, of which a newer one overrides an older one key by key. */
 final class PartLayout implements Layout<Part> {
+  /** After this many deltas, a merge of all parts costs each of them little. */
+  private static final int MANY_DELTAS = 32;
+
+  /** It is then due once the newer rows are one in this many of the oldest part's. */
+  private static final int NEWER_SHARE = 8;
+
+  private final AtomicLong deltasSinceAllMerged = new AtomicLong();
 
   @Override
   public Part piece(Run run) {
@@ -22,16 +32,23 @@ final class PartLayout implements Layout<Part> {
 
   @Override
   public Apply<Part> apply(long delta, List<Part> parts) {
+    deltasSinceAllMerged.incrementAndGet();
     return changes -> Part.rowsOf(delta, changes);
   }
 
   @Override
   public List<BatchCursor> scan(List<Part> parts, Scan scan) {
     List<Part> begun = begunBy(parts, scan.last());
-    return List.of(
-        scan.ordered()
-            ? new MergedVersions(begun, scan).map(versions -> wanted(versions, scan))
-            : new Sweep(begun, scan));
+    if (!scan.ordered()) {
+      return List.of(Sweep.ofAll(begun, scan));
+    }
+    if (scan.changedOnly() || Lives.of(scan).firstFrom() > 1) {
+      // Few of the rows may be wanted, so they are picked before the merge and not after it.
+      return IntStream.range(0, begun.size())
+          .<BatchCursor>mapToObj(part -> Sweep.ofOldest(begun.subList(part, begun.size()), scan))
+          .toList();
+    }
+    return List.of(new MergedVersions(begun, scan).map(versions -> wanted(versions, scan)));
   }
 
   private static Batch wanted(Batch versions, Scan scan) {
@@ -65,15 +82,22 @@ final class PartLayout implements Layout<Part> {
     return parts.stream().filter(part -> part.run().firstDelta() <= delta).toList();
   }
 
-  /** Merging all once the newer rows outnumber the oldest bounds the replaced rows in any read. */
+  /**
+   * Merging all bounds the replaced rows in any read. A few large deltas put it off until their
+   * rows outnumber the oldest part's, or merges would cost more than the applies.
+   */
   @Override
   public List<Part> overdue(List<Part> parts) {
     long newer = parts.stream().skip(1).mapToLong(Part::weight).sum();
-    return newer > 0 && newer >= parts.getFirst().weight() ? parts : List.of();
+    int share = deltasSinceAllMerged.get() >= MANY_DELTAS ? NEWER_SHARE : 1;
+    return newer > 0 && newer * share >= parts.getFirst().weight() ? parts : List.of();
   }
 
   @Override
   public BatchCursor merge(List<Part> parts, Scan everything, boolean oldest) {
+    if (oldest) {
+      deltasSinceAllMerged.set(0);
+    }
     BatchCursor versions = new MergedVersions(parts, everything);
     // With nothing older to end, deletes and SINCE have done their work.
     return oldest ? versions.map(batch -> withoutDeletes(batch.without(Part.SINCE))) : versions;

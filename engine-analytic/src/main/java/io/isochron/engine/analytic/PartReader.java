@@ -74,15 +74,17 @@ final class PartReader {
     return to == chunk().rows();
   }
 
-  /** What a scan asks for of the chunk, if anything. Moves on to the next chunk. */
-  @Nullable Batch finishChunk(Scan scan) {
-    Batch batch = Versions.mayMatter(chunk(), scan) ? Versions.read(chunk(), scan, sysTo) : null;
+  /** What a scan asks for of the chunk, if anything, once all its keys have been matched. */
+  @Nullable Batch read(Scan scan) {
+    return Versions.mayMatter(chunk(), scan) ? Versions.read(chunk(), scan, sysTo) : null;
+  }
+
+  void nextChunk() {
     index++;
     chunk = null;
     keyNumbers = null;
     since = null;
     sysTo = null;
     to = 0;
-    return batch;
   }
 }

@@ -21,7 +21,9 @@ final class History {
   }
 
   private static @Nullable Batch read(Chunk chunk, Scan scan) {
-    return Versions.mayMatter(chunk, scan)
+    ChunkSummary lives = chunk.summary();
+    boolean unchanged = lives.sysFrom().max() <= scan.first() && lives.sysTo().min() > scan.last();
+    return !(unchanged && scan.changedOnly()) && Versions.mayMatter(chunk, scan)
         ? Versions.read(chunk, scan, chunk.longs(ColumnIds.SYS_TO))
         : null;
   }

@@ -4,6 +4,7 @@ import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
+import io.isochron.engine.Lives;
 import io.isochron.engine.Scan;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +13,16 @@ import org.jspecify.annotations.Nullable;
 public final class Versions {
   private static final long[] NO_BITS = new long[0];
 
+  private static final Batch NO_ROWS = new Batch(0, new int[0], new Vector[0]);
+
   private Versions() {}
 
   /** Whether a chunk may hold anything for a scan, judged without reading its columns. */
   public static boolean mayMatter(Chunk chunk, Scan scan) {
-    return chunk.summary().mayBeValid(scan.first(), scan.last()) && chunk.mayPass(scan.bounds());
+    Lives lives = Lives.of(scan);
+    return chunk.summary().mayBeValid(scan.first(), scan.last())
+        && chunk.summary().sysFrom().meets(new Span(lives.firstFrom(), lives.lastFrom()))
+        && chunk.mayPass(scan.bounds());
   }
 
   /**
@@ -34,19 +40,28 @@ public final class Versions {
   }
 
   private static Batch read(Chunk chunk, Scan scan, long[] gone, long @Nullable [] sysTo) {
+    Lives lives = Lives.of(scan);
+    Span begins = chunk.summary().sysFrom();
+    if (sysTo == null
+        && (lives.endedOnly() || scan.changedOnly() && begins.max() <= scan.first())) {
+      return NO_ROWS;
+    }
     byte[] end = scan.keys().to();
     int from = chunk.lowerBound(scan.keys().from());
     int to = end == null ? chunk.rows() : chunk.lowerBound(end);
     int[] rows = new int[Math.max(0, to - from)];
     int count = rowsExcept(gone, from, to, rows);
-    Span begins = chunk.summary().sysFrom();
     // Most chunks began wholly before the scan, and then it does not matter when.
-    boolean begun = begins.min() > 0 && begins.max() <= scan.first();
-    if (!begun || sysTo != null || scan.changedOnly()) {
-      count = keepWanted(scan, begun ? null : chunk.longs(ColumnIds.SYS_FROM), sysTo, rows, count);
+    boolean begun =
+        begins.min() >= lives.firstFrom()
+            && begins.max() <= Math.min(scan.first(), lives.lastFrom());
+    if (!begun || sysTo != null) {
+      count =
+          keepWanted(
+              scan, lives, begun ? null : chunk.longs(ColumnIds.SYS_FROM), sysTo, rows, count);
     }
     if (count == 0) {
-      return new Batch(0, new int[0], new Vector[0]);
+      return NO_ROWS;
     }
     Batch batch =
         count == chunk.rows()
@@ -77,16 +92,24 @@ public final class Versions {
 
   /** {@link Scan#wants} in sign bits, since ended rows lie among the others at random. */
   private static int keepWanted(
-      Scan scan, long @Nullable [] sysFrom, long @Nullable [] sysTo, int[] rows, int size) {
+      Scan scan,
+      Lives lives,
+      long @Nullable [] sysFrom,
+      long @Nullable [] sysTo,
+      int[] rows,
+      int size) {
     long first = scan.first();
     long last = scan.last();
+    long firstFrom = lives.firstFrom();
+    long lastFrom = lives.lastFrom();
+    long lastTo = lives.lastTo();
     long unchangedRefused = scan.changedOnly() ? -1 : 0;
     int count = 0;
     for (int i = 0; i < size; i++) {
       int row = rows[i];
-      long begins = sysFrom == null ? first : sysFrom[row];
+      long begins = sysFrom == null ? firstFrom : sysFrom[row];
       long ends = sysTo == null ? ColumnIds.CURRENT : sysTo[row];
-      long invalid = begins - 1 | last - begins | ends - first - 1;
+      long invalid = begins - firstFrom | lastFrom - begins | ends - first - 1 | lastTo - ends;
       long unchanged = begins - first - 1 & last - ends;
       rows[count] = row;
       count += (int) (~(invalid | unchanged & unchangedRefused) >>> 63);

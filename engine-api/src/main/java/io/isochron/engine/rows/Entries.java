@@ -24,6 +24,18 @@ public abstract class Entries {
   /** Moves to the next entry, if there is one. */
   protected abstract boolean advance();
 
+  /** Makes another cursor's entry the one in hand. */
+  final void take(Entries entry) {
+    data = entry.data;
+    keyStart = entry.keyStart;
+    keyEnd = entry.keyEnd;
+    valuesStart = entry.valuesStart;
+    valuesEnd = entry.valuesEnd;
+    from = entry.from;
+    to = entry.to;
+    deletion = entry.deletion;
+  }
+
   final int compareKey(byte[] other, int start, int end) {
     return Arrays.compareUnsigned(data, keyStart, keyEnd, other, start, end);
   }

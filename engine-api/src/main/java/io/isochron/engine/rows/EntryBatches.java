@@ -6,6 +6,7 @@ import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
+import io.isochron.engine.Lives;
 import io.isochron.engine.Scan;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -17,6 +18,7 @@ public final class EntryBatches implements BatchCursor {
   private static final int FIRST_CAPACITY = 16;
 
   private final Scan scan;
+  private final Lives lives;
   private final int[] ids;
   private final Iterator<? extends Entries> sources;
   private @Nullable Entries source;
@@ -25,6 +27,7 @@ public final class EntryBatches implements BatchCursor {
   /** The sources keep to the scan's keys, and to its order if it has one. */
   public EntryBatches(Scan scan, Iterator<? extends Entries> sources) {
     this.scan = scan;
+    lives = Lives.of(scan);
     this.sources = sources;
     ids = scan.columns();
     nextSource();
@@ -67,7 +70,9 @@ public final class EntryBatches implements BatchCursor {
         nextSource();
         break;
       }
-      if (entry.deletion || !scan.wants(entry.from, entry.to)) {
+      if (entry.deletion
+          || !scan.wants(entry.from, entry.to)
+          || !lives.admits(entry.from, entry.to)) {
         continue;
       }
       if (froms != null) {

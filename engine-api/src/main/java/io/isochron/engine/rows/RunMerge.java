@@ -62,17 +62,6 @@ final class RunMerge extends Entries {
     return true;
   }
 
-  private void take(RunCursor entry) {
-    data = entry.data;
-    keyStart = entry.keyStart;
-    keyEnd = entry.keyEnd;
-    valuesStart = entry.valuesStart;
-    valuesEnd = entry.valuesEnd;
-    from = entry.from;
-    to = entry.to;
-    deletion = entry.deletion;
-  }
-
   /** Moves the cursor at the head to its place. Runs are few, and the largest mostly stays put. */
   private void sink(RunCursor cursor) {
     int place = head;

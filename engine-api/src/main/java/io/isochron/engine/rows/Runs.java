@@ -4,6 +4,7 @@ import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.bytes.Hash;
+import io.isochron.engine.Lives;
 import io.isochron.engine.Scan;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,9 @@ import java.util.function.Predicate;
  */
 record Runs(List<Run> current, List<Run> history) {
   static final Runs NONE = new Runs(List.of(), List.of());
+
+  /** Seeking a key costs about as much as passing this many entries. */
+  private static final int SEEK_COST = 4;
 
   List<Run> all() {
     return concat(current, history);
@@ -95,6 +99,27 @@ record Runs(List<Run> current, List<Run> history) {
   }
 
   BatchCursor scan(Scan scan) {
+    // No run ends a version in a newer one, so those that are too old can be left out.
+    long firstFrom = Lives.of(scan).firstFrom();
+    Runs useful = only(run -> run.footer().maxFrom() >= firstFrom);
+    return scan.changedOnly() ? useful.changes(scan) : useful.merged(scan);
+  }
+
+  private BatchCursor changes(Scan scan) {
+    List<Run> older =
+        current.stream().takeWhile(run -> run.footer().maxFrom() <= scan.first()).toList();
+    List<Run> recent = concat(current.subList(older.size(), current.size()), history);
+
+    return SEEK_COST * entries(recent) < entries(older)
+        ? new EntryBatches(scan, List.of(new ChangedKeys(scan, recent, older)).iterator())
+        : merged(scan);
+  }
+
+  private static long entries(List<Run> runs) {
+    return runs.stream().mapToLong(run -> run.footer().entries()).sum();
+  }
+
+  private BatchCursor merged(Scan scan) {
     List<List<Run>> merges = new ArrayList<>();
     if (scan.ordered()) {
       merges.add(all());

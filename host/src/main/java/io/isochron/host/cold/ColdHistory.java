@@ -16,6 +16,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import io.isochron.engine.CopyId;
+import io.isochron.engine.Lives;
 import io.isochron.engine.Scan;
 import io.isochron.host.copy.CopyHandle;
 import java.time.Duration;
@@ -67,12 +68,8 @@ public final class ColdHistory {
     return keys.stream().map(key -> rows[wanted.lowerBound(key)]).toList();
   }
 
-  /**
-   * The versions that a scan asks for. The caller closes the cursor.
-   *
-   * @param endedOnly lets it leave out those that are still valid at the scan's last delta
-   */
-  public BatchCursor scan(CopyHandle handle, CopyId id, Scan scan, boolean endedOnly) {
+  /** The versions that a scan asks for. The caller closes the cursor. */
+  public BatchCursor scan(CopyHandle handle, CopyId id, Scan scan) {
     long cut = handle.copy().historyFloor();
     if (scan.first() >= cut) {
       return scanHot(handle, scan);
@@ -81,34 +78,50 @@ public final class ColdHistory {
     if (scan.ordered() || !scan.keys().isAll()) {
       columns = ColumnIds.union(columns, ColumnIds.KEY);
     }
-    Scan cold =
-        new Scan(scan.first(), scan.last(), false, columns, scan.keys(), List.of(), scan.ordered());
-    Scan hot =
-        new Scan(
-            cut,
-            Math.max(cut, scan.last()),
-            endedOnly,
-            columns,
-            scan.keys(),
-            scan.bounds(),
-            scan.ordered());
+    Scan cold = scan.withColumns(columns);
     List<Supplier<BatchCursor>> parts = new ArrayList<>();
-    if (!endedOnly || scan.last() > cut) {
-      parts.add(() -> scanHot(handle, hot).map(batch -> pick(batch, scan, ColumnIds.CURRENT)));
+    for (Scan hot : hotScans(cold, cut)) {
+      Lives lives = Lives.of(hot);
+      parts.add(() -> scanHot(handle, hot).map(batch -> pick(batch, scan, lives)));
     }
-    List<List<ColdFile>> ranges = ranges(id, scan.first(), cut);
+    Lives ended = new Lives(1, scan.last(), Math.min(cut, Lives.of(scan).lastTo()));
+    List<List<ColdFile>> ranges = ranges(id, scan.first(), ended.lastTo());
     for (List<ColdFile> files : ranges) {
       int ahead = READ_AHEAD_BYTES / (scan.ordered() ? ranges.size() : 1);
       parts.add(
           () ->
               translating(reader.scan(files, cold, ahead), e -> explain(e, id, scan.first(), files))
-                  .map(batch -> pick(batch, scan, cut)));
+                  .map(batch -> pick(batch, scan, ended)));
     }
     BatchCursor all =
         scan.ordered()
             ? KeyMerge.versions(parts.stream().map(Supplier::get).toList())
             : BatchCursor.chain(parts);
     return all.map(batch -> clip(batch, scan).project(scan.columns()));
+  }
+
+  /** Scans from the cut on, which between them have each wanted version that outlives it once. */
+  private static List<Scan> hotScans(Scan scan, long cut) {
+    long last = Math.max(cut, scan.last());
+    List<Scan> scans = new ArrayList<>();
+    if (!scan.changedOnly()) {
+      scans.add(begunWithin(scan.over(cut, last, false), 1, scan.last()));
+    } else {
+      if (!Lives.of(scan).endedOnly()) {
+        long begunBy = Math.min(cut, scan.last());
+        scans.add(begunWithin(scan.over(last, last, false), scan.first() + 1, begunBy));
+      }
+      if (last > cut) {
+        scans.add(scan.over(cut, last, true));
+      }
+    }
+    return scans;
+  }
+
+  private static Scan begunWithin(Scan scan, long first, long last) {
+    List<Scan.Bound> bounds = new ArrayList<>(scan.bounds());
+    bounds.add(new Scan.LongBound(ColumnIds.SYS_FROM, first, last));
+    return scan.withBounds(bounds);
   }
 
   private static List<StoredRow> lookUpHot(CopyHandle handle, long delta, BytesVector keys) {
@@ -169,14 +182,14 @@ public final class ColdHistory {
     return table;
   }
 
-  /** The versions that a scan wants, of those with {@code sys_to} up to a delta. */
-  private static Batch pick(Batch batch, Scan scan, long endedBy) {
+  /** The versions that a scan wants, of those that are one source's to give. */
+  private static Batch pick(Batch batch, Scan scan, Lives lives) {
     LongVector from = batch.longs(ColumnIds.SYS_FROM);
     LongVector to = batch.longs(ColumnIds.SYS_TO);
     BytesVector keys = scan.keys().isAll() ? null : batch.keys();
     return batch.filter(
         row ->
-            to.get(row) <= endedBy
+            lives.admits(from.get(row), to.get(row))
                 && scan.wants(from.get(row), to.get(row))
                 && (keys == null || scan.keys().contains(keys, row)));
   }

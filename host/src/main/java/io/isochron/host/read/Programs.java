@@ -29,7 +29,7 @@ final class Programs {
     this.fragments = fragments;
   }
 
-  /** Whether a program uses the cold store, and looks only at versions that have ended. */
+  /** Whether a program uses the cold store. */
   static boolean movesHistory(Program program) {
     return program instanceof Program.Export || program instanceof Program.Confirm;
   }

@@ -98,7 +98,7 @@ public final class ScanServer {
                 FilledScan.open(
                     request.scan(),
                     request.program().backfills(),
-                    scan -> cold.scan(handle, request.copy(), scan, moving)),
+                    scan -> cold.scan(handle, request.copy(), scan)),
             rows -> programs.run(request, rows)));
     return next(new ReadCalls.NextPage(cursor, 0));
   }

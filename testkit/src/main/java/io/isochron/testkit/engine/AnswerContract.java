@@ -293,6 +293,28 @@ abstract class AnswerContract {
   }
 
   @Test
+  void theChangesOfSmallDeltasToALargeCopyAreFoundExactly() {
+    trials(
+        1,
+        trial -> {
+          int id = trial.workload.addBytesColumn();
+          trial.apply(trial.workload.addUpserts(3 * Batch.ROWS, _ -> Map.of(id, "loaded")));
+          for (int round = 1; round <= 120; round++) {
+            long before = trial.applied();
+            // Each reaches keys that were changed before, and some that were not.
+            trial.apply(
+                trial.workload.addUpserts(
+                    1 + trial.random.nextInt(round / 4 + 1), _ -> Map.of(id, "changed")));
+            trial.checkpoint();
+            trial.maintainFully();
+            long first = trial.reader.delta(0, before);
+            Scan all = Scan.history(first, trial.reader.delta(first, trial.applied()), id);
+            trial.reader.check(trial.copy(), all.over(all.first(), all.last(), true), 0);
+          }
+        });
+  }
+
+  @Test
   void closingFreesEveryHandleAndWritesNothing() {
     trials(
         8,

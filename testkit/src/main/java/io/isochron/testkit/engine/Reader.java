@@ -105,6 +105,11 @@ record Reader(Workload workload, SplittableRandom random) {
         bounds.add(new Scan.LongBound(id, Math.min(low, high), Math.max(low, high)));
       }
     }
+    if (random.nextInt(5) == 0) {
+      long end = delta(0, delta);
+      int id = random.nextBoolean() ? ColumnIds.SYS_FROM : ColumnIds.SYS_TO;
+      bounds.add(new Scan.LongBound(id, delta(0, end), end));
+    }
     return bounds;
   }
 
