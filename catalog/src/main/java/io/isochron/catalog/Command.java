@@ -32,6 +32,12 @@ public sealed interface Command {
   /** Opens a write for the sender. Its id, and that of its first stream, is this entry's index. */
   record Open(String user, Claim claim) implements Command {}
 
+  /**
+   * Opens a write that has worked from a delta on as if it held its tables. {@code TABLE_BUSY} if
+   * another has changed one since.
+   */
+  record OpenLate(Open open, long since) implements Command {}
+
   /** Adds to what an open write holds. */
   record Extend(long write, Claim claim) implements Command {}
 
@@ -61,6 +67,20 @@ public sealed interface Command {
    */
   record Commit(long write, List<Staged> own, List<Seal> seals, @Nullable String fingerprint)
       implements Command {}
+
+  /**
+   * A few changes to one shard.
+   *
+   * @param changes how many there were, before repeated keys were dropped
+   * @param packed a {@code PackedBatch} of changes, in key order, with no key twice
+   */
+  record Rows(int table, int shard, int changes, byte[] packed) {}
+
+  /** Commits a write that was never shared and has staged nothing, with all its rows. */
+  record CommitRows(long write, List<Rows> rows, @Nullable String fingerprint) implements Command {}
+
+  /** Opens a write and commits it with all its rows, or is refused as the open would be. */
+  record WriteRows(OpenLate open, List<Rows> rows, @Nullable String fingerprint) implements Command {}
 
   /** Rolls a write back. Any node may. */
   record Abort(long write) implements Command {}
@@ -100,6 +120,9 @@ public sealed interface Command {
 
   /** For each shard of a table, lets go of the stages of the changes up to a delta. */
   record Release(int table, long[] through) implements Command {}
+
+  /** The releases of many tables. */
+  record ReleaseAll(List<Release> releases) implements Command {}
 
   /** Sets how long a table's history stays hot, and how long it is kept; null is for ever. */
   record SetPolicies(int table, @Nullable Age hotFor, @Nullable Age retainFor) implements Command {}

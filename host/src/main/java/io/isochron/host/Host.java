@@ -14,6 +14,7 @@ import io.isochron.host.copy.Copies;
 import io.isochron.host.copy.CopyContext;
 import io.isochron.host.copy.LostDeltas;
 import io.isochron.host.copy.Rebuilds;
+import io.isochron.host.copy.RedoLog;
 import io.isochron.host.copy.Throttle;
 import io.isochron.host.read.LookupServer;
 import io.isochron.host.read.ScanServer;
@@ -52,6 +53,9 @@ public final class Host {
     Throttle throttle = new Throttle(scheduler, settings.applyRowsPerSecond());
     Rebuilds rebuilds =
         new Rebuilds(peers, engine, disk.folder("fenced"), settings.rebuildsAtOnce());
+    RedoLog redo =
+        new RedoLog(
+            catalog, scheduler, disk.folder("redo"), settings.redoBytes(), settings.redoDelay());
     CopyContext context =
         new CopyContext(
             catalog,
@@ -61,6 +65,7 @@ public final class Host {
             merge,
             throttle,
             rebuilds,
+            redo,
             settings.checkpointDelay());
     new LostDeltas(context, disk).undo();
     Copies copies = new Copies(context, settings.verifyPause());

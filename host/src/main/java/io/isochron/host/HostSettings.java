@@ -18,6 +18,16 @@ public record HostSettings(
     Duration verifyPause,
     StageLimits stage) {
 
+  /** The memory for small changes that are applied and not yet checkpointed. */
+  long redoBytes() {
+    return stage.cacheBytes() / 8;
+  }
+
+  /** How long small changes gather before they are synced together. */
+  Duration redoDelay() {
+    return checkpointDelay.dividedBy(8);
+  }
+
   /** The usual limits for a node with these cores and this heap. */
   public static HostSettings standard(long applyRowsPerSecond, int cores, long heapBytes) {
     long mergeBytes = Math.min(64 << 20, heapBytes / 4 / Math.max(2, cores));

@@ -20,13 +20,7 @@ final class Commits {
   private Commits() {}
 
   static void commit(Draft draft, Boot sender, Command.Commit commit) {
-    OpenWrite write = draft.write(commit.write());
-    if (!write.gateway().equals(sender)) {
-      throw SqlState.NOT_PERMITTED.error(
-          "only %s, which opened write %d, may commit it"
-              .formatted(write.gateway().node(), write.id()));
-    }
-    Writes.end(draft, write);
+    OpenWrite write = end(draft, sender, commit.write());
 
     List<Staged> staged = Writes.sum(write.staged(), commit.own());
     if (!write.streams().isEmpty()) {
@@ -63,6 +57,18 @@ final class Commits {
         changed.keySet().stream().map(id -> draft.table(id).name()).toList(),
         staged.stream().mapToLong(part -> part.manifest().rows()).sum(),
         commit.fingerprint());
+  }
+
+  /** Ends a write at the wish of its own gateway. */
+  static OpenWrite end(Draft draft, Boot sender, long id) {
+    OpenWrite write = draft.write(id);
+    if (!write.gateway().equals(sender)) {
+      throw SqlState.NOT_PERMITTED.error(
+          "only %s, which opened write %d, may commit it"
+              .formatted(write.gateway().node(), write.id()));
+    }
+    Writes.end(draft, write);
+    return write;
   }
 
   /**

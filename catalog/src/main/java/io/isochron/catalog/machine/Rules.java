@@ -44,11 +44,14 @@ public final class Rules {
     switch (command) {
       case Command.Tick _ -> {}
       case Command.Open open -> Writes.open(draft, sender, open);
+      case Command.OpenLate late -> Writes.openLate(draft, sender, late);
       case Command.Extend extend ->
           Writes.claim(draft, draft.write(extend.write()), extend.claim());
       case Command.OpenStream open -> Writes.openStream(draft, sender, open);
       case Command.CloseStream close -> Writes.closeStream(draft, sender, close);
       case Command.Commit commit -> Commits.commit(draft, sender, commit);
+      case Command.CommitRows commit -> SmallCommits.commit(draft, sender, commit);
+      case Command.WriteRows write -> SmallCommits.openAndCommit(draft, sender, write);
       case Command.Abort abort -> Writes.end(draft, draft.write(abort.write()));
       case Command.CreateTable create -> Tables.create(draft, create);
       case Command.DropTable drop -> Tables.drop(draft, drop);
@@ -57,6 +60,7 @@ public final class Rules {
       case Command.CreateTag create -> Tags.create(draft, create);
       case Command.DropTag drop -> Tags.drop(draft, drop);
       case Command.Release release -> Tables.release(draft, release);
+      case Command.ReleaseAll all -> all.releases().forEach(it -> Tables.release(draft, it));
       case Command.SetPolicies set -> Retention.setPolicies(draft, set);
       case Command.RaiseFloor raise -> Retention.raiseFloor(draft, raise);
       case Command.Archive archive -> Retention.archive(draft, archive);

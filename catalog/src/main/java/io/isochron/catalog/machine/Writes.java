@@ -52,6 +52,20 @@ final class Writes {
         open.claim());
   }
 
+  static void openLate(Draft draft, Boot sender, Command.OpenLate late) {
+    open(draft, sender, late.open());
+    for (int id : late.open().claim().tables()) {
+      Table table = draft.table(id);
+      if (table.lastDelta() > late.since()) {
+        throw SqlState.TABLE_BUSY
+            .error(
+                "table \"%s\" was taken meanwhile by the write of delta %d; retry"
+                    .formatted(table.name(), table.lastDelta()))
+            .with(TABLE, table.name());
+      }
+    }
+  }
+
   static void claim(Draft draft, OpenWrite write, Command.Claim claim) {
     String label = write.label();
     if (claim.label() != null && !claim.label().equals(label)) {

@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,8 @@ final class Releases {
    */
   private static final long MOST_CHANGES = 400_000;
 
+  private static final int TABLES_AN_ENTRY = 1000;
+
   private final SupervisorSettings settings;
   private final Scheduler scheduler;
   private final Watch watch;
@@ -51,7 +54,7 @@ final class Releases {
 
   List<Command> due(CatalogState state) {
     Patience patience = patience(state);
-    List<Command> releases = new ArrayList<>();
+    List<Command.Release> releases = new ArrayList<>();
     for (Table table : state.tables().values()) {
       long[] through = new long[Shards.COUNT];
       boolean any = false;
@@ -61,14 +64,15 @@ final class Releases {
             shard.pending().isEmpty()
                 ? 0
                 : safeDelta(state, new CopyId(table.id(), number), patience);
-        through[number] = Math.max(shard.released(), shard.neededFor(safe));
-        any |= through[number] > shard.released();
+        long needed = shard.neededFor(safe);
+ through[number] = needed > shard.released() ? needed : 0;
+        any |= through[number] > 0;
       }
       if (any) {
         releases.add(new Command.Release(table.id(), through));
       }
     }
-    return releases;
+    return releases.stream().gather(Gatherers.windowFixed(TABLES_AN_ENTRY)).<Command>map(Command.ReleaseAll::new).toList();
   }
 
   private long safeDelta(CatalogState state, CopyId id, Patience patience) {

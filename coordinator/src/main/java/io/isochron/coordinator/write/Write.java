@@ -40,6 +40,8 @@ public final class Write {
   /** Carries every statement until the write is shared. Its id is the lowest, so it comes first. */
   private final Stager own;
 
+  private final Pocket pocket;
+
   Write(Writes writes, long id, String user, Command.Claim claim, Duration maxWait) {
     this.writes = writes;
     this.id = id;
@@ -50,6 +52,7 @@ public final class Write {
     readDelta = claim.readDelta();
     shared = claim.shared();
     own = new Stager(writes.peers(), writes.couriers(), id, id, maxWait);
+    pocket = new Pocket(writes.couriers());
   }
 
   public long id() {
@@ -78,7 +81,7 @@ public final class Write {
   /** Tells the catalog what has been staged so far, since other connections learn of it there. */
   private void share() {
     shared = true;
-    List<Staged> mine = own.drain();
+    List<Staged> mine = staging().drain();
     if (!mine.isEmpty()) {
       writes.openStream(id, user, mine.getFirst().table(), readDelta, maxWait).finish(mine);
     }
@@ -97,12 +100,12 @@ public final class Write {
 
       @Override
       public void add(int table, Batch changes) {
-        own.add(table, changes);
+        Write.this.add(table, changes);
       }
 
       @Override
       public List<Fate> fates(int table, BytesVector keys) {
-        return new StagedChanges(writes.peers(), id, own.drain(), _ -> true, maxWait)
+        return new StagedChanges(writes.peers(), id, staging().drain(), _ -> true, maxWait)
             .fates(table, keys);
       }
 
@@ -120,13 +123,33 @@ public final class Write {
     };
   }
 
+  void add(int table, Batch changes) {
+    if (!pocket.offer(table, changes)) {
+      staging().add(table, changes);
+    }
+  }
+
+  /** Its own stream, once that has every change so far. */
+  private Stager staging() {
+    pocket.spill(own::add);
+    return own;
+  }
+
   /**
    * Seals and commits, and returns the write's delta. The write is over either way: after {@code
    * OUTCOME_UNKNOWN} it may have committed, and after any other error it has not.
    */
   public long commit(@Nullable String fingerprint) {
     try {
-      List<Staged> mine = shared ? List.of() : own.drain();
+      CatalogState state = writes.peers().catalog().state();
+      requireOpen(state, id);
+      List<Command.Rows> few = shared ? null : pocket.pack(state);
+      if (few != null) {
+        long delta = writes.run(new Command.CommitRows(id, few, fingerprint), maxWait).delta();
+        end();
+        return delta;
+      }
+      List<Staged> mine = shared ? List.of() : staging().drain();
       Sealing sealing = new Sealing(writes.peers(), id, sum(mine, stagedByOthers()));
       Deadline deadline = writes.peers().scheduler().deadline(maxWait);
       while (true) {

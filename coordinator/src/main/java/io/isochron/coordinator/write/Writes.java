@@ -42,6 +42,16 @@ public final class Writes {
     return new Write(this, id, user, claim, maxWait);
   }
 
+  Write open(Command.OpenLate late, Duration maxWait) {
+    return new Write(this, leases.take(late, maxWait), late.open().user(), late.open().claim(), maxWait);
+  }
+
+  /** Begins one statement's write to a table as it is at a delta, and tells nobody yet. */
+  public BriefWrite brief(
+      String user, int table, long since, @Nullable String label, Duration maxWait) {
+    return new BriefWrite(this, user, table, since, label, maxWait);
+  }
+
   /** Opens one statement's stream into a shared write, which any gateway may be coordinating. */
   public ChangeStream join(
       long write, String user, int table, @Nullable Long readDelta, Duration maxWait) {

@@ -1,5 +1,6 @@
 package io.isochron.gateway.change;
 
+import io.isochron.core.error.IsochronException;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
@@ -21,6 +22,7 @@ import io.isochron.pgwire.Result;
 import io.isochron.sql.Planned;
 import io.isochron.sql.Planner;
 import io.isochron.sql.Tables;
+import io.isochron.gateway.settings.Setting;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
 import java.util.List;
@@ -40,13 +42,21 @@ public final class Changes {
   public static Result run(
       SessionState session,
       Statement.Change statement,
+      boolean inBlock,
       Parameters parameters,
       Function<Tables, CompiledPlan> planner) {
     Transaction.requireWritable(session.settings());
-    TableWriter writer = new TableWriter(session, statement.table(), session.fresh());
+    Transaction transaction = session.transaction();
+    CatalogState fresh = session.fresh();
+    boolean brief =
+        !inBlock && transaction.expectBrief(ReadRules.latest(fresh, statement.table()), fresh, session.settings());
+    TableWriter writer = new TableWriter(session, statement.table(), fresh);
     try {
       // Taken after the lock, so that a statement on its own never finds its table changed.
       Snapshot snapshot = new Snapshot(session, parameters);
+      if (brief) {
+        snapshot.knowing(fresh);
+      }
       Table table = writer.table();
       Tables.Reference target = Tables.Reference.current(statement.table());
       CompiledPlan plan =
@@ -55,14 +65,14 @@ public final class Changes {
                   name.equals(target)
                       ? new Tables.Stored(table.id(), table.name(), table.schema())
                       : snapshot.resolve(name));
-      Overlay overlay = session.transaction().overlay();
+      Overlay overlay = transaction.overlay();
       Run run =
           new Run(
               session,
               session.settings(),
               snapshot,
               parameters,
-              it -> overlaid(it, overlay, statement));
+              it -> new LockingScans(overlaid(it, overlay, statement), transaction));
       write(plan, run, writer);
       long rows = writer.finish();
       return new Result.Completed(
@@ -71,6 +81,12 @@ public final class Changes {
             case UPDATE -> "UPDATE " + rows;
             case DELETE -> "DELETE " + rows;
           });
+    } catch (IsochronException e) {
+      if (brief && session.settings().ifSet(Setting.LABEL) != null) {
+        // A repeat of a write that has committed must hear that, and not of the rows that it left.
+        transaction.takeLock();
+      }
+      throw e;
     } finally {
       writer.fail();
     }
@@ -116,6 +132,7 @@ public final class Changes {
       run(
           session,
           delete,
+ true,
           Parameters.NONE,
           tables -> CompiledPlan.of(Planner.plan(delete, List.of(), tables)));
     }

@@ -1,9 +1,12 @@
 package io.isochron.gateway.session;
 
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Table;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.OpenWrite;
+import io.isochron.coordinator.write.BriefWrite;
 import io.isochron.coordinator.write.ChangeStream;
 import io.isochron.coordinator.write.Write;
 import io.isochron.core.error.IsochronException;
@@ -32,6 +35,11 @@ public final class Transaction {
   private boolean failed;
   private @Nullable Long snapshot;
   private @Nullable Write write;
+
+  /** In place of that, for as long as one statement is all that it has. */
+  private @Nullable BriefWrite brief;
+
+  private @Nullable Long briefSince;
   private @Nullable Overlay overlay;
 
   /** Another connection's write, which has to roll back if this transaction does. */
@@ -83,7 +91,7 @@ public final class Transaction {
 
   /** Whether ending it takes a call to the catalog. */
   public boolean holdsWrite() {
-    return write != null || joined != null;
+    return write != null || brief != null || joined != null;
   }
 
   public Overlay overlay() {
@@ -115,8 +123,32 @@ public final class Transaction {
     }
   }
 
+  /**
+   * Lets the next {@link #stream} do without a lock for now, if its statement may well be the whole
+   * transaction. Returns whether it will; the statement must then read this state's last delta.
+   */
+  public boolean expectBrief(Table table, CatalogState fresh, Settings settings) {
+    boolean alone = snapshot == null && !holdsWrite() && settings.write() == null;
+    briefSince = alone && table.lockedBy() == 0 ? fresh.lastDelta() : null;
+    return briefSince != null;
+  }
+
+  /** Takes the lock that its write has so far done without, if any. */
+  public void takeLock() {
+    if (brief != null) {
+      write = brief.open();
+      brief = null;
+    }
+  }
+
   /** Takes a table, and begins a statement that changes it. */
   public ChangeStream stream(int table, Settings settings) {
+    if (briefSince != null) {
+      String label = settings.ifSet(Setting.LABEL);
+      brief = cluster.writes().brief(user, table, briefSince, label, settings.maxWait());
+      briefSince = null;
+      return brief.stream();
+    }
     if (!joins(settings)) {
       return claim(List.of(table), false, settings).stream(table);
     }
@@ -139,6 +171,7 @@ public final class Transaction {
   /** Whether changes go into another connection's write. Refuses a mix of two writes. */
   private boolean joins(Settings settings) {
     requireWritable(settings);
+    takeLock();
     Long wanted = settings.write();
     if (write != null && (wanted == null || wanted == write.id())
         || wanted == null && joined == null) {
@@ -177,11 +210,14 @@ public final class Transaction {
   /** Commits its own write, and returns the delta; or null if it has none. */
   @Nullable Long commit(Settings settings) {
     joined = null;
-    if (write == null) {
+    if (!holdsWrite()) {
       return null;
     }
     try {
-      return claim(List.of(), false, settings).commit(settings.ifSet(Setting.FINGERPRINT));
+      String fingerprint = settings.ifSet(Setting.FINGERPRINT);
+      return brief != null
+          ? brief.commit(settings.ifSet(Setting.LABEL), fingerprint)
+          : claim(List.of(), false, settings).commit(fingerprint);
     } finally {
       release(settings);
     }
@@ -192,10 +228,14 @@ public final class Transaction {
     if (write != null) {
       write.rollBack();
     }
+    if (brief != null) {
+      brief.rollBack();
+    }
     if (joined != null) {
       abandon(joined, settings);
     }
     write = null;
+    brief = null;
     joined = null;
     overlay = null;
   }

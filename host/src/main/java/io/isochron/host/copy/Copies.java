@@ -1,5 +1,6 @@
 package io.isochron.host.copy;
 
+import io.isochron.core.run.Chore;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Shard;
@@ -25,6 +26,9 @@ public final class Copies {
   /** Reading back files takes at most one part in this many of one thread's time. */
   private static final int VERIFY_DUTY = 20;
 
+  /** While the redo log has room, checkpoints for its sake are this many to a checkpoint delay. */
+  private static final int REDO_PACE = 20;
+
   private final CopyContext context;
   private final ConcurrentNavigableMap<CopyId, Follower> followers = new ConcurrentSkipListMap<>();
   private final Signal advanced = new Signal();
@@ -34,6 +38,8 @@ public final class Copies {
     context.engine().stored().forEach(this::wake);
     context.scheduler().start(this::followCatalog);
     context.scheduler().start(() -> verifyInTurn(verifyPause));
+    Chore.repeat(
+        context.scheduler(), "trimming the redo log", context.checkpointDelay(), this::trimRedo);
   }
 
   /** A copy to read from, until the handle is closed. Refuses if it is not serving. */
@@ -47,7 +53,7 @@ public final class Copies {
 
   public Map<CopyId, HealthCalls.CopyReport> report() {
     Map<CopyId, HealthCalls.CopyReport> reports = new LinkedHashMap<>();
-    followers.forEach((id, follower) -> reports.put(id, follower.slot.report()));
+    followers.forEach((id, follower) -> reports.put(id, follower.report()));
     return reports;
   }
 
@@ -115,6 +121,48 @@ public final class Copies {
     followers
         .computeIfAbsent(id, _ -> new Follower(context, id, advanced, () -> followers.remove(id)))
         .wake();
+  }
+
+  /**
+   * Checkpoints the copies that need the redo log's oldest part, one at a time and the faster the
+   * fuller the log is. So the syncs that they cost follow the time, and not the commits.
+   */
+  private void trimRedo() {
+    RedoLog redo = context.redo();
+    RedoLog.Part oldest;
+    do {
+      oldest = redo.closeOldest();
+      if (oldest == null) {
+        return;
+      }
+      oldest.lastDeltas.forEach(this::checkpointThrough);
+      if (oldest.lastDeltas.entrySet().stream().anyMatch(it -> lacks(it.getKey(), it.getValue()))) {
+        throw SqlState.UNAVAILABLE.error("some copies have yet to apply what it holds");
+      }
+      redo.delete(oldest);
+    } while (redo.fullness() > 0.5);
+  }
+
+  private void checkpointThrough(CopyId id, long delta) {
+    Follower follower = followers.get(id);
+    if (follower != null && lacks(id, delta)) {
+      follower.upkeep.tidy();
+      double room = Math.max(0, 1 - context.redo().fullness());
+      long pause = (long) (room * context.checkpointDelay().toNanos() / REDO_PACE);
+      context.scheduler().sleep(Duration.ofNanos(pause));
+    }
+  }
+
+  /** Whether a copy may need the redo log to come back with a delta. A rebuild does not. */
+  private boolean lacks(CopyId id, long delta) {
+    if (context.tableIfPlacedHere(id) == null) {
+      return false;
+    }
+    Follower follower = followers.get(id);
+    HealthCalls.CopyReport now = follower == null ? null : follower.slot.report();
+    return now == null
+        || now.condition() == HealthCalls.Condition.OPENING
+        || now.condition() == HealthCalls.Condition.SERVING && now.durable() < delta;
   }
 
   /**

@@ -20,6 +20,7 @@ public record CopyContext(
     StageMerge merge,
     Throttle throttle,
     Rebuilds rebuilds,
+    RedoLog redo,
     Duration checkpointDelay) {
 
   /** The table, if this node is to keep a copy of this shard of it. */

@@ -1,5 +1,10 @@
 package io.isochron.host.copy;
 
+import io.isochron.core.bytes.ByteSource;
+import java.util.List;
+import io.isochron.core.packed.PackedBatch;
+import java.util.function.Supplier;
+import static java.util.Objects.requireNonNull;
 import static io.isochron.core.error.Invariants.invariant;
 
 import io.isochron.catalog.state.Change;
@@ -25,6 +30,9 @@ import org.slf4j.LoggerFactory;
 final class Follower {
   private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
 
+  /** A copy that is this busy does not wait for its turn to checkpoint, and so to merge. */
+  private static final int SMALL_CHANGES_A_CHECKPOINT = 256;
+
   final CopySlot slot;
   final Upkeep upkeep;
   private final CopyContext context;
@@ -36,6 +44,8 @@ final class Follower {
 
   /** The last pending change whose stage is known to be on this node's disk. */
   private long secured;
+
+  private long smallChanges;
 
   Follower(CopyContext context, CopyId id, Signal advanced, Runnable onPurged) {
     this.context = context;
@@ -51,6 +61,13 @@ final class Follower {
   void wake() {
     applying.wake();
     securing.wake();
+  }
+
+  /** As its slot reports, but counting what the redo log would bring back as durable too. */
+  HealthCalls.CopyReport report() {
+    HealthCalls.CopyReport own = slot.report();
+    long durable = Math.min(own.applied(), context.redo().reachFrom(id, own.durable()));
+    return new HealthCalls.CopyReport(own.condition(), own.applied(), durable);
   }
 
   private void follow() {
@@ -75,7 +92,11 @@ final class Follower {
                           .rebuilds()
                           .rebuild(id, now.condition(), () -> context.tableIfPlacedHere(id))));
       case SERVING -> {
-        if (now.applied() < shard.released()) {
+        Change logged =
+            now.applied() < shard.released() ? context.redo().after(id, now.applied()) : null;
+        if (logged != null) {
+          applyCarried(table, logged);
+        } else if (now.applied() < shard.released()) {
           LOG.info(
               "copy {} is at delta {}, and the stages up to {} are gone",
               id,
@@ -122,14 +143,32 @@ final class Follower {
   private void apply(Table table, long applied, Change change) {
     invariant(change.previous() == applied, "a copy applies each change of its shard, in order");
     context.throttle().pass(change.manifest().rows());
-    ShardStage stage = context.fetcher().complete(id, change);
+    if (change.rows() == null) {
+      ShardStage stage = context.fetcher().complete(id, change);
+      apply(table, change, () -> context.merge().open(stage, change.manifest()));
+      stage.uncache();
+      upkeep.soon();
+    } else {
+      applyCarried(table, change);
+      if (!context.redo().offer(id, change) || ++smallChanges % SMALL_CHANGES_A_CHECKPOINT == 0) {
+        upkeep.soon();
+      }
+    }
+  }
+
+  private void applyCarried(Table table, Change change) {
+    PackedBatch rows = PackedBatch.wrap(new ByteSource(requireNonNull(change.rows())));
+    apply(table, change, () -> BatchCursor.of(List.of(rows.unpack())));
+  }
+
+  private void apply(Table table, Change change, Supplier<BatchCursor> rows) {
     context
         .scheduler()
         .run(
             Scheduler.Pool.WRITE,
             () -> {
               try (CopyHandle handle = slot.acquire();
-                  BatchCursor changes = context.merge().open(stage, change.manifest())) {
+                  BatchCursor changes = rows.get()) {
                 try {
                   handle.copy().apply(change.delta(), table.schemaAt(change.delta()), changes);
                 } catch (IsochronException e) {
@@ -139,8 +178,6 @@ final class Follower {
                 }
               }
             });
-    stage.uncache();
-    upkeep.soon();
   }
 
   /**
@@ -152,7 +189,9 @@ final class Follower {
     if (table != null) {
       long from = Math.max(secured, slot.report().durable());
       for (Change change : table.shards().get(id.shard()).between(from, Long.MAX_VALUE)) {
-        context.fetcher().secure(id, change);
+        if (change.rows() == null) {
+ context.fetcher().secure(id, change);
+}
         secured = change.delta();
       }
     }

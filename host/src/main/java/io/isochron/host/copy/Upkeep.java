@@ -54,7 +54,8 @@ final class Upkeep {
     }
   }
 
-  private void tidy() {
+  /** Checkpoints now, and does the merges that are due. */
+  void tidy() {
     AtomicBoolean more = new AtomicBoolean(true);
     while (more.getAndSet(false)) {
       withCopy(

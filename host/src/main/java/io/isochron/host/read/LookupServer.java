@@ -1,5 +1,7 @@
 package io.isochron.host.read;
 
+import io.isochron.core.bytes.ByteSource;
+import io.isochron.engine.CopyId;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Table;
@@ -131,13 +133,20 @@ public final class LookupServer {
     for (Change change : chain) {
       chunkCount += change.manifest().chunks();
       List<PackedBatch> chunks =
-          chunkCount > MOST_CHUNKS ? null : stages.inMemory(request.copy(), change);
+          chunkCount > MOST_CHUNKS ? null : chunks(request.copy(), change);
       if (chunks == null) {
         return null;
       }
       layers.addFirst(new Layer(change.delta(), chunks));
     }
     return layers;
+  }
+
+  private @Nullable List<PackedBatch> chunks(CopyId shard, Change change) {
+    byte[] carried = change.rows();
+    return carried == null
+        ? stages.inMemory(shard, change)
+        : List.of(PackedBatch.wrap(new ByteSource(carried)));
   }
 
   /** A shard as of a lookup's delta: the engine at one delta, under the stages of later ones. */

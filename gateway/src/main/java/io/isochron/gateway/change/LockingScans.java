@@ -1,0 +1,33 @@
+package io.isochron.gateway.change;
+
+import io.isochron.core.batch.BytesVector;
+import java.util.List;
+import io.isochron.engine.fragment.PageCursor;
+import io.isochron.engine.Scan;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.executor.context.OpenTable;
+import io.isochron.gateway.session.Transaction;
+
+/** A scan may take long, and a write without its lock would lose to every quicker one. */
+record LockingScans(OpenTable table, Transaction transaction) implements OpenTable {
+  @Override
+  public long first() {
+    return table.first();
+  }
+
+  @Override
+  public long last() {
+    return table.last();
+  }
+
+  @Override
+  public List<StoredRow> lookup(BytesVector keys) {
+    return table.lookup(keys);
+  }
+
+  @Override
+  public PageCursor scan(int shard, Scan scan, byte[] program) {
+    transaction.takeLock();
+    return table.scan(shard, scan, program);
+  }
+}
