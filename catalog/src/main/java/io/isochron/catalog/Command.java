@@ -80,7 +80,8 @@ public sealed interface Command {
   record CommitRows(long write, List<Rows> rows, @Nullable String fingerprint) implements Command {}
 
   /** Opens a write and commits it with all its rows, or is refused as the open would be. */
-  record WriteRows(OpenLate open, List<Rows> rows, @Nullable String fingerprint) implements Command {}
+  record WriteRows(OpenLate open, List<Rows> rows, @Nullable String fingerprint)
+      implements Command {}
 
   /** Rolls a write back. Any node may. */
   record Abort(long write) implements Command {}

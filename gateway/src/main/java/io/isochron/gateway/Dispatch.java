@@ -75,7 +75,11 @@ final class Dispatch {
           blocking(
               () ->
                   Changes.run(
-                      session, change, inBlock, parameters, tables -> planning.plan(change, tables)));
+                      session,
+                      change,
+                      inBlock,
+                      parameters,
+                      tables -> planning.plan(change, tables)));
       case Statement.Truncate truncate ->
           blocking(() -> Changes.truncate(session, truncate.tables()));
       case Statement.CopyIn copy -> blocking(() -> CopyLoad.start(session, copy));

@@ -1,19 +1,20 @@
 package io.isochron.catalog.machine;
 
-import java.util.ArrayList;
+import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.Change;
-import io.isochron.catalog.Command;
-import java.util.LinkedHashSet;
-import java.util.List;
 import io.isochron.catalog.state.Manifest;
-import org.jspecify.annotations.Nullable;
 import io.isochron.catalog.state.OpenWrite;
-import java.util.Set;
 import io.isochron.catalog.state.Shard;
+import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.error.SqlState;
-import io.isochron.catalog.state.Table;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** Commits that carry their rows, which the log itself keeps safe, and so need no seals. */
 final class SmallCommits {
   private SmallCommits() {}
@@ -53,7 +54,8 @@ final class SmallCommits {
       shards.set(
           part.shard(),
           shard.plus(
-              new Change(delta, shard.lastChange(), write.id(), manifest, List.of(), part.packed())));
+              new Change(
+                  delta, shard.lastChange(), write.id(), manifest, List.of(), part.packed())));
       draft.put(table.withShards(List.copyOf(shards)).changedBy(delta));
       changed.add(table.name());
       changes += part.changes();

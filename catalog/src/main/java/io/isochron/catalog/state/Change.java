@@ -1,7 +1,7 @@
 package io.isochron.catalog.state;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one delta did to one shard.
@@ -13,7 +13,12 @@ import java.util.List;
  *     io.isochron.catalog.Command.Rows}
  */
 public record Change(
-    long delta, long previous, long write, Manifest manifest, List<String> sealers, byte @Nullable [] rows) {
+    long delta,
+    long previous,
+    long write,
+    Manifest manifest,
+    List<String> sealers,
+    byte @Nullable [] rows) {
   /** A change whose rows are in a stage. */
   public Change(long delta, long previous, long write, Manifest manifest, List<String> sealers) {
     this(delta, previous, write, manifest, sealers, null);

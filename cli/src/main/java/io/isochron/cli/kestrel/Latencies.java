@@ -10,7 +10,7 @@ public final class Latencies {
 
   private final Histogram micros = new ConcurrentHistogram(ENDLESS_MICROS, 3);
 
-  void record(long nanos) {
+  public void record(long nanos) {
     micros.recordValue(Math.clamp(nanos / 1000, 0, ENDLESS_MICROS));
   }
 

@@ -65,14 +65,17 @@ final class Releases {
                 ? 0
                 : safeDelta(state, new CopyId(table.id(), number), patience);
         long needed = shard.neededFor(safe);
- through[number] = needed > shard.released() ? needed : 0;
+        through[number] = needed > shard.released() ? needed : 0;
         any |= through[number] > 0;
       }
       if (any) {
         releases.add(new Command.Release(table.id(), through));
       }
     }
-    return releases.stream().gather(Gatherers.windowFixed(TABLES_AN_ENTRY)).<Command>map(Command.ReleaseAll::new).toList();
+    return releases.stream()
+        .gather(Gatherers.windowFixed(TABLES_AN_ENTRY))
+        .<Command>map(Command.ReleaseAll::new)
+        .toList();
   }
 
   private long safeDelta(CatalogState state, CopyId id, Patience patience) {

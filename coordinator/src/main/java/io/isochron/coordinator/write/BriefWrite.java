@@ -1,13 +1,14 @@
 package io.isochron.coordinator.write;
 
+import io.isochron.catalog.Command;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
-import io.isochron.catalog.Command;
+import io.isochron.core.error.SqlState;
+import io.isochron.protocol.StageCalls.Fate;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.isochron.core.error.SqlState;
-import io.isochron.protocol.StageCalls.Fate;
+
 /**
  * One statement's write to one table, which the catalog hears of only as it commits. One entry then
  * does it all, or is refused if another write has had the table meanwhile. One thread at a time.
@@ -105,7 +106,8 @@ public final class BriefWrite {
   }
 
   private Command.OpenLate asOpen() {
-    return new Command.OpenLate(new Command.Open(user, new Command.Claim(List.of(table), null, label, false)), since);
+    return new Command.OpenLate(
+        new Command.Open(user, new Command.Claim(List.of(table), null, label, false)), since);
   }
 
   private void requireRunning() {

@@ -1,20 +1,21 @@
 package io.isochron.coordinator.write;
 
-import java.util.ArrayList;
-import io.isochron.core.batch.Batch;
-import java.util.function.BiConsumer;
-import io.isochron.core.batch.ByShard;
-import io.isochron.catalog.state.CatalogState;
-import io.isochron.core.batch.ColumnIds;
 import io.isochron.catalog.Command;
-import java.util.stream.IntStream;
-import io.isochron.core.batch.KeySort;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.isochron.core.packed.PackedBatch;
-import io.isochron.core.batch.Shards;
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.ByShard;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.KeySort;
+import io.isochron.core.batch.Shards;
 import io.isochron.core.batch.Vector;
+import io.isochron.core.packed.PackedBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A write's first few changes. If no more follow, they travel in its commit and are never staged.
  * One thread at a time.
@@ -50,7 +51,10 @@ final class Pocket {
     bytes += changes.byteSize();
     boolean fits = !spilled && rows <= MOST_ROWS && bytes <= mostBytes;
     if (fits && changes.rows() > 0) {
-      held.add(new Held(table, changes.select(IntStream.range(0, changes.rows()).toArray(), 0, changes.rows())));
+      held.add(
+          new Held(
+              table,
+              changes.select(IntStream.range(0, changes.rows()).toArray(), 0, changes.rows())));
     }
     return fits;
   }

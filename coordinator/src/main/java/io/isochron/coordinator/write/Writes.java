@@ -43,7 +43,8 @@ public final class Writes {
   }
 
   Write open(Command.OpenLate late, Duration maxWait) {
-    return new Write(this, leases.take(late, maxWait), late.open().user(), late.open().claim(), maxWait);
+    return new Write(
+        this, leases.take(late, maxWait), late.open().user(), late.open().claim(), maxWait);
   }
 
   /** Begins one statement's write to a table as it is at a delta, and tells nobody yet. */

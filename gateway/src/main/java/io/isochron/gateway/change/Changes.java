@@ -1,11 +1,11 @@
 package io.isochron.gateway.change;
 
-import io.isochron.core.error.IsochronException;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.executor.Query;
 import io.isochron.executor.context.OpenTable;
@@ -18,11 +18,11 @@ import io.isochron.gateway.read.TableAccess;
 import io.isochron.gateway.session.Overlay;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.session.Transaction;
+import io.isochron.gateway.settings.Setting;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.Planned;
 import io.isochron.sql.Planner;
 import io.isochron.sql.Tables;
-import io.isochron.gateway.settings.Setting;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
 import java.util.List;
@@ -49,7 +49,9 @@ public final class Changes {
     Transaction transaction = session.transaction();
     CatalogState fresh = session.fresh();
     boolean brief =
-        !inBlock && transaction.expectBrief(ReadRules.latest(fresh, statement.table()), fresh, session.settings());
+        !inBlock
+            && transaction.expectBrief(
+                ReadRules.latest(fresh, statement.table()), fresh, session.settings());
     TableWriter writer = new TableWriter(session, statement.table(), fresh);
     try {
       // Taken after the lock, so that a statement on its own never finds its table changed.
@@ -132,7 +134,7 @@ public final class Changes {
       run(
           session,
           delete,
- true,
+          true,
           Parameters.NONE,
           tables -> CompiledPlan.of(Planner.plan(delete, List.of(), tables)));
     }

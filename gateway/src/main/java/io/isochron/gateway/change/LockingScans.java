@@ -1,12 +1,12 @@
 package io.isochron.gateway.change;
 
 import io.isochron.core.batch.BytesVector;
-import java.util.List;
-import io.isochron.engine.fragment.PageCursor;
-import io.isochron.engine.Scan;
 import io.isochron.core.batch.StoredRow;
+import io.isochron.engine.Scan;
+import io.isochron.engine.fragment.PageCursor;
 import io.isochron.executor.context.OpenTable;
 import io.isochron.gateway.session.Transaction;
+import java.util.List;
 
 /** A scan may take long, and a write without its lock would lose to every quicker one. */
 record LockingScans(OpenTable table, Transaction transaction) implements OpenTable {

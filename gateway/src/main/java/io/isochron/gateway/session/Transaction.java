@@ -1,11 +1,11 @@
 package io.isochron.gateway.session;
 
-import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.Table;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.write.BriefWrite;
 import io.isochron.coordinator.write.ChangeStream;
 import io.isochron.coordinator.write.Write;

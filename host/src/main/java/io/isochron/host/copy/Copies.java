@@ -1,12 +1,12 @@
 package io.isochron.host.copy;
 
-import io.isochron.core.run.Chore;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Chore;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.run.Signal;

@@ -1,18 +1,16 @@
 package io.isochron.host.copy;
 
-import io.isochron.core.bytes.ByteSource;
-import java.util.List;
-import io.isochron.core.packed.PackedBatch;
-import java.util.function.Supplier;
-import static java.util.Objects.requireNonNull;
 import static io.isochron.core.error.Invariants.invariant;
+import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.run.Chore;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.run.Signal;
@@ -20,6 +18,8 @@ import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.host.stage.ShardStage;
 import io.isochron.protocol.HealthCalls;
+import java.util.List;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -190,8 +190,8 @@ final class Follower {
       long from = Math.max(secured, slot.report().durable());
       for (Change change : table.shards().get(id.shard()).between(from, Long.MAX_VALUE)) {
         if (change.rows() == null) {
- context.fetcher().secure(id, change);
-}
+          context.fetcher().secure(id, change);
+        }
         secured = change.delta();
       }
     }

@@ -1,31 +1,32 @@
 package io.isochron.host.copy;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import io.isochron.core.disk.BlockReader;
-import io.isochron.core.disk.BlockWriter;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.Change;
-import io.isochron.core.run.Chore;
 import io.isochron.core.bytes.Codec;
-import io.isochron.engine.CopyId;
-import java.util.Deque;
+import io.isochron.core.disk.BlockReader;
+import io.isochron.core.disk.BlockWriter;
 import io.isochron.core.disk.Disk;
-import java.time.Duration;
 import io.isochron.core.disk.FileKind;
-import java.util.HashMap;
 import io.isochron.core.error.IsochronException;
-import java.util.List;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Chore;
 import io.isochron.core.run.Locks;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import io.isochron.core.run.Scheduler;
+import io.isochron.engine.CopyId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.locks.ReentrantLock;
-import io.isochron.core.run.Scheduler;
-import io.isochron.core.error.SqlState;
 import java.util.TreeMap;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The small changes that this node's copies have applied and not yet checkpointed, in one log for
  * them all. Thread-safe.
@@ -251,7 +252,8 @@ public final class RedoLog {
     try (BlockReader reader = BlockReader.open(disk, part.file, KIND)) {
       reader.sync();
       if (!reader.forEachIntact((_, payload) -> recover(CODEC.read(payload)))) {
-        LOG.warn("{} is torn or damaged; peers will supply what it lacks", disk.describe(part.file));
+        LOG.warn(
+            "{} is torn or damaged; peers will supply what it lacks", disk.describe(part.file));
       }
     } catch (IsochronException e) {
       if (e.state() != SqlState.DAMAGED) {

@@ -1,17 +1,17 @@
 package io.isochron.host.read;
 
-import io.isochron.core.bytes.ByteSource;
-import io.isochron.engine.CopyId;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.StoredRow;
+import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
+import io.isochron.engine.CopyId;
 import io.isochron.host.cold.ColdHistory;
 import io.isochron.host.copy.Copies;
 import io.isochron.host.copy.CopyHandle;
@@ -132,8 +132,7 @@ public final class LookupServer {
     long chunkCount = 0;
     for (Change change : chain) {
       chunkCount += change.manifest().chunks();
-      List<PackedBatch> chunks =
-          chunkCount > MOST_CHUNKS ? null : chunks(request.copy(), change);
+      List<PackedBatch> chunks = chunkCount > MOST_CHUNKS ? null : chunks(request.copy(), change);
       if (chunks == null) {
         return null;
       }
