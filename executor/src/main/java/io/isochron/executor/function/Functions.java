@@ -48,7 +48,9 @@ public final class Functions {
           generic == GenericFunction.NULLIF
               && Types.isInteger(first.kind())
               && Types.isInteger(call.type().kind());
-      return narrower ? Exprs.coerce(call, first) : call;
+      // And it compares VARCHAR as TEXT.
+      boolean text = generic == GenericFunction.NULLIF && Types.isText(call.type().kind());
+      return Exprs.coerce(call, narrower ? first : text ? DataType.TEXT : call.type());
     }
     List<Expr> given = name.equals("||") ? TextFunctions.joinable(arguments) : arguments;
     Signature signature = Signature.best(name, OVERLOADS.signatures(name), given);

@@ -35,6 +35,9 @@ final class TextFunctions {
   static void addTo(Overloads table) {
     for (Kind kind : List.of(TEXT, BYTEA)) {
       table.add("||", List.of(kind, kind), kind, TextFunctions::join);
+      table.add("substring substr", List.of(kind, INTEGER), kind, TextFunctions::substring);
+      table.add(
+          "substring substr", List.of(kind, INTEGER, INTEGER), kind, TextFunctions::substring);
       table.add("octet_length", List.of(kind), INTEGER, in -> in.toLongs(in.bytes(0)::length));
       table.add(
           "md5",
@@ -55,8 +58,6 @@ final class TextFunctions {
         "lower", ONE, TEXT, in -> in.toBytes(row -> recased(in.bytes(0).get(row), false, false)));
     table.add(
         "initcap", ONE, TEXT, in -> in.toBytes(row -> recased(in.bytes(0).get(row), true, false)));
-    table.add("substring substr", COUNTED, TEXT, TextFunctions::substring);
-    table.add("substring substr", List.of(TEXT, INTEGER, INTEGER), TEXT, TextFunctions::substring);
     table.add("overlay", List.of(TEXT, TEXT, INTEGER), TEXT, TextFunctions::overlay);
     table.add("overlay", List.of(TEXT, TEXT, INTEGER, INTEGER), TEXT, TextFunctions::overlay);
     table.add(
@@ -182,7 +183,14 @@ final class TextFunctions {
           if (count < 0) {
             throw negativeLength();
           }
-          Characters.appendRange(in.bytes(0), row, from, from + count, out);
+          BytesVector values = in.bytes(0);
+          if (in.result().kind() == BYTEA) {
+            int start = Math.clamp(from, 0, values.length(row));
+            int end = Math.clamp(from + count, start, values.length(row));
+            ((BytesVector) out).append(values.data(), values.start(row) + start, end - start);
+          } else {
+            Characters.appendRange(values, row, from, from + count, out);
+          }
         });
   }
 

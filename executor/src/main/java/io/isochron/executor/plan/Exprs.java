@@ -120,11 +120,12 @@ public final class Exprs {
 
   /** CASE WHEN. Without an ELSE, {@code otherwise} is {@code untyped(null)}. */
   public static Expr when(List<Expr> conditions, List<Expr> results, Expr otherwise) {
-    List<Expr> all = unify(Stream.concat(results.stream(), Stream.of(otherwise)).toList(), "CASE");
+    // Between TEXT and VARCHAR the first decides, and PostgreSQL looks at the ELSE first.
+    List<Expr> all = unify(Stream.concat(Stream.of(otherwise), results.stream()).toList(), "CASE");
     return new Expr.Case(
         conditions.stream().map(it -> condition(it, "CASE/WHEN")).toList(),
-        all.subList(0, results.size()),
-        all.getLast());
+        all.subList(1, all.size()),
+        all.getFirst());
   }
 
   public static Expr coalesce(List<Expr> operands) {
