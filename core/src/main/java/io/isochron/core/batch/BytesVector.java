@@ -109,6 +109,17 @@ public final class BytesVector extends Vector {
     return at;
   }
 
+  /**
+   * Appends rows of at most {@code bytes} in all, and returns the first. The caller fills in their
+   * {@link #data}, of which three words more may be overwritten, and their ends in {@link
+   * #offsets}.
+   */
+  public int extend(int rows, int bytes) {
+    reserve(rows, bytes);
+    size += rows;
+    return size - rows;
+  }
+
   @Override
   public void append(Vector source, int row) {
     BytesVector in = (BytesVector) source;
@@ -127,6 +138,11 @@ public final class BytesVector extends Vector {
   @Override
   public long byteSize() {
     return offsets[size] - offsets[0] + (long) Integer.BYTES * size;
+  }
+
+  @Override
+  int capacity() {
+    return offsets.length - 1;
   }
 
   @Override

@@ -37,6 +37,13 @@ public final class LongVector extends Vector {
     values[size++] = value;
   }
 
+  /** Appends values for the caller to fill in {@link #values}; returns where they begin. */
+  public int extend(int count) {
+    reserve(count);
+    size += count;
+    return size - count;
+  }
+
   @Override
   public void append(Vector source, int row) {
     append(((LongVector) source).values[row]);
@@ -53,6 +60,11 @@ public final class LongVector extends Vector {
   @Override
   public long byteSize() {
     return (long) Long.BYTES * size;
+  }
+
+  @Override
+  int capacity() {
+    return values.length;
   }
 
   @Override

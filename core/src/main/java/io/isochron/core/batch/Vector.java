@@ -10,44 +10,53 @@ import java.util.Arrays;
  * number of threads may read it. A NULL reads as 0 or as no bytes.
  */
 public abstract sealed class Vector permits LongVector, BytesVector {
-  private static final boolean[] NO_NULLS = new boolean[0];
+  /** Multiplying by this gathers the low bits of eight bytes in the top one. */
+  private static final long GATHER = 0x0102040810204080L;
 
   int size;
 
-  /** Rows past the end of this array are not NULL. */
-  private boolean[] nulls = NO_NULLS;
+  /** One for each NULL row, or else zero. Rows past the end of this array are not NULL. */
+  private byte[] nulls = Bytes.EMPTY;
+
+  private boolean mayHaveNulls;
 
   public final int size() {
     return size;
   }
 
   public final boolean isNull(int row) {
-    return row < nulls.length && nulls[row];
+    return row < nulls.length && nulls[row] != 0;
   }
 
   /** A bit for each of up to 64 rows from {@code first} on, lowest first, set unless it is NULL. */
   public final long presentBits(int first) {
     int count = Math.min(Long.SIZE, size - first);
+    int marked = Math.min(count, nulls.length - first);
     long absent = 0;
-    for (int i = Math.min(count, nulls.length - first) - 1; i >= 0; i--) {
-      absent = absent << 1 | (nulls[first + i] ? 1 : 0);
+    int i = 0;
+    for (; i + Long.BYTES <= marked; i += Long.BYTES) {
+      absent |= Bytes.getLong(nulls, first + i) * GATHER >>> 56 << i;
+    }
+    for (; i < marked; i++) {
+      absent |= (long) nulls[first + i] << i;
     }
     return ~absent & -1L >>> -count;
   }
 
   /** False only if no row is NULL. */
   public final boolean mayHaveNulls() {
-    return nulls.length > 0;
+    return mayHaveNulls;
   }
 
   /** Marks a row, which must hold 0 or no bytes, as NULL. */
   public final void markNull(int row) {
-    nullsUpTo(row + 1)[row] = true;
+    nullsUpTo(row + 1)[row] = 1;
   }
 
-  private boolean[] nullsUpTo(int end) {
+  private byte[] nullsUpTo(int end) {
+    mayHaveNulls = true;
     if (end > nulls.length) {
-      nulls = Arrays.copyOf(nulls, Math.max(Bytes.grown(nulls.length, end), size));
+      nulls = Arrays.copyOf(nulls, Math.max(end, capacity()));
     }
     return nulls;
   }
@@ -71,7 +80,7 @@ public abstract sealed class Vector permits LongVector, BytesVector {
     int first = size;
     copyRange(source, from, to);
     int marked = Math.min(to, source.nulls.length) - from;
-    if (marked > 0) {
+    if (source.mayHaveNulls && marked > 0) {
       System.arraycopy(source.nulls, from, nullsUpTo(size), first, marked);
     }
   }
@@ -80,11 +89,19 @@ public abstract sealed class Vector permits LongVector, BytesVector {
   public final void appendRows(Vector source, int[] rows, int from, int to) {
     int first = size;
     copyRows(source, rows, from, to);
-    boolean[] in = source.nulls;
-    if (in.length > 0) {
-      boolean[] out = nullsUpTo(size);
+    if (!source.mayHaveNulls) {
+      return;
+    }
+    byte[] in = source.nulls;
+    byte[] out = nullsUpTo(size);
+    int shift = first - from;
+    if (in.length >= source.size) {
       for (int i = from; i < to; i++) {
-        out[first + i - from] = rows[i] < in.length && in[rows[i]];
+        out[shift + i] = in[rows[i]];
+      }
+    } else {
+      for (int i = from; i < to; i++) {
+        out[shift + i] = rows[i] < in.length ? in[rows[i]] : 0;
       }
     }
   }
@@ -105,11 +122,10 @@ public abstract sealed class Vector permits LongVector, BytesVector {
 
   /** Drops the rows from {@code newSize} on, and keeps their room. */
   public final void truncate(int newSize) {
-    if (newSize == 0) {
-      nulls = NO_NULLS;
-    } else if (newSize < nulls.length) {
-      Arrays.fill(nulls, newSize, Math.min(size, nulls.length), false);
+    if (mayHaveNulls && newSize < nulls.length) {
+      Arrays.fill(nulls, newSize, Math.min(size, nulls.length), (byte) 0);
     }
+    mayHaveNulls &= newSize > 0;
     size = newSize;
   }
 
@@ -118,6 +134,9 @@ public abstract sealed class Vector permits LongVector, BytesVector {
 
   /** Roughly the memory that the values take. */
   public abstract long byteSize();
+
+  /** The rows that there is room for. */
+  abstract int capacity();
 
   abstract void appendBlanks(int count);
 

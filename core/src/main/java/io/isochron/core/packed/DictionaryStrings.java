@@ -3,20 +3,40 @@ package io.isochron.core.packed;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Bytes;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Strings that repeat: a code for each row, and each distinct string once. */
 final class DictionaryStrings implements PackedStrings {
   /** Entries up to this long are copied as two words. */
   private static final int SHORT = 2 * Long.BYTES;
 
+  private record Entries(BytesVector strings, int longest) {
+    static Entries of(BytesVector strings) {
+      return new Entries(
+          strings, IntStream.range(0, strings.size()).map(strings::length).max().orElse(0));
+    }
+  }
+
   private final PackedLongs codes;
   private final int entryCount;
   private final PlainStrings entries;
+
+  /** Made on first use. Threads may race to do so, since its fields are final. */
+  private @Nullable Entries unpacked;
 
   DictionaryStrings(ByteSource in, int count) {
     codes = new PackedLongs(in, count);
     entryCount = (int) codes.max() + 1;
     entries = new PlainStrings(in, entryCount);
+  }
+
+  @Override
+  public void unpack(int from, int to, BytesVector out) {
+    int[] picked = new int[to - from];
+    Arrays.setAll(picked, i -> (int) codes.get(from + i));
+    decode(picked, picked.length, out);
   }
 
   @Override
@@ -26,7 +46,7 @@ final class DictionaryStrings implements PackedStrings {
 
   @Override
   public BytesVector select(int[] indexes, int selected) {
-    int[] picked = new int[selected + 1];
+    int[] picked = new int[selected];
     for (int i = 0; i < selected; i++) {
       picked[i] = (int) codes.get(indexes[i]);
     }
@@ -38,29 +58,34 @@ final class DictionaryStrings implements PackedStrings {
     return entries.unpack();
   }
 
-  /** Turns the codes, which have a spare place after them, into the result's offsets. */
   private BytesVector decode(int[] picked, int count) {
-    BytesVector distinct = entries.unpack();
-    int[] starts = distinct.offsets();
-    int longest = 0;
-    for (int code = 0; code < entryCount; code++) {
-      longest = Math.max(longest, distinct.length(code));
+    BytesVector strings = new BytesVector(count, 0);
+    decode(picked, count, strings);
+    return strings;
+  }
+
+  private void decode(int[] picked, int count, BytesVector out) {
+    Entries distinct = unpacked;
+    if (distinct == null) {
+      distinct = Entries.of(entries.unpack());
+      unpacked = distinct;
     }
-    if (longest > SHORT) {
-      return (BytesVector) distinct.select(picked, count);
+    if (distinct.longest > SHORT) {
+      out.appendRows(distinct.strings, picked, 0, count);
+      return;
     }
-    byte[] source = distinct.data();
-    byte[] data = new byte[longest * count + NarrowBytes.SLACK];
-    int at = 0;
-    for (int i = 0; i < count; i++) {
+    byte[] source = distinct.strings.data();
+    int[] starts = distinct.strings.offsets();
+    int row = out.extend(count, distinct.longest * count);
+    byte[] data = out.data();
+    int[] offsets = out.offsets();
+    for (int i = 0, at = offsets[row]; i < count; i++) {
       int code = picked[i];
       int from = starts[code];
       Bytes.setLong(data, at, Bytes.getLong(source, from));
       Bytes.setLong(data, at + Long.BYTES, Bytes.getLong(source, from + Long.BYTES));
-      picked[i] = at;
       at += starts[code + 1] - from;
+      offsets[++row] = at;
     }
-    picked[count] = at;
-    return new BytesVector(data, picked, count);
   }
 }

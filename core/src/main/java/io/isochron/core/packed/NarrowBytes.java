@@ -103,20 +103,28 @@ final class NarrowBytes {
 
   /** The bytes from {@code from} up to {@code to}, followed by at least {@link #SLACK} more. */
   byte[] unpack(int from, int to) {
-    int skipped = from % Long.BYTES;
-    byte[] out = new byte[skipped + to - from + SLACK];
+    byte[] out = new byte[to - from + SLACK];
+    unpack(from, to, out, 0);
+    return out;
+  }
+
+  /** May overwrite a word more. */
+  void unpack(int from, int to, byte[] out, int at) {
     if (width == Byte.SIZE) {
-      System.arraycopy(bytes, start + from, out, 0, to - from);
-      return out;
+      System.arraycopy(bytes, start + from, out, at, to - from);
+      return;
     }
     long mask = mask(width);
+    int skipped = from % Long.BYTES;
     int next = start + from / Long.BYTES * width;
-    for (int at = 0; at < skipped + to - from; at += Long.BYTES, next += width) {
-      Bytes.setLong(out, at, Long.expand(Bytes.getLong(bytes, next), mask) + base);
+    Bytes.setLong(out, at, group(next, mask) >>> Byte.SIZE * skipped);
+    for (int i = at + Long.BYTES - skipped; i < at + to - from; i += Long.BYTES) {
+      next += width;
+      Bytes.setLong(out, i, group(next, mask));
     }
-    if (skipped > 0) {
-      System.arraycopy(out, skipped, out, 0, to - from);
-    }
-    return out;
+  }
+
+  private long group(int at, long mask) {
+    return Long.expand(Bytes.getLong(bytes, at), mask) + base;
   }
 }

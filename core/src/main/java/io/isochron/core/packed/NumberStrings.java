@@ -47,8 +47,22 @@ final class NumberStrings implements PackedStrings {
   }
 
   @Override
+  public void unpack(int from, int to, BytesVector out) {
+    int row = out.extend(to - from, (to - from) * length);
+    byte[] data = out.data();
+    int[] offsets = out.offsets();
+    for (int i = from, at = offsets[row]; i < to; i++) {
+      Bytes.setBigEndian(data, at, numbers.get(i) ^ Long.MIN_VALUE);
+      at += length;
+      offsets[++row] = at;
+    }
+  }
+
+  @Override
   public BytesVector unpack() {
-    return strings(numbers.unpack());
+    BytesVector all = new BytesVector(numbers.count(), numbers.count() * length);
+    unpack(0, numbers.count(), all);
+    return all;
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Bytes;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -43,14 +44,20 @@ public final class PackedBatch {
   }
 
   public static void pack(Batch batch, ByteSink out) {
-    Scratch scratch = new Scratch();
-    out.writeUnsigned(batch.rows());
-    out.writeUnsigned(batch.ids().length);
-    for (int i = 0; i < batch.ids().length; i++) {
-      invariant(batch.vectors()[i].size() == batch.rows(), "a batch's vectors are of its size");
-      out.writeUnsigned(batch.ids()[i]);
+    pack(batch.rows(), batch.ids(), i -> batch.vectors()[i], new Scratch(), out);
+  }
+
+  /** Packs columns that are made one at a time. Each is done with before the next is asked for. */
+  public static void pack(
+      int rows, int[] ids, IntFunction<Vector> columns, Scratch scratch, ByteSink out) {
+    out.writeUnsigned(rows);
+    out.writeUnsigned(ids.length);
+    for (int i = 0; i < ids.length; i++) {
+      Vector column = columns.apply(i);
+      invariant(column.size() == rows, "a batch's vectors are of its size");
+      out.writeUnsigned(ids[i]);
       int at = out.extend(Integer.BYTES);
-      PackedVector.pack(batch.vectors()[i], scratch, out);
+      PackedVector.pack(column, scratch, out);
       Bytes.setInt(out.array(), at, out.size() - at - Integer.BYTES);
     }
   }
@@ -101,7 +108,8 @@ public final class PackedBatch {
     return Arrays.binarySearch(ids, id);
   }
 
-  private PackedVector column(int index) {
+  /** By its position among {@link #ids}. */
+  PackedVector column(int index) {
     int from = starts[index] + Integer.BYTES;
     ByteSource in = new ByteSource(bytes, from, from + Bytes.getInt(bytes, starts[index]));
     return PackedVector.wrap(in, rows, ColumnIds.holdsBytes(ids[index]));

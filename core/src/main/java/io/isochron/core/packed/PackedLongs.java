@@ -144,9 +144,9 @@ final class PackedLongs {
     return new long[] {base, max()};
   }
 
-  /** Values that fit in an int, and a spare place after them. */
+  /** Values that fit in an int. */
   int[] unpackInts() {
-    int[] values = new int[count + 1];
+    int[] values = new int[count];
     if (width == 0) {
       Arrays.fill(values, (int) base);
     } else {
@@ -167,14 +167,18 @@ final class PackedLongs {
 
   long[] unpack() {
     long[] values = new long[count];
+    unpack(0, count, values, 0);
+    return values;
+  }
+
+  void unpack(int from, int to, long[] out, int at) {
     if (width == 0) {
-      Arrays.fill(values, base);
+      Arrays.fill(out, at, at + to - from, base);
     } else {
-      for (int i = 0; i < values.length; i++) {
-        values[i] = extract(i);
+      for (int i = from; i < to; i++) {
+        out[at - from + i] = extract(i);
       }
     }
-    return values;
   }
 
   long[] select(int[] indexes, int selected) {

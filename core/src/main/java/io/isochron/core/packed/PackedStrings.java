@@ -39,6 +39,9 @@ sealed interface PackedStrings permits PlainStrings, NumberStrings, DictionarySt
     };
   }
 
+  /** Appends the strings {@code from} up to {@code to}. */
+  void unpack(int from, int to, BytesVector out);
+
   BytesVector unpack();
 
   BytesVector select(int[] indexes, int selected);

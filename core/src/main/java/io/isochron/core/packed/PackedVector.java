@@ -64,6 +64,24 @@ public final class PackedVector {
     return presence.spread(values);
   }
 
+  Presence presence() {
+    return presence;
+  }
+
+  /** Appends some of the values that are not NULL, counted among themselves. */
+  void unpackPresent(int from, int to, Vector out) {
+    if (from == to) {
+      return;
+    }
+    switch (out) {
+      case LongVector numbers -> {
+        int at = numbers.extend(to - from);
+        requireNonNull(longs).unpack(from, to, numbers.values(), at);
+      }
+      case BytesVector texts -> requireNonNull(strings).unpack(from, to, texts);
+    }
+  }
+
   /** The first {@code count} of these rows. */
   public Vector select(int[] rows, int count) {
     if (presence.present() == 0) {
@@ -97,8 +115,13 @@ public final class PackedVector {
 
   /** In sorted strings with no NULL, the first row that is not below {@code value}, or the size. */
   public int lowerBound(byte[] value) {
-    int low = 0;
-    int high = rows();
+    return lowerBound(value, 0, rows());
+  }
+
+  /** As {@link #lowerBound(byte[])}, where the answer is known to lie in a range, ends included. */
+  int lowerBound(byte[] value, int from, int to) {
+    int low = from;
+    int high = to;
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (requireNonNull(strings).compare(middle, value) < 0) {

@@ -89,32 +89,43 @@ final class PlainStrings implements PackedStrings {
   }
 
   @Override
-  public BytesVector unpack() {
-    BytesVector rest = unpackRest();
+  public void unpack(int from, int to, BytesVector out) {
     if (prefix.length == 0) {
-      return rest;
+      unpackRest(from, to, out);
+      return;
     }
-    BytesVector strings = new BytesVector(count, text.length() + prefix.length * count);
-    for (int i = 0; i < count; i++) {
-      appendWhole(strings, rest.data(), rest.start(i), rest.length(i));
+    BytesVector rest = new BytesVector(to - from, 0);
+    unpackRest(from, to, rest);
+    for (int i = 0; i < rest.size(); i++) {
+      appendWhole(out, rest.data(), rest.start(i), rest.length(i));
     }
-    return strings;
+  }
+
+  @Override
+  public BytesVector unpack() {
+    BytesVector all = new BytesVector(count, text.length() + prefix.length * count);
+    unpack(0, count, all);
+    return all;
   }
 
   /** The strings without their prefix. */
-  private BytesVector unpackRest() {
-    int[] offsets = lengths.unpackInts();
-    for (int i = 0, start = 0; i < offsets.length; i++) {
-      int length = offsets[i];
-      offsets[i] = start;
-      start += length;
+  private void unpackRest(int from, int to, BytesVector out) {
+    int first = start(from);
+    int end = to == count ? text.length() : start(to);
+    int row = out.extend(to - from, end - first);
+    int[] offsets = out.offsets();
+    text.unpack(first, end, out.data(), offsets[row]);
+    for (int i = from, at = offsets[row]; i < to; i++) {
+      at += (int) lengths.get(i);
+      offsets[++row] = at;
     }
-    return new BytesVector(text.unpack(0, text.length()), offsets, count);
   }
 
   @Override
   public void findSorted(BytesVector values, int[] rows, int from, int to, int[] found) {
-    new SortedSearch(unpackRest(), prefix).findAll(values, rows, from, to, found);
+    BytesVector rest = new BytesVector(count, text.length());
+    unpackRest(0, count, rest);
+    new SortedSearch(rest, prefix).findAll(values, rows, from, to, found);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Bytes;
+import java.util.Arrays;
 
 /**
  * Which rows are not NULL. Only their values are packed, so a NULL costs a bit and does not widen
@@ -96,6 +97,39 @@ record Presence(int rows, int present, byte[] bitmap, int start) {
       Bytes.setLong(selected, first / Byte.SIZE, bits);
     }
     return new Presence(count, found, selected, 0);
+  }
+
+  /** Whether the same rows are NULL in both. */
+  boolean isLike(Presence other) {
+    int length = hasBitmap() ? Math.ceilDiv(rows, Byte.SIZE) : 0;
+    return present == other.present
+        && Arrays.equals(
+            bitmap, start, start + length, other.bitmap, other.start, other.start + length);
+  }
+
+  /**
+   * Writes a number for each of the rows {@code from} up to {@code to}: 0 for a NULL, and for the
+   * others the numbers after {@code last}. Returns the last one used.
+   */
+  int number(int from, int to, int last, int[] numbers, int at) {
+    int next = last;
+    if (!hasBitmap()) {
+      for (int row = from, each = isFull() ? 1 : 0; row < to; row++) {
+        next += each;
+        numbers[at - from + row] = next & -each;
+      }
+      return next;
+    }
+    for (int row = from; row < to; row++) {
+      int bit = bitmap[start + (row >>> 3)] >>> (row & 7) & 1;
+      next += bit;
+      numbers[at - from + row] = next & -bit;
+    }
+    return next;
+  }
+
+  private boolean hasBitmap() {
+    return present > 0 && present < rows;
   }
 
   /** The packed values with the NULLs put back between them. */

@@ -27,14 +27,12 @@ public final class ShardStage {
   /** A chunk that is here, and perhaps in memory too. */
   static final class Entry {
     final Chunk.Place place;
-    final int unpackedBytes;
     private final Manifest manifest;
     private final StageFiles.Location location;
     private volatile @Nullable Chunk cached;
 
     private Entry(Chunk chunk, StageFiles.Location location) {
       place = chunk.place();
-      unpackedBytes = chunk.unpackedBytes();
       manifest = chunk.manifest();
       this.location = location;
     }

@@ -1,7 +1,6 @@
 package io.isochron.host.stage;
 
 import io.isochron.catalog.state.Manifest;
-import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.KeyMerge;
 import io.isochron.core.bytes.ByteSource;
@@ -12,6 +11,8 @@ import io.isochron.core.disk.Disk;
 import io.isochron.core.disk.FileKind;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.packed.PackedBatch;
+import io.isochron.core.packed.PackedMerge;
+import io.isochron.protocol.Chunk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -26,6 +27,9 @@ public final class StageMerge {
   private static final String FOLDER = "scratch";
   private static final FileKind KIND = new FileKind("MERG", 1);
 
+  /** Roughly what a merge keeps for each column of each chunk. */
+  private static final long COLUMN_BYTES = 256;
+
   private final Disk scratch;
   private final long memoryBytes;
   private final AtomicLong lastFile = new AtomicLong();
@@ -38,33 +42,26 @@ public final class StageMerge {
 
   public BatchCursor open(ShardStage stage, Manifest manifest) {
     List<BatchCursor> runs = new ArrayList<>();
-    List<Batch> group = new ArrayList<>();
+    List<PackedMerge.Input> group = new ArrayList<>();
     long groupBytes = 0;
     try {
       for (ShardStage.Entry entry : stage.entries(manifest)) {
-        if (!group.isEmpty() && groupBytes + entry.unpackedBytes > memoryBytes) {
-          runs.add(spill(merge(group)));
+        Chunk chunk = stage.read(entry);
+        if (!group.isEmpty() && groupBytes + chunk.packed().length > memoryBytes) {
+          runs.add(spill(PackedMerge.lastOfEachKey(group)));
           group.clear();
           groupBytes = 0;
         }
-        group.add(PackedBatch.wrap(new ByteSource(stage.read(entry).packed())).unpack());
-        groupBytes += entry.unpackedBytes;
+        PackedBatch packed = PackedBatch.wrap(new ByteSource(chunk.packed()));
+        group.add(new PackedMerge.Input(packed, chunk.unpackedBytes()));
+        groupBytes += chunk.packed().length + COLUMN_BYTES * packed.ids().length;
       }
     } catch (IsochronException e) {
       runs.forEach(BatchCursor::close);
       throw e;
     }
-    runs.add(merge(group));
+    runs.add(PackedMerge.lastOfEachKey(group));
     return KeyMerge.lastOfEachKey(runs);
-  }
-
-  private static BatchCursor merge(List<Batch> chunks) {
-    List<BatchCursor> inputs = new ArrayList<>();
-    chunks.forEach(chunk -> inputs.add(BatchCursor.of(List.of(chunk))));
-    if (chunks.getFirst().rows() > Batch.ROWS || chunks.getFirst().byteSize() > Batch.BYTES) {
-      inputs.add(BatchCursor.of(List.of())); // Merging with nothing cuts a lone chunk to size.
-    }
-    return KeyMerge.lastOfEachKey(inputs);
   }
 
   private BatchCursor spill(BatchCursor rows) {
