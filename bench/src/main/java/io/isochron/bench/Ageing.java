@@ -29,7 +29,7 @@ final class Ageing {
   private static final Duration WINDOW = Duration.ofSeconds(2);
   private static final int LOOKUPS_A_SECOND = 2000;
   private static final int CONNECTIONS = 8;
-  private static final int SCANS = 7;
+  private static final int SCANS = 21;
   private static final String ROW = "%-22s %8s %7s %7s | %6s %7s %7s%n";
 
   /** Medians, in milliseconds. */
@@ -96,6 +96,10 @@ final class Ageing {
   }
 
   private double scan(ShipmentsTable table, long delta, String engine) throws SQLException {
+    // The aged table comes first, and would otherwise pay for compiling the scan's code.
+    for (int i = 0; i < SCANS; i++) {
+      table.checkTotals(deltas, delta, engine);
+    }
     double[] millis = new double[SCANS];
     for (int i = 0; i < SCANS; i++) {
       long start = System.nanoTime();

@@ -229,6 +229,17 @@ class ScanTest {
   }
 
   @Test
+  void aKeyThatEndsAsItBeganIsNoChangeWhicheverColumnsAreRead() {
+    table
+        .write("600|a|1", "601|a|1", "602|a|1", "603|a|1")
+        .write("600|b|2", "601", "602|a|1", "603|b|2")
+        .write("600|a|1", "601|a|1", "603|a|3");
+    Plan changes = table.scan(table.ref(TableRef.Period.CHANGES, 2, 4));
+
+    assertThat(agreed(table, select(changes, id, status))).containsExactly("603|a");
+  }
+
+  @Test
   void sessionValuesAndSubqueriesTravelAsConstants() {
     Expr delta = new Expr.SessionCall("read_delta", List.of(), DataType.BIGINT);
     Expr most = new Expr.Subquery(total(scan, aggregate("max", charge)), List.of());

@@ -102,6 +102,18 @@ class AuditTest extends GatewayTest {
   }
 
   @Test
+  void theChangesOfAKeyMayPassThroughMoreVersionsThanFitInMemory() throws SQLException {
+    long last = 0;
+    for (int i = 0; i < 20; i++) {
+      last =
+          one.commit("UPDATE # SET n = %d, name = repeat('x', 4000000) WHERE id = 1".formatted(i));
+    }
+
+    assertThat(two.run("SELECT id, n, sys_op FROM changes('#', %d, %d)".formatted(loaded, last)))
+        .isEqualTo("1,19,0");
+  }
+
+  @Test
   void changesDoNotRunFromOneTableIntoAnotherOfItsName() throws SQLException {
     long created = one.commit("DROP TABLE #; CREATE TABLE # (id BIGINT PRIMARY KEY)");
     one.refuses(

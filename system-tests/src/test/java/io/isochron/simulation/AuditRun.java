@@ -59,7 +59,7 @@ final class AuditRun {
     random = cluster.world.random();
     sessions = new Sessions(cluster, clock, new Ledger());
     sql = new SqlClient(sessions);
-    auditor = new Auditor(sql);
+    auditor = new Auditor(sql, sessions);
   }
 
   static Auditor run(long seed, Plant plant) {
@@ -112,10 +112,7 @@ final class AuditRun {
   private void doSomething() {
     long delta = sessions.any(auditor.deltas());
     switch (random.nextInt(20)) {
-      case 0, 1 ->
-          sql.run(
-              "ALTER TABLE t ADD %s %s"
-                  .formatted(anyExtra(), sessions.any(List.of("BIGINT", "TEXT", "DECIMAL(30,2)"))));
+      case 0, 1 -> addColumn();
       case 2 ->
           sql.run(
               "ALTER TABLE t "
@@ -143,6 +140,18 @@ final class AuditRun {
           sql.run(
               "UPDATE t SET %s = n + 1 WHERE n %% 2 = %d".formatted(anyExtra(), random.nextInt(2)));
       default -> sql.run(anyUpsert());
+    }
+  }
+
+  private void addColumn() {
+    String type = sessions.any(List.of("BIGINT", "TEXT", "DECIMAL(30,0)"));
+    String value = random.nextInt(3) == 0 ? null : "" + random.nextInt(1000);
+    String rules =
+        value == null ? "" : (random.nextBoolean() ? "NOT NULL " : "") + "DEFAULT '" + value + "'";
+    long before = auditor.noteLatest();
+    long added = commit("ALTER TABLE t ADD %s %s %s".formatted(anyExtra(), type, rules));
+    if (added == before + 1) {
+      auditor.requireNewColumn(added, value == null ? "\\N" : value);
     }
   }
 

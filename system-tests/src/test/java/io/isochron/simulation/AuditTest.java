@@ -20,11 +20,13 @@ class AuditTest {
             .mapToObj(seed -> AuditRun.run(seed, Plant.NONE))
             .toList();
     int checked = runs.stream().mapToInt(Auditor::checked).sum();
+    int cold = runs.stream().mapToInt(Auditor::checkedCold).sum();
     int refused = runs.stream().mapToInt(Auditor::refused).sum();
     System.out.printf(
-        "seeds %d to %d: %d deltas checked, %d refused%n",
-        FIRST, FIRST + SEEDS - 1, checked, refused);
+        "seeds %d to %d: %d deltas checked, %d of them cold, and %d refused%n",
+        FIRST, FIRST + SEEDS - 1, checked, cold, refused);
     assertThat((long) checked).isGreaterThan(10 * (SEEDS - 1));
+    assertThat((long) cold).isGreaterThanOrEqualTo(5 * (SEEDS - 1));
     assertThat((long) refused).isGreaterThanOrEqualTo(SEEDS - 1);
   }
 

@@ -42,7 +42,7 @@ final class ShardRun implements Scope {
     }
     Long after = program.changesAfter();
     return new KeyOrderPages(
-        batches,
+        after == null ? batches : NetChanges.withoutPassing(batches, after),
         after == null ? reader : reader.compose(batch -> NetChanges.of(batch, after)),
         sieve,
         pass.limit());

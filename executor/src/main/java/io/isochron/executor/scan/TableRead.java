@@ -121,14 +121,18 @@ public final class TableRead {
     boolean changes = table.period() == TableRef.Period.CHANGES;
     boolean ordered = limited instanceof Work.Pass;
     int[] ids = ordered ? ColumnIds.union(layout.ids(), ColumnIds.KEY) : layout.ids();
+    // A net change needs every version of its key, whole, since it compares the first and the last.
     Scan scan =
         new Scan(
             open.first(),
             open.last(),
             changes,
-            changes ? ColumnIds.union(ids, ColumnIds.SYS_FROM, ColumnIds.SYS_TO) : ids,
+            changes
+                ? ColumnIds.union(
+                    table.schema().valueIds(), ColumnIds.SYS_FROM, ColumnIds.KEY, ColumnIds.SYS_TO)
+                : ids,
             ranges.keys(),
-            changes ? List.of() : ranges.bounds(), // A net change needs every version of its key.
+            changes ? List.of() : ranges.bounds(),
             ordered);
     Program program =
         new Program(
