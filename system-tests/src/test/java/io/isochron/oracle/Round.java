@@ -144,7 +144,12 @@ public final class Round {
   /** Makes PostgreSQL's copy of one version wrong in one column of the small tables. */
   public void plantFault(int version) {
     for (RandomTable table : small) {
-      String column = table.values().get(Family.INT.ordinal()).name();
+      String column =
+          table.values().stream()
+              .filter(it -> it.family() == Family.INT)
+              .toList()
+              .getFirst()
+              .name();
       run(
           postgres,
           "update %s.%s set %s = %3$s / 2".formatted(schema(version), table.name(), column));
