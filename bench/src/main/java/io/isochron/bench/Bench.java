@@ -1,5 +1,6 @@
 package io.isochron.bench;
 
+import io.isochron.bench.tpch.TpchJob;
 import io.isochron.cli.client.ConnectionSettings;
 import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.cli.config.ClusterConfig;
@@ -52,6 +53,17 @@ public final class Bench implements Callable<Integer> {
       names = "--history",
       description = "Times instead a move of all history to cold, and reads after many deltas.")
   boolean history;
+
+  @Option(
+      names = "--reports",
+      description = "Times instead a GROUP BY of all rows, and reads beside it.")
+  boolean reports;
+
+  @Option(names = "--tpch", description = "Checks and times instead the queries of TPC-H.")
+  boolean tpch;
+
+  @Option(names = "--scale", paramLabel = "SF", description = "The scale factor, with --tpch.")
+  double scale = 1;
 
   @Option(names = "--small-deltas", paramLabel = "N", description = "How many, with --history.")
   int smallDeltas = 1000;
@@ -148,6 +160,9 @@ public final class Bench implements Callable<Integer> {
           }
           if (history) {
             runHistory(scratch);
+          } else if (tpch) {
+            requireOwnCluster("--tpch");
+            new TpchJob(scale, scratch.folder()).run(() -> start(scratch).connection().connect(0));
           } else {
             long base = Objects.requireNonNullElse(rows, 50_000_000L);
             Workload workload =
@@ -156,17 +171,19 @@ public final class Bench implements Callable<Integer> {
                     base,
                     Objects.requireNonNullElse(deltaRows, base / 5),
                     shape(Shape.USUAL_NEW_PERCENT));
-            runMainJob(workload, scratch);
+            if (reports) {
+              requireOwnCluster("--reports");
+              new ReportJob(this, workload, start(scratch).connection()).run(scratch.folder());
+            } else {
+              runMainJob(workload, scratch);
+            }
           }
         });
   }
 
   /** Its deltas add no shipments, so that nearly every change makes a history row. */
   private void runHistory(Scratch scratch) throws SQLException, IOException {
-    if (usesRunningCluster()) {
-      throw SqlState.INVALID_PARAMETER.error(
-          "--history measures its own cluster's disks; leave out --dir and --env");
-    }
+    requireOwnCluster("--history");
     long base = Objects.requireNonNullElse(rows, 22_000_000L);
     Workload large =
         new Workload(seed, base, Objects.requireNonNullElse(deltaRows, base / 2), shape(0));
@@ -175,6 +192,13 @@ public final class Bench implements Callable<Integer> {
     LocalCluster cluster = start(scratch);
     new ColdMove(this, large, cluster, scratch.folder()).run();
     new Ageing(small, smallDeltas, cluster.connection(), scratch.folder()).run();
+  }
+
+  private void requireOwnCluster(String option) {
+    if (usesRunningCluster()) {
+      throw SqlState.INVALID_PARAMETER.error(
+          option + " needs a cluster of its own; leave out --dir and --env");
+    }
   }
 
   boolean usesRunningCluster() {

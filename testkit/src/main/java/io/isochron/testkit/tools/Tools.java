@@ -60,8 +60,8 @@ public final class Tools {
     return here;
   }
 
-  /** Runs a command to its end, and throws with its output if it fails. */
-  public static void run(Path folder, List<String> command) throws IOException {
+  /** Runs a command to its end and returns its output, or throws with that if it fails. */
+  public static String run(Path folder, List<String> command) throws IOException {
     Path log = Files.createTempFile("isochron-tool", ".log");
     try {
       Process process =
@@ -74,6 +74,7 @@ public final class Tools {
         process.destroyForcibly();
         throw new IOException(command + " failed:\n" + Files.readString(log));
       }
+      return Files.readString(log);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IOException("interrupted while running " + command, e);
