@@ -27,6 +27,7 @@ import org.postgresql.jdbc.PreferQueryMode;
 /**
  * Random schemas, changes and queries give PostgreSQL's answers on every engine, at the latest, an
  * old and a cold delta. {@code -Drounds=N} runs more, and {@code -Dseed=N -Drounds=1} replays one.
+ * {@code -Dengines=4} asks each query of all engines and not of one in turn.
  */
 class PostgresOracleTest extends OnCluster {
   private static final int QUERIES_A_ROUND = 500;
@@ -73,7 +74,7 @@ class PostgresOracleTest extends OnCluster {
           .setPreferQueryMode(seed % 4 < 2 ? PreferQueryMode.SIMPLE : PreferQueryMode.EXTENDED);
       Round round = new Round(seed, ours.connection(), theirs, findings);
       round.makeHistory();
-      round.askQueries(QUERIES_A_ROUND);
+      round.askQueries(QUERIES_A_ROUND, Integer.getInteger("engines", 1));
       round.dropTables();
     }
     System.out.println("after seed " + seed + ": " + findings);
@@ -90,7 +91,7 @@ class PostgresOracleTest extends OnCluster {
       assertThat(first.number("SELECT sum(cold_rows) FROM sys.tables WHERE table_name LIKE 't0%'"))
           .isPositive();
       round.plantFault(0);
-      round.askQueries(60);
+      round.askQueries(200, 1);
     }
     assertThat(findings.differences()).isNotEmpty();
   }

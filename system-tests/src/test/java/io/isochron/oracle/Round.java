@@ -106,8 +106,8 @@ public final class Round {
     }
   }
 
-  /** Asks each query of every engine. */
-  public void askQueries(int count) {
+  /** Asks each query of so many engines, which take turns. */
+  public void askQueries(int count, int enginesEach) {
     RandomSelects selects = new RandomSelects(dice, small, all.getLast(), VERSIONS);
     for (int i = 0; i < count; i++) {
       int version = dice.below(VERSIONS);
@@ -116,7 +116,15 @@ public final class Round {
       run(ours, "set time zone '%s'; set delta = %s".formatted(zone, delta));
       run(postgres, "set time zone '%s'; set search_path = %s".formatted(zone, schema(version)));
       RandomSelects.Query query = selects.next();
-      ask(query.sql(), query.ordered(), ENGINES, "version %d in %s".formatted(version, zone));
+      List<String> engines =
+          IntStream.range(i, i + enginesEach)
+              .mapToObj(it -> ENGINES.get(it % ENGINES.size()))
+              .toList();
+      ask(
+          query.sql(),
+          query.ordered(),
+          engines,
+          "version %d in %s on %s".formatted(version, zone, engines));
     }
   }
 

@@ -187,4 +187,18 @@ enum TimeField {
   public String toString() {
     return name().toLowerCase(Locale.ROOT);
   }
+
+  /** A value of this field as a double, rounded at the steps at which PostgreSQL rounds it. */
+  double rounded(BigDecimal value) {
+    if (this == EPOCH) {
+      return value.movePointRight(MICRO_DIGITS).doubleValue() / Moments.SECOND;
+    }
+    if (this != SECOND && this != MILLISECOND) {
+      return value.doubleValue();
+    }
+    long perSecond = this == SECOND ? 1 : 1000;
+    long micros = value.movePointRight(this == SECOND ? MICRO_DIGITS : 3).longValue();
+    long whole = micros / Moments.SECOND * perSecond;
+    return whole + micros % Moments.SECOND / ((double) Moments.SECOND / perSecond);
+  }
 }

@@ -139,7 +139,8 @@ final class TimeFunctions {
 
   private static Vector toDoubles(Arguments in, FieldReader reader) {
     IntFunction<BigDecimal> values = reading(in, reader);
-    return in.toDoubles(row -> values.apply(row).doubleValue());
+    IntFunction<TimeField> fields = in.parsed(0, TimeField::named);
+    return in.toDoubles(row -> fields.apply(row).rounded(values.apply(row)));
   }
 
   private static BigDecimal fieldOfTimestamp(TimeField field, Arguments in, int row) {
