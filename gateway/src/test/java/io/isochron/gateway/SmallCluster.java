@@ -34,8 +34,12 @@ import java.util.concurrent.CopyOnWriteArrayList;
 /** Two gateways, a catalog of one member and two engines, in this process and for all tests. */
 final class SmallCluster {
   static final List<Throwable> HALTS = new CopyOnWriteArrayList<>();
+
+  /** What each gateway knows of the catalog. */
+  static final List<LaggingCatalog> CATALOGS = new CopyOnWriteArrayList<>();
+
   private static final String USER = "kestrel";
-  private static final Scheduler SCHEDULER = new SystemScheduler(2, SmallCluster::halt);
+  static final Scheduler SCHEDULER = new SystemScheduler(2, SmallCluster::halt);
   private static final List<Gateway> GATEWAYS = start();
 
   private SmallCluster() {}
@@ -75,8 +79,10 @@ final class SmallCluster {
           } else {
             var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
             GatewaySettings settings = GatewaySettings.of(address, null, USER, "secret", "db");
+            CATALOGS.add(new LaggingCatalog(catalog));
             gateways.add(
-                Gateway.start(settings, catalog, network, SCHEDULER, network.eventLoops()));
+                Gateway.start(
+                    settings, CATALOGS.getLast(), network, SCHEDULER, network.eventLoops()));
           }
         });
     return gateways;

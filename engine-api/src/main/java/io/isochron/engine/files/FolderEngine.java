@@ -9,6 +9,9 @@ import io.isochron.engine.Engine;
 import io.isochron.engine.Snapshot;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * An engine that keeps each copy in a folder of its own, as a {@link FileSet}.
@@ -31,7 +34,7 @@ public abstract class FolderEngine implements Engine {
 
   @Override
   public final List<CopyId> stored() {
-    return disk.list().stream().map(Generation::parse).map(Generation::id).distinct().toList();
+    return disk.list().stream().flatMap(Generation::parse).map(Generation::id).distinct().toList();
   }
 
   @Override
@@ -82,17 +85,22 @@ public abstract class FolderEngine implements Engine {
   private List<Generation> generations(CopyId id) {
     return disk.list().stream()
         .filter(name -> name.startsWith(id + "."))
-        .map(Generation::parse)
+        .flatMap(Generation::parse)
         .sorted(Comparator.comparingInt(Generation::number))
         .toList();
   }
 
   private record Generation(CopyId id, int number) {
-    static Generation parse(String name) {
-      String[] parts = name.split("[-.]", -1);
-      return new Generation(
-          new CopyId(Integer.parseInt(parts[0]), Integer.parseInt(parts[1])),
-          Integer.parseInt(parts[2]));
+    private static final Pattern NAME = Pattern.compile("([0-9]{1,9})-([0-9]{1,2})\\.([0-9]{1,9})");
+
+    /** Nothing, if it is not a generation's name. */
+    static Stream<Generation> parse(String name) {
+      Matcher parts = NAME.matcher(name);
+      if (!parts.matches()) {
+        return Stream.empty();
+      }
+      CopyId id = new CopyId(Integer.parseInt(parts.group(1)), Integer.parseInt(parts.group(2)));
+      return Stream.of(new Generation(id, Integer.parseInt(parts.group(3))));
     }
 
     String name() {

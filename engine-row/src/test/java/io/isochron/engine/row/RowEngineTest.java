@@ -55,6 +55,17 @@ class RowEngineTest {
   }
 
   @Test
+  void strayFilesAmongTheCopiesAreLeftAlone() {
+    List<String> strays = List.of(".DS_Store", "1-0.0.tar", "lost+found");
+    strays.forEach(name -> disk.mount().create(name).close());
+
+    assertThat(engine.stored()).containsExactly(new CopyId(1, 0));
+    copy.close();
+    engine.drop(new CopyId(1, 0));
+    assertThat(disk.mount().list()).isEqualTo(strays);
+  }
+
+  @Test
   void anApplyReadsNoEarlierRows() {
     apply(copy, upserts(range(0, 100_000)));
     assertThat(bytesRead(() -> apply(copy, upserts(range(0, 10_000).map(n -> 10 * n)))))

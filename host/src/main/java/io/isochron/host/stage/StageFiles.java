@@ -84,6 +84,8 @@ final class StageFiles {
         writing,
         () -> {
           requireKept();
+          boolean beginsLog = log == null;
+          long bytesBefore = bytes.get();
           try {
             for (Chunk chunk : chunks) {
               OpenLog open = log != null ? log : beginLog();
@@ -99,7 +101,12 @@ final class StageFiles {
               log.writer.flush();
             }
           } catch (IsochronException e) {
-            endLog(); // It may end in a torn block, which would hide all that followed.
+            if (beginsLog) {
+              discardLog(); // Or each retry on a full disk would leave one more file.
+              bytes.set(bytesBefore);
+            } else {
+              endLog(); // It may end in a torn block, which would hide all that followed.
+            }
             throw e;
           }
           if (unsyncedBytes >= SYNC_AHEAD_BYTES) {
@@ -167,6 +174,17 @@ final class StageFiles {
     if (log != null) {
       log.writer.close();
       log = null;
+    }
+  }
+
+  /** Deletes a log that no caller has a location in, and that no sync has seen. */
+  private void discardLog() {
+    if (log != null) {
+      String file = log.file;
+      endLog();
+      files.remove(file);
+      unsynced.remove(file);
+      disk.delete(file);
     }
   }
 

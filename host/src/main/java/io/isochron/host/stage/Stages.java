@@ -20,10 +20,17 @@ import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Every stage on this node. One goes only when the catalog says so, never on a timeout. */
 public final class Stages {
+  private static final Logger LOG = LoggerFactory.getLogger(Stages.class);
+  private static final Pattern FILE_NAME = Pattern.compile("([0-9]{1,18})\\.[0-9]+\\.[0-9]+");
+
   private final Catalog catalog;
   private final Scheduler scheduler;
   private final Disk disk;
@@ -42,7 +49,12 @@ public final class Stages {
     cacheRoom = new AtomicLong(limits.cacheBytes());
     List<CompletableFuture<Done>> recovering = new ArrayList<>();
     for (String file : disk.list()) {
-      long write = Long.parseLong(file.substring(0, file.indexOf('.')));
+      Matcher name = FILE_NAME.matcher(file);
+      if (!name.matches()) {
+        LOG.warn("{} is not a stage's file, and is left alone", disk.describe(file));
+        continue;
+      }
+      long write = Long.parseLong(name.group(1));
       recovering.add(
           scheduler.compute(Scheduler.Pool.WRITE, Futures.asSupplier(() -> recover(write, file))));
     }

@@ -1,13 +1,17 @@
 package io.isochron.host.stage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.member.MemoryLog;
 import io.isochron.catalog.state.Node;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
 import io.isochron.engine.CopyId;
 import io.isochron.protocol.Chunk;
 import io.isochron.protocol.Peers;
@@ -20,18 +24,84 @@ import io.isochron.testkit.sim.SimWorld;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StageServerTest {
   private static final int CHUNK_BYTES = 1000;
   private static final long WRITE = 99;
+  private static final CopyId SHARD = new CopyId(1, 0);
+  private static final Duration ANY_TIME = Duration.ofMinutes(1);
+
+  /** An engine node's surroundings. */
+  private record Here(Scheduler clock, Network network, Catalog catalog) {
+    Stages start(SimDisk disk) {
+      return new Stages(catalog, clock, disk.mount(), new StageLimits(0, 0, 1 << 20, 0));
+    }
+  }
+
+  private final SimDisk disk = new SimDisk(0);
 
   @Test
   void chunksThatOutrunTheDiskAreRefusedUntilItHasCaughtUp() {
+    simulate(
+        here -> {
+          Stages stages = here.start(disk);
+          StageFetcher fetcher =
+              new StageFetcher(new Peers(here.catalog, here.network, here.clock), stages);
+          new StageServer(here.catalog, here.clock, stages, fetcher, 3 * CHUNK_BYTES)
+              .serve(here.network);
+
+          List<CompletableFuture<Done>> burst =
+              IntStream.range(0, 200).mapToObj(sequence -> send(here.network, sequence)).toList();
+          here.clock.sleep(Duration.ofSeconds(2));
+
+          assertThat(burst).anyMatch(CompletableFuture::isCompletedExceptionally);
+          assertThat(Futures.join(send(here.network, 200))).isEqualTo(Done.DONE);
+        });
+  }
+
+  @Test
+  void strayFilesAreLeftAloneAtAStart() {
+    simulate(
+        here -> {
+          store(here.start(disk), 0);
+          List<String> strays = List.of(".DS_Store", "1.1.1.bak", "9".repeat(20) + ".1.1", "core");
+          strays.forEach(name -> disk.mount().create(name).close());
+
+          assertThat(here.start(disk).obtain(WRITE).shard(SHARD).entries()).hasSize(1);
+          assertThat(disk.mount().list()).containsAll(strays);
+        });
+  }
+
+  @Test
+  void retriesOnAFullDiskLeaveNoFilesBehindAndLoseNoChunk() {
+    simulate(
+        here -> {
+          Stages stages = here.start(disk);
+          store(stages, 0);
+          for (int retry = 0; retry < 20; retry++) {
+            disk.capacity(disk.usedBytes() + CHUNK_BYTES / 2);
+            assertThatThrownBy(() -> store(stages, 1))
+                .isInstanceOfSatisfying(
+                    IsochronException.class,
+                    e -> assertThat(e.state()).isEqualTo(SqlState.DISK_FULL));
+          }
+          assertThat(disk.files()).hasSize(1);
+
+          disk.capacity(Long.MAX_VALUE);
+          store(stages, 1);
+          stages.obtain(WRITE).seal();
+          disk.powerLoss();
+          assertThat(here.start(disk).obtain(WRITE).shard(SHARD).entries()).hasSize(2);
+        });
+  }
+
+  private static void simulate(Consumer<Here> body) {
     SimWorld world = new SimWorld(1);
     world.run(
-        Duration.ofMinutes(1),
+        ANY_TIME,
         clock -> {
           Network network = new SimNetwork(world).attach((SimProcess) clock, "here");
           MemoryLog.serve(
@@ -41,32 +111,21 @@ class StageServerTest {
               new SimDisk(0).mount(),
               List.of(Node.of("row", "row", "here", "here")));
           Catalog catalog = CatalogClient.join(network, clock, List.of("here"), "row", null);
-          Stages stages =
-              new Stages(catalog, clock, new SimDisk(0).mount(), new StageLimits(0, 0, 1 << 20, 0));
-          StageFetcher fetcher = new StageFetcher(new Peers(catalog, network, clock), stages);
-          new StageServer(catalog, clock, stages, fetcher, 3 * CHUNK_BYTES).serve(network);
-
-          List<CompletableFuture<Done>> burst =
-              IntStream.range(0, 200).mapToObj(sequence -> send(network, sequence)).toList();
-          clock.sleep(Duration.ofSeconds(2));
-
-          assertThat(burst).anyMatch(CompletableFuture::isCompletedExceptionally);
-          assertThat(Futures.join(send(network, 200))).isEqualTo(Done.DONE);
+          body.accept(new Here(clock, network, catalog));
         });
   }
 
+  private static void store(Stages stages, int sequence) {
+    stages.obtain(WRITE).store(List.of(chunk(sequence)), _ -> false);
+  }
+
   private static CompletableFuture<Done> send(Network network, int sequence) {
-    Chunk chunk =
-        new Chunk(
-            new CopyId(1, 0),
-            new Chunk.Place(WRITE, sequence),
-            1,
-            CHUNK_BYTES,
-            new byte[CHUNK_BYTES]);
     return network.call(
-        "here",
-        StageCalls.STAGE,
-        new StageCalls.Chunks(WRITE, List.of(chunk)),
-        Duration.ofMinutes(1));
+        "here", StageCalls.STAGE, new StageCalls.Chunks(WRITE, List.of(chunk(sequence))), ANY_TIME);
+  }
+
+  private static Chunk chunk(int sequence) {
+    return new Chunk(
+        SHARD, new Chunk.Place(WRITE, sequence), 1, CHUNK_BYTES, new byte[CHUNK_BYTES]);
   }
 }
