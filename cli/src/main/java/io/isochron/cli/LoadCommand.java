@@ -1,15 +1,23 @@
 package io.isochron.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.isochron.cli.input.Dialect;
 import io.isochron.cli.load.Load;
 import io.isochron.cli.load.Loader;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +30,26 @@ final class LoadCommand {
 
   private static final String HELP =
       """
-      Usage: isochron load TABLE FILE... [--label L] [--no-header] [--wait TIME] [--dir DIR]
+      Usage: isochron load TABLE FILE... [OPTION]...
       %s
-        FILE...       For one key in two files, the later file wins.
-        --label L     A label commits at most once. The default is a new one.
-        --no-header   The columns are the table's, then sys_op if there is one more.
-        --wait TIME   How long to retry while the table is busy, such as 30s.
-        --dir DIR     The cluster's folder. Without it, the PG variables count.
+        FILE...            For one key in two files, the later wins. - is standard input.
+        --dir DIR          The cluster's folder. Without it, the PG variables count.
+        --label L          A label commits at most once. The default is a new one.
+        --wait TIME        How long to retry while the table is busy, such as 30s.
+        --streams N        How many connections send at once.
+
+      A file is refused, with the option to use, where it can be read in two ways:
+        --no-header        The columns are the table's, then sys_op if there is one more.
+        --columns A,-,C    The file's columns, whatever its header says. - leaves one out.
+        --skip N           Passes over the first N lines.
+        --delimiter C      One character, or tab. The default is , ; tab or |, as fits.
+        --encoding NAME    Such as windows-1252 or utf-16. The default is utf-8.
+        --decimal MARK     point for 1,234.5, or comma for 1.234,5.
+        --date-order O     dmy, mdy or ymd.
+        --time-zone ZONE   Of a TIMESTAMPTZ that names none. The default is UTC.
+        --null WORD        Stands for NULL, as an empty cell does.
+        --empty AS         null or text: what "" is in a column of text.
+        --trim, --no-trim  Whether blanks around unquoted text are dropped.
 
       Exits with 0 if saved, and then the last line is `delta N`; with 1 if nothing
       was saved; with 3 if the outcome is still unknown.
@@ -39,7 +60,18 @@ final class LoadCommand {
   private final List<String> operands = new ArrayList<>();
   private final Target target = new Target();
   private @Nullable String label;
+  private int streams;
   private boolean header = true;
+  private List<String> columns = List.of();
+  private int skip;
+  private Charset encoding = UTF_8;
+  private @Nullable Character delimiter;
+  private @Nullable Boolean trim;
+  private @Nullable String nullText;
+  private @Nullable Boolean emptyIsNull;
+  private Dialect.@Nullable DecimalMark decimal;
+  private Dialect.@Nullable DateOrder dateOrder;
+  private ZoneId zone = ZoneOffset.UTC;
   private Duration patience = Duration.ZERO;
   private boolean help;
 
@@ -50,7 +82,7 @@ final class LoadCommand {
       if (argument.equals("--")) {
         operands.addAll(arguments);
         arguments.clear();
-      } else if (argument.startsWith("-")) {
+      } else if (argument.startsWith("-") && argument.length() > 1) {
         option(argument.split("=", 2));
       } else {
         operands.add(argument);
@@ -59,12 +91,42 @@ final class LoadCommand {
   }
 
   private void option(String[] parts) {
-    switch (parts.length == 1 ? parts[0] : parts[0] + "=") {
-      case "--label", "--label=" -> label = value(parts);
-      case "--wait", "--wait=" -> patience = TimeSpan.parse(value(parts));
-      case "--dir", "--dir=" -> target.folder = Path.of(value(parts));
+    switch (String.join("=", parts)) {
       case "--no-header" -> header = false;
+      case "--trim" -> trim = true;
+      case "--no-trim" -> trim = false;
       case "-h", "--help" -> help = true;
+      default -> optionWithValue(parts);
+    }
+  }
+
+  private void optionWithValue(String[] parts) {
+    switch (parts[0]) {
+      case "--dir" -> target.folder = Path.of(value(parts));
+      case "--label" -> label = value(parts);
+      case "--wait" -> patience = TimeSpan.parse(value(parts));
+      case "--streams" ->
+          streams = Integer.parseInt(value(parts, "[1-9][0-9]{0,2}", "a number up to 999"));
+      case "--columns" -> columns = List.of(value(parts).split(",", -1));
+      case "--skip" -> skip = Integer.parseInt(value(parts, "[0-9]{1,9}", "a number"));
+      case "--delimiter" ->
+          delimiter =
+              value(parts, "tab|\\\\t|[\\t -~&&[^\"]]", "one character, or tab")
+                  .replaceFirst("tab|\\\\t", "\t")
+                  .charAt(0);
+      case "--encoding" -> encoding = encoding(value(parts));
+      case "--decimal" ->
+          decimal =
+              Dialect.DecimalMark.valueOf(
+                  value(parts, "point|comma", "point or comma").toUpperCase(Locale.ROOT));
+      case "--date-order" ->
+          dateOrder =
+              Dialect.DateOrder.valueOf(
+                  value(parts, "(?i)dmy|mdy|ymd", "dmy, mdy or ymd").toUpperCase(Locale.ROOT));
+      case "--time-zone" ->
+          zone = zone(value(parts, "UTC|\\w+/[-+\\w/]+", "a name such as Europe/Oslo"));
+      case "--null" -> nullText = value(parts);
+      case "--empty" -> emptyIsNull = value(parts, "null|text", "null or text").equals("null");
       default -> throw misuse(String.join("=", parts) + " is not an option");
     }
   }
@@ -75,6 +137,30 @@ final class LoadCommand {
       throw misuse(option[0] + " needs a value");
     }
     return value;
+  }
+
+  private String value(String[] option, String pattern, String wanted) {
+    String value = value(option);
+    if (!value.matches(pattern)) {
+      throw misuse(option[0] + " takes " + wanted + ", not " + value);
+    }
+    return value;
+  }
+
+  private static Charset encoding(String name) {
+    try {
+      return Charset.forName(name);
+    } catch (IllegalArgumentException e) {
+      throw misuse("the encoding " + name + " is unknown");
+    }
+  }
+
+  private static ZoneId zone(String name) {
+    try {
+      return ZoneId.of(name);
+    } catch (DateTimeException e) {
+      throw misuse("the time zone " + name + " is unknown");
+    }
   }
 
   private static IsochronException misuse(String problem) {
@@ -88,9 +174,21 @@ final class LoadCommand {
     return new Load(
         operands.getFirst(),
         operands.stream().skip(1).map(Path::of).toList(),
-        header,
+        new Dialect(
+            header,
+            columns,
+            skip,
+            encoding,
+            delimiter,
+            trim,
+            nullText,
+            emptyIsNull,
+            decimal,
+            dateOrder,
+            zone),
         label,
-        patience);
+        patience,
+        streams);
   }
 
   void run() throws SQLException {

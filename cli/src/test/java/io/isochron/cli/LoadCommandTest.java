@@ -3,6 +3,7 @@ package io.isochron.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isochron.cli.input.Dialect;
 import io.isochron.cli.load.Load;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,9 +22,10 @@ class LoadCommandTest {
             new Load(
                 "t",
                 List.of(Path.of("x.csv"), Path.of("--y.csv")),
-                false,
+                Dialect.of(false),
                 "a=b",
-                Duration.ofMinutes(2)));
+                Duration.ofMinutes(2),
+                0));
   }
 
   @Test

@@ -14,6 +14,9 @@ import java.util.Set;
  * The options of one COPY, checked as PostgreSQL checks them.
  *
  * @param endMarker whether a line that is just {@code \.} ends the data; not a PostgreSQL option
+ * @param strict whether to refuse what PostgreSQL would read by a guess, or with a loss; not its
+ *     option either
+ * @param quotedEmpty whether a field may be {@code ""}; nor is this
  * @param quote CSV only, like the rest after it
  * @param forceQuote column names, or {@code *} for all, like the other two sets
  */
@@ -23,6 +26,8 @@ public record CopyOptions(
     String nullText,
     Header header,
     boolean endMarker,
+    boolean strict,
+    boolean quotedEmpty,
     byte quote,
     byte escape,
     Set<String> forceQuote,
@@ -44,7 +49,15 @@ public record CopyOptions(
   }
 
   private static final List<String> CSV_ONLY =
-      List.of("end_marker", "quote", "escape", "force_quote", "force_not_null", "force_null");
+      List.of(
+          "end_marker",
+          "strict",
+          "quoted_empty",
+          "quote",
+          "escape",
+          "force_quote",
+          "force_not_null",
+          "force_null");
   private static final Set<String> OTHERS =
       Set.of("format", "delimiter", "null", "header", "encoding", "freeze");
 
@@ -81,7 +94,9 @@ public record CopyOptions(
             character(given, "delimiter", csv ? ',' : '\t'),
             single(given, "null", csv ? "" : "\\N"),
             header,
-            endMarker(single(given, "end_marker", "true")),
+            flag(given, "end_marker", true),
+            flag(given, "strict", false),
+            flag(given, "quoted_empty", true),
             quote,
             character(given, "escape", (char) quote),
             Set.copyOf(given.getOrDefault("force_quote", List.of())),
@@ -124,7 +139,7 @@ public record CopyOptions(
 
   ValueFormat[] valueFormats(List<DataType> types, ZoneId zone) {
     return types.stream()
-        .map(type -> isBinary() ? ValueFormats.binary(type) : ValueFormats.text(type, zone))
+        .map(type -> isBinary() ? ValueFormats.binary(type) : ValueFormats.text(type, zone, strict))
         .toArray(ValueFormat[]::new);
   }
 
@@ -172,11 +187,12 @@ public record CopyOptions(
     };
   }
 
-  private static boolean endMarker(String value) {
+  private static boolean flag(Map<String, List<String>> given, String name, boolean fallback) {
+    String value = single(given, name, String.valueOf(fallback));
     refuse(
         !value.matches("(?i)true|on|1|false|off|0"),
         SqlState.SYNTAX_ERROR,
-        "end_marker requires a Boolean value");
+        name + " requires a Boolean value");
     return value.matches("(?i)true|on|1");
   }
 

@@ -3,11 +3,24 @@ package io.isochron.formats;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Moments;
 
 /** Dates. A time or a zone after the date is checked and dropped. */
 final class DateText implements ValueFormat {
+  private final boolean strict;
+
+  DateText(boolean strict) {
+    this.strict = strict;
+  }
+
+  static IsochronException notStrict(byte[] source, int from, int to) {
+    return SqlState.INVALID_DATETIME.error(
+        Ascii.quoted(source, from, to)
+            + " is not exactly a value of its column in ISO's spelling, which STRICT asks for");
+  }
+
   @Override
   public void parse(byte[] source, int from, int to, Vector out) {
     long day =
@@ -15,7 +28,10 @@ final class DateText implements ValueFormat {
     ((LongVector) out).append(day == IsoDates.NOT_PLAIN ? parseAny(source, from, to) : day);
   }
 
-  private static long parseAny(byte[] source, int from, int to) {
+  private long parseAny(byte[] source, int from, int to) {
+    if (strict) {
+      throw notStrict(source, from, to);
+    }
     long day = new WrittenMoment("date", source, from, to).day();
     if (day < Moments.FIRST_DAY || day > Moments.LAST_DAY) {
       throw SqlState.DATETIME_OUT_OF_RANGE.error(

@@ -110,6 +110,9 @@ final class LineFields extends Fields {
       if (quoted && character == escape && (bytes[at + 1] == escape || bytes[at + 1] == special)) {
         decoded.writeByte(bytes[++at]);
       } else if (character == special) {
+        if (options.strict() && !isAtEdge(at, start, quoted)) {
+          return fail(badFormat("a quote is in the middle of a CSV field"), at);
+        }
         quoted = !quoted;
       } else {
         line += character == segment.ending.lastByte ? 1 : 0;
@@ -120,11 +123,18 @@ final class LineFields extends Fields {
       line--;
       return fail(badFormat("unterminated CSV quoted field"), segment.to);
     }
+    if (!options.quotedEmpty() && decoded.size() == first) {
+      return fail(badFormat("a quoted CSV field is empty"), at);
+    }
     boolean isNull =
         reader.forceNull[field % columns] && reader.isNull(decoded.array(), first, decoded.size());
     starts[field] = isNull ? NULL : ~first;
     ends[field] = decoded.size();
     return at;
+  }
+
+  private boolean isAtEdge(int quote, int start, boolean closes) {
+    return closes ? endsField(bytes[quote + 1]) : quote == start;
   }
 
   /** Decodes a text field that has backslashes, and returns where it ends. */

@@ -19,8 +19,10 @@ final class TimestampText implements ValueFormat {
 
   private final boolean zoned;
   private final ZoneId zone;
+  private final boolean strict;
 
-  TimestampText(boolean zoned, ZoneId zone) {
+  TimestampText(boolean zoned, ZoneId zone, boolean strict) {
+    this.strict = strict;
     this.zoned = zoned;
     this.zone = zone.normalized();
   }
@@ -47,10 +49,16 @@ final class TimestampText implements ValueFormat {
       return zoned ? toUtc(local, zone) : local;
     }
     long offset = IsoDates.parseOffset(source, timeEnd, to);
-    return offset == NOT_PLAIN ? NOT_PLAIN : zoned ? local - offset * Moments.SECOND : local;
+    if (offset == NOT_PLAIN || strict && !zoned && offset != 0) {
+      return NOT_PLAIN;
+    }
+    return zoned ? local - offset * Moments.SECOND : local;
   }
 
   private long parseAny(byte[] source, int from, int to) {
+    if (strict && !endsWithDateOrMinute(source, from, to)) {
+      throw DateText.notStrict(source, from, to);
+    }
     WrittenMoment moment =
         new WrittenMoment(zoned ? "timestamp with time zone" : "timestamp", source, from, to);
     if (moment.day() >= Moments.FIRST_DAY - 1 && moment.day() <= Moments.LAST_TIMESTAMP_DAY + 1) {
@@ -62,6 +70,13 @@ final class TimestampText implements ValueFormat {
     }
     throw SqlState.DATETIME_OUT_OF_RANGE.error(
         "timestamp out of range: " + Ascii.quoted(source, from, to));
+  }
+
+  private static boolean endsWithDateOrMinute(byte[] source, int from, int to) {
+    int rest = to - from - IsoDates.DATE_LENGTH;
+    return (rest == 0
+            || rest == " 12:34".length() && source[to - 3] == ':' && Ascii.isDigit(source[to - 5]))
+        && IsoDates.parseDate(source, from) != NOT_PLAIN;
   }
 
   /** A time that the clocks skipped or showed twice takes the later of its two readings. */

@@ -11,6 +11,11 @@ public final class ValueFormats {
 
   /** The text format. A TIMESTAMPTZ is printed in {@code zone}, and read in it if it names none. */
   public static ValueFormat text(DataType type, ZoneId zone) {
+    return text(type, zone, false);
+  }
+
+  /** If strict, it reads dates and times only in ISO's spelling, and drops no part of them. */
+  static ValueFormat text(DataType type, ZoneId zone, boolean strict) {
     return switch (type.kind()) {
       case BOOLEAN -> new BooleanText();
       case SMALLINT -> new IntegerText(type, Short.MAX_VALUE);
@@ -19,9 +24,9 @@ public final class ValueFormats {
       case DECIMAL -> new DecimalText(type);
       case DOUBLE -> new DoubleText();
       case VARCHAR, TEXT -> new CharacterString(type);
-      case DATE -> new DateText();
-      case TIMESTAMP -> new TimestampText(false, ZoneOffset.UTC);
-      case TIMESTAMPTZ -> new TimestampText(true, zone);
+      case DATE -> new DateText(strict);
+      case TIMESTAMP -> new TimestampText(false, ZoneOffset.UTC, strict);
+      case TIMESTAMPTZ -> new TimestampText(true, zone, strict);
       case UUID -> new UuidText();
       case BYTEA -> new ByteaText();
       case INTERVAL -> new IntervalText();

@@ -244,6 +244,9 @@ final class Queries {
         complete(tag);
       }
       case Result.CopyIn copy -> {
+        if (copy.order() != 0) {
+          replies.parameterStatus("stream_order", String.valueOf(copy.order()));
+        }
         replies.copyInResponse(copy.binary(), copy.columns());
         conversation.receive(copy.load(), rows -> complete("COPY " + rows));
       }

@@ -31,9 +31,11 @@ public sealed interface Result {
   /**
    * The client is to send COPY data.
    *
+   * @param order told to the client as the parameter {@code stream_order}, unless it is 0
    * @param load always called, on a virtual thread; reads the input to its end and counts the rows
    */
-  record CopyIn(boolean binary, int columns, ToLongFunction<CopyInput> load) implements Result {}
+  record CopyIn(boolean binary, int columns, long order, ToLongFunction<CopyInput> load)
+      implements Result {}
 
   /**
    * The client is to receive COPY data.

@@ -104,11 +104,12 @@ final class FakeBackend implements Backend {
             case "echo" -> new Result.Rows(echo(types), RowSource.of(1, parameters));
             case "count" -> new Result.Rows(NUMBER, count(Long.parseLong(words[1])));
             case "fail" -> throw SqlState.DIVISION_BY_ZERO.error("as asked");
-            case "load" -> new Result.CopyIn(false, 1, FakeSession::countBytes);
+            case "load" -> new Result.CopyIn(false, 1, 0, FakeSession::countBytes);
             case "stall" ->
                 new Result.CopyIn(
                     false,
                     1,
+                    0,
                     input -> {
                       unstall.join();
                       return countBytes(input);

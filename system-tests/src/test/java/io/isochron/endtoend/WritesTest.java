@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -166,14 +165,14 @@ class WritesTest extends OnCluster {
                   .mapToObj(id -> id + note)
                   .collect(Collectors.joining())));
     }
-    Load load = new Load("loaded", files, false, "files", Duration.ZERO);
+    Load load = Load.of("loaded", files).labelled("files");
     long delta = Loader.load(cluster.connection(), load, _ -> {});
     assertThat(Loader.load(cluster.connection(), load, _ -> {})).isEqualTo(delta);
     assertThat(
             second.rowsOfEveryEngine(
                 "SELECT note, count(*) FROM loaded GROUP BY note ORDER BY note"))
         .containsExactly("part0,40000", "part1,40000", "part2,40000", "part3,50000");
-    Load other = new Load("loaded", files.subList(0, 2), false, "files", Duration.ZERO);
+    Load other = Load.of("loaded", files.subList(0, 2)).labelled("files");
     assertThatThrownBy(() -> Loader.load(cluster.connection(), other, _ -> {}))
         .hasMessageContaining("files");
   }

@@ -106,9 +106,12 @@ public final class ConnectionSettings {
     return gateways;
   }
 
+  public String database() {
+    return variables.getOrDefault("PGDATABASE", Secrets.ADMIN);
+  }
+
   public String jdbcUrl(Address gateway) {
-    String database = variables.getOrDefault("PGDATABASE", Secrets.ADMIN);
-    return "jdbc:postgresql://" + gateway + "/" + URLEncoder.encode(database, UTF_8);
+    return "jdbc:postgresql://" + gateway + "/" + URLEncoder.encode(database(), UTF_8);
   }
 
   /** A fresh copy of the user, the password and the TLS settings, as pgJDBC names them. */

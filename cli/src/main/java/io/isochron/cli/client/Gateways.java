@@ -35,23 +35,39 @@ public final class Gateways {
    * @param patience how long any one answer may take, or zero for no limit
    */
   public Connection connect(int turn, Duration patience) throws SQLException {
-    List<Address> order = new ArrayList<>(addresses);
-    Collections.rotate(order, -turn);
-    Set<Address> last = Set.copyOf(suspects);
-    order.sort(Comparator.comparing(last::contains));
-
     Properties properties = settings.jdbcProperties();
     properties.setProperty("ApplicationName", "isochron");
     properties.setProperty("assumeMinServerVersion", "10");
     properties.setProperty("preferQueryMode", "extendedForPrepared");
     properties.setProperty("connectTimeout", LOGIN_SECONDS);
     properties.setProperty("socketTimeout", LOGIN_SECONDS);
+    Connection connection = dial(turn, gateway -> settings.connect(gateway, properties));
+    connection.setNetworkTimeout(Runnable::run, Math.toIntExact(patience.toMillis()));
+    return connection;
+  }
+
+  /** Opens a connection of some kind. */
+  public interface Dialer<C> {
+    C dial(Address gateway) throws SQLException;
+  }
+
+  public int count() {
+    return addresses.size();
+  }
+
+  /** As {@link #connect}, for any kind of connection. */
+  public <C> C dial(int turn, Dialer<C> dialer) throws SQLException {
+    List<Address> order = new ArrayList<>(addresses);
+    Collections.rotate(order, -turn);
+    if (!suspects.isEmpty()) {
+      Set<Address> last = Set.copyOf(suspects);
+      order.sort(Comparator.comparing(last::contains));
+    }
     for (Iterator<Address> each = order.iterator(); ; ) {
       Address gateway = each.next();
       try {
-        Connection connection = settings.connect(gateway, properties);
-        connection.setNetworkTimeout(Runnable::run, Math.toIntExact(patience.toMillis()));
-        suspects.remove(gateway);
+        C connection = dialer.dial(gateway);
+        suspects.removeIf(suspect -> suspect.equals(gateway));
         return connection;
       } catch (SQLException e) {
         suspects.add(gateway);

@@ -6,6 +6,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.StringJoiner;
 
 /** Quoting, and statements that return little or nothing. */
 public final class Sql {
@@ -17,6 +19,20 @@ public final class Sql {
 
   public static String identifier(String name) {
     return "\"" + name.replace("\"", "\"\"") + "\"";
+  }
+
+  public static String identifiers(List<String> names) {
+    StringJoiner list = new StringJoiner(", ");
+    names.forEach(name -> list.add(identifier(name)));
+    return list.toString();
+  }
+
+  /** What SQL takes a name for: in lower case, unless it is in double quotes. */
+  public static String name(String written) {
+    boolean quoted = written.length() > 1 && written.startsWith("\"") && written.endsWith("\"");
+    return quoted
+        ? written.substring(1, written.length() - 1).replace("\"\"", "\"")
+        : written.toLowerCase(Locale.ROOT);
   }
 
   public static void run(Connection connection, String sql) throws SQLException {

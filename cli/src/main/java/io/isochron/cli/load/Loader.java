@@ -1,17 +1,29 @@
 package io.isochron.cli.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.isochron.cli.client.ConnectionSettings;
 import io.isochron.cli.client.Gateways;
 import io.isochron.cli.client.Sql;
+import io.isochron.cli.input.Inputs;
+import io.isochron.cli.input.Piece;
+import io.isochron.cli.input.Scratch;
+import io.isochron.cli.input.Source;
+import io.isochron.cli.wire.Connections;
+import io.isochron.cli.wire.Hmac;
+import io.isochron.cli.wire.Login;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -26,9 +38,15 @@ public final class Loader {
   private static final Duration PAUSE = Duration.ofMillis(200);
   private static final int MOST_SETBACKS = 5;
 
-  private final Gateways gateways;
+  private static final int LEAST_STREAMS = 8;
+  private static final int MOST_STREAMS = 128;
+
+  private final Connections gateways;
   private final Load load;
+  private final boolean labelGiven;
   private final String label;
+  private final Inputs inputs;
+  private final int streams;
   private final Consumer<String> notes;
   private int turn = ThreadLocalRandom.current().nextInt(1 << 20);
 
@@ -38,30 +56,64 @@ public final class Loader {
   /** A COMMIT was sent, and nothing has shown since that it failed. */
   private boolean inDoubt;
 
-  private Loader(ConnectionSettings settings, Load load, Consumer<String> notes) {
-    this.gateways = new Gateways(settings);
-    this.load = load;
-    this.notes = notes;
-    label = load.label() != null ? load.label() : "load-" + UUID.randomUUID();
+  /** A file that looked plain was not, so all are read cell by cell. */
+  private boolean tidy;
+
+  private Loader(Connections gateways, Load given, List<Source> sources, Consumer<String> notes) {
+    this.gateways = gateways;
+    Set<String> told = ConcurrentHashMap.newKeySet();
+    this.notes =
+        note -> {
+          if (told.add(note)) {
+            notes.accept(note);
+          }
+        };
+    labelGiven = given.label() != null;
+    label = given.label() != null ? given.label() : "load-" + UUID.randomUUID();
+    load = given.labelled(label);
+    int pieces =
+        given.streams() > 0
+            ? given.streams()
+            : Math.clamp(2L * gateways.gatewayCount(), LEAST_STREAMS, MOST_STREAMS);
+    // Files that cannot be cut, or are of unequal size, are better off with streams to spare.
+    streams = given.streams() > 0 ? pieces : Math.max(pieces, 2 * LEAST_STREAMS);
+    inputs = new Inputs(sources, pieces);
   }
 
   /**
    * Returns the delta that holds the files.
    *
-   * @param notes is told why, when the load tries again
+   * @param notes is told what was concluded about a file, and why the load tries again
    * @throws SQLException with SQLSTATE 40003 if the outcome is unknown, and any other if nothing
    *     was saved
    */
   public static long load(ConnectionSettings settings, Load load, Consumer<String> notes)
       throws SQLException {
-    Loader loader = new Loader(settings, load, notes);
-    try {
-      return loader.retry();
-    } catch (SQLException e) {
-      throw loader.verdict(e);
+    try (Scratch scratch = new Scratch()) {
+      List<Source> sources = new ArrayList<>();
+      for (Path file : load.files()) {
+        sources.add(Source.of(file, scratch));
+      }
+      return new Loader(
+              new Connections(new Gateways(settings), new Login(settings)), load, sources, notes)
+          .run();
     } catch (IsochronException e) {
-      throw loader.verdict(new SQLException(e.getMessage(), e.state().code(), e));
+      throw asSql(e);
     }
+  }
+
+  private long run() throws SQLException {
+    try {
+      return retry();
+    } catch (SQLException e) {
+      throw verdict(e);
+    } catch (IsochronException e) {
+      throw verdict(asSql(e));
+    }
+  }
+
+  private static SQLException asSql(IsochronException failure) {
+    return new SQLException(failure.getMessage(), failure.state().code(), failure);
   }
 
   private SQLException verdict(SQLException failure) {
@@ -81,6 +133,10 @@ public final class Loader {
       int before = setbacks;
       try {
         return tryOnce();
+      } catch (Piece.NotPlain e) {
+        tidy = true;
+        // Its own first write may hold the table for a moment yet.
+        giveUpAt = Math.max(giveUpAt, System.nanoTime() + RECOVERY.toNanos());
       } catch (SQLException e) {
         long now = System.nanoTime();
         if (setbacks > before) {
@@ -99,9 +155,9 @@ public final class Loader {
   }
 
   private long tryOnce() throws SQLException {
-    Attempt attempt = new Attempt(gateways, turn, load, label);
+    Attempt attempt = new Attempt(gateways.another(), turn, load, inputs, streams);
     try (attempt) {
-      return attempt.run();
+      return attempt.run(tidy, notes);
     } catch (SQLException e) {
       if (attempt.wasOpened() || (attempt.connected() && !is(e, SqlState.TABLE_BUSY))) {
         setbacks++;
@@ -114,6 +170,9 @@ public final class Loader {
         return earlierDelta();
       }
       throw e;
+    } catch (IsochronException e) {
+      inDoubt &= !attempt.wasOpened();
+      throw e;
     }
   }
 
@@ -125,24 +184,22 @@ public final class Loader {
         || is(failure, SqlState.TABLE_BUSY);
   }
 
-  private static boolean is(SQLException failure, SqlState state) {
+  static boolean is(SQLException failure, SqlState state) {
     return state.code().equals(failure.getSQLState());
   }
 
   /** The delta at which the label has committed, provided that it was for the same input. */
   private long earlierDelta() throws SQLException {
-    long delta;
-    String fingerprint;
-    try (Connection connection = gateways.connect(turn, RECOVERY);
-        Statement statement = connection.createStatement();
-        ResultSet row =
-            statement.executeQuery(
-                "SELECT delta, fingerprint FROM sys.deltas WHERE label = " + Sql.literal(label))) {
-      row.next();
-      delta = row.getLong(1);
-      fingerprint = row.getString(2);
+    List<String> row;
+    try (Connections own = gateways.another()) {
+      row =
+          own.open(turn, RECOVERY)
+              .run("SELECT delta, fingerprint FROM sys.deltas WHERE label = " + Sql.literal(label));
     }
-    if (load.label() != null && !fingerprintOfFiles().equals(fingerprint)) {
+    long delta = Long.parseLong(row.getFirst());
+    if (labelGiven
+        && !fingerprint(load, inputs.sources().parallelStream().mapToLong(Source::digest).toArray())
+            .equals(row.getLast())) {
       inDoubt = false;
       throw new SQLException(
           "the label %s was committed as delta %d with other input; use a new label"
@@ -152,13 +209,11 @@ public final class Loader {
     return delta;
   }
 
-  private String fingerprintOfFiles() {
-    return Copies.fingerprint(load, load.files().parallelStream().map(Loader::digest).toList());
-  }
-
-  private static String digest(Path path) {
-    try (InputFile file = new InputFile(path)) {
-      return file.digest();
-    }
+  /** Equal for loads of the same content, in the same order, read alike into the same table. */
+  static String fingerprint(Load load, long[] fileDigests) {
+    String input =
+        String.join(
+            "\n", load.tableName(), load.dialect().signature(), Arrays.toString(fileDigests));
+    return HexFormat.of().formatHex(Hmac.sha256().digest(input.getBytes(UTF_8)), 0, 16);
   }
 }

@@ -1,13 +1,10 @@
 package io.isochron.cli.load;
 
-import io.isochron.cli.client.Gateways;
-import io.isochron.cli.client.Sql;
-import java.sql.Connection;
+import io.isochron.cli.wire.Connections;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Cuts an attempt that has stood still since its write ended. A socket to a paused gateway would
@@ -18,21 +15,16 @@ final class Watchdog {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final int MOST_UNANSWERED = 5;
 
-  private final Gateways gateways;
   private final Connections connections;
-  private final AtomicBoolean moved = new AtomicBoolean();
+  private final Progress progress;
   private final CountDownLatch stopped = new CountDownLatch(1);
   private int turn;
   private int unanswered;
 
-  Watchdog(Gateways gateways, int turn, Connections connections) {
-    this.gateways = gateways;
-    this.turn = turn;
+  Watchdog(Connections connections, int turn, Progress progress) {
     this.connections = connections;
-  }
-
-  void moved() {
-    moved.set(true);
+    this.turn = turn;
+    this.progress = progress;
   }
 
   void stop() {
@@ -44,9 +36,11 @@ final class Watchdog {
         .daemon()
         .start(
             () -> {
+              long seen = 0;
               // One more period lets the answer to a COMMIT, or an error, arrive by itself.
               for (boolean ended = false; !isStoppedWithin(PERIOD); ) {
-                if (moved.getAndSet(false)) {
+                if (progress.done() != seen) {
+                  seen = progress.done();
                   ended = false;
                 } else if (ended) {
                   connections.close();
@@ -67,8 +61,9 @@ final class Watchdog {
   }
 
   private boolean hasEnded(String write) {
-    try (Connection connection = gateways.connect(++turn, PATIENCE)) {
-      boolean open = Sql.column(connection, "SELECT write_id FROM sys.writes").contains(write);
+    try (Connections own = connections.another()) {
+      boolean open =
+          own.open(++turn, PATIENCE).run("SELECT write_id FROM sys.writes").contains(write);
       unanswered = 0;
       return !open;
     } catch (SQLException e) {

@@ -21,6 +21,11 @@ public interface ChangeStream {
    */
   List<Fate> fates(int table, BytesVector keys);
 
+  /** Of two streams joined to a write, the one with the greater order is later. 0 if not joined. */
+  default long order() {
+    return 0;
+  }
+
   /** Ends a statement that succeeded. */
   void finish();
 

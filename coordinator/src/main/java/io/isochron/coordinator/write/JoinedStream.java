@@ -47,6 +47,11 @@ final class JoinedStream implements ChangeStream {
   }
 
   @Override
+  public long order() {
+    return id;
+  }
+
+  @Override
   public void finish() {
     try {
       finish(stager.drain());

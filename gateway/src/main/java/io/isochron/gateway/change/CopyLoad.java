@@ -85,7 +85,7 @@ public final class CopyLoad {
     TableWriter writer = new TableWriter(session, statement.table(), session.fresh());
     try {
       CopyLoad load = new CopyLoad(session, writer, statement.columns(), options);
-      return new Result.CopyIn(options.isBinary(), load.width, load::load);
+      return new Result.CopyIn(options.isBinary(), load.width, writer.order(), load::load);
     } catch (IsochronException e) {
       writer.fail();
       throw e;

@@ -57,6 +57,10 @@ final class TableWriter {
             "send whole rows by COPY or UPSERT, or fewer rows");
   }
 
+  long order() {
+    return stream.order();
+  }
+
   Table table() {
     return committed.table();
   }

@@ -1,0 +1,47 @@
+package io.isochron.cli.input;
+
+import io.isochron.cli.wire.ServerError;
+import io.isochron.cli.wire.WireConnection.Sink;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+
+/** The data of one COPY: a file, or part of one. */
+public interface Piece {
+  /** The COPY's columns and options, as they are named in SQL. */
+  record Form(List<String> columns, Map<String, String> options) {
+    /** As {@code equals}, which for a record takes a new JVM some milliseconds to link. */
+    public boolean isLike(Form other) {
+      return columns.equals(other.columns) && options.equals(other.options);
+    }
+
+    /** COPY's text format. */
+    public static Form text(List<String> columns) {
+      return new Form(columns, Map.of());
+    }
+  }
+
+  /** The gateway has refused a piece that was sent unread. It may do once it has been tidied. */
+  final class NotPlain extends SQLException {
+    private static final long serialVersionUID = 1;
+
+    NotPlain(String file, ServerError refusal) {
+      super(file + ": " + refusal.getMessage(), refusal.getSQLState(), refusal);
+    }
+  }
+
+  Source source();
+
+  Form form();
+
+  /**
+   * Sends the data, and returns its share of the source's digest.
+   *
+   * @param progress is told of each further amount of the stored file that has been read
+   */
+  long send(Sink sink, LongConsumer progress) throws SQLException;
+
+  /** What to make of the refusal of a line of what was sent. */
+  SQLException explain(ServerError refusal, long line);
+}

@@ -1,0 +1,30 @@
+package io.isochron.cli.wire;
+
+import java.sql.SQLException;
+
+/** An error that a gateway sent, with the place in a COPY's data that it names, if any. */
+public final class ServerError extends SQLException {
+  private static final long serialVersionUID = 1;
+
+  private final String context;
+  private final String column;
+
+  /** The context and the column are empty where there is none. */
+  public ServerError(String state, String message, String context, String column) {
+    super(message, state);
+    this.context = context;
+    this.column = column;
+  }
+
+  /** The line of a COPY into this table that was refused, or 0 if the error is not of a line. */
+  public long line(String table) {
+    String prefix = "COPY " + table + ", line ";
+    return context.startsWith(prefix)
+        ? Long.parseLong(context.substring(prefix.length()).split("\\D", 2)[0])
+        : 0;
+  }
+
+  public String column() {
+    return column;
+  }
+}
