@@ -126,9 +126,11 @@ class DriverTest extends ServerTest {
   void cancelStopsTheRunningStatementAndKeepsTheConnection() throws SQLException {
     try (Connection connection = connect("");
         Statement statement = connection.createStatement()) {
+      // Not on the common pool: with two cores it has one thread, which the backend needs.
       var sleep =
           CompletableFuture.runAsync(
-              () -> assertRefused(SqlState.CANCELLED, () -> statement.execute("sleep")));
+              () -> assertRefused(SqlState.CANCELLED, () -> statement.execute("sleep")),
+              Thread::startVirtualThread);
       backend.sleeping.join();
       statement.cancel();
       sleep.join();
