@@ -22,6 +22,8 @@
     <module>engine-column</module>
     <module>engine-memory</module>
     <module>engine-analytic</module>
+    <module>engine-postgres</module>
+    <module>engine-valkey</module>
     <module>cold</module>
     <module>protocol</module>
     <module>host</module>
@@ -98,6 +100,16 @@
       <dependency>
         <groupId>io.isochron</groupId>
         <artifactId>isochron-engine-analytic</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isochron</groupId>
+        <artifactId>isochron-engine-postgres</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isochron</groupId>
+        <artifactId>isochron-engine-valkey</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -205,9 +217,19 @@
         <version>1.5.1</version>
       </dependency>
       <dependency>
+        <groupId>com.zaxxer</groupId>
+        <artifactId>HikariCP</artifactId>
+        <version>7.1.0</version>
+      </dependency>
+      <dependency>
         <groupId>info.picocli</groupId>
         <artifactId>picocli</artifactId>
         <version>4.7.7</version>
+      </dependency>
+      <dependency>
+        <groupId>redis.clients</groupId>
+        <artifactId>jedis</artifactId>
+        <version>8.0.2</version>
       </dependency>
       <dependency>
         <groupId>io.airlift</groupId>

@@ -44,8 +44,13 @@ abstract class AnswerContract {
         });
   }
 
-  static void seeds(int count, LongConsumer test) {
-    for (long seed = FIRST_SEED; seed < FIRST_SEED + count; seed++) {
+  /** How many seeds a test gets that asks for so many. */
+  int seedCount(int asked) {
+    return asked;
+  }
+
+  final void seeds(int count, LongConsumer test) {
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + seedCount(count); seed++) {
       try {
         test.accept(seed);
       } catch (AssertionError | RuntimeException e) {

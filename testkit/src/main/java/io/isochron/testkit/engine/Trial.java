@@ -27,6 +27,7 @@ final class Trial implements AutoCloseable {
   /** No test leaves this much work for {@link Copy#maintain}. */
   private static final int MOST_UPKEEP_STEPS = 10_000;
 
+  final long seed;
   final SimDisk disk;
   final Workload workload;
   final Reader reader;
@@ -47,6 +48,7 @@ final class Trial implements AutoCloseable {
 
   Trial(EngineProvider provider, long seed, long diskSeed, long memoryBytes) {
     this.provider = provider;
+    this.seed = seed;
     this.memoryBytes = memoryBytes;
     disk = new SimDisk(diskSeed);
     workload = new Workload(seed);

@@ -1,0 +1,28 @@
+package io.isochron.engine.server;
+
+import io.isochron.core.schema.Schema;
+import java.util.List;
+
+/**
+ * One node's namespace in a database server. Thread-safe, and no call waits for ever.
+ *
+ * <p>Calls here and on a {@link Store} throw {@code DAMAGED} if what was stored is gone or makes no
+ * sense, and {@code NODE_UNREACHABLE} for any other trouble with the server.
+ */
+public interface Server extends AutoCloseable {
+  /** Throws unless the server answers and is fit for use. Changes nothing. */
+  void check();
+
+  List<Generation> list();
+
+  /** Makes an empty store, at delta 0. */
+  Store create(Generation generation, Schema schema);
+
+  Store open(Generation generation);
+
+  /** Removes a store, or what is left of it. */
+  void drop(Generation generation);
+
+  @Override
+  void close();
+}

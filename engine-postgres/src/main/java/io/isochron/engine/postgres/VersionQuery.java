@@ -1,0 +1,82 @@
+package io.isochron.engine.postgres;
+
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.engine.server.Mark;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A read of the versions that are valid at some delta from {@code first} to {@code last}. One
+ * statement, and so one snapshot, gives both tables' marks and then the rows.
+ */
+record VersionQuery(Tables tables, Layout layout, long first, long last) {
+  /** Hands over the tuples that pass a condition, in order. They count only if this returns. */
+  Mark run(Session session, String condition, Consumer<ByteBuffer> tuples) throws SQLException {
+    List<Mark> marks = new ArrayList<>();
+    session.copyOut(
+        sql(condition),
+        tuple -> {
+          if (tuple.getInt(tuple.position()) == 0) {
+            marks.add(mark(tuple));
+          } else {
+            tuples.accept(tuple);
+          }
+        });
+    if (marks.size() != 2 || marks.getFirst().applied() != marks.getLast().applied()) {
+      throw Mark.lost();
+    }
+    return new Mark(
+        marks.getFirst().applied(), Math.min(marks.getFirst().floor(), marks.getLast().floor()));
+  }
+
+  /** In a mark's tuple SYS_FROM follows two empty fields, and SYS_TO comes last. */
+  private static Mark mark(ByteBuffer tuple) {
+    return new Mark(
+        tuple.getLong(tuple.position() + 3 * Integer.BYTES),
+        tuple.getLong(tuple.limit() - Long.BYTES));
+  }
+
+  private String sql(String condition) {
+    String fields = Layout.names(layout.fields());
+    String mark = "sys_key, NULL::bytea, sys_from::bigint, " + fields;
+    String row =
+        layout.restIds().length > 0
+            ? layout.columns()
+            : "sys_key, NULL::bytea, sys_from, " + fields;
+    // A read of the latest delta leaves the history alone, however large it is.
+    return String.format(
+        Locale.ROOT,
+        """
+        SELECT %3$s, %9$d::bigint FROM %1$s WHERE %5$s
+        UNION ALL SELECT %3$s, sys_to FROM %2$s WHERE %5$s
+        UNION ALL (SELECT * FROM (
+          SELECT %4$s, %9$d::bigint FROM %1$s WHERE %6$s AND sys_from <= %8$d
+          UNION ALL SELECT %4$s, sys_to FROM %2$s WHERE %6$s AND sys_from <= %8$d AND sys_to > %7$d
+            AND (SELECT max(sys_from) FROM %1$s WHERE %5$s) > %7$d
+        ) versions ORDER BY %10$s, sys_from)
+        """,
+        tables.current(),
+        tables.history(),
+        mark,
+        row,
+        Tables.IS_MARK,
+        condition,
+        first,
+        last,
+        ColumnIds.CURRENT,
+        order());
+  }
+
+  /** By position, since a key's column may have the name that PostgreSQL gives an expression. */
+  private String order() {
+    return IntStream.range(0, layout.keys().size())
+        .mapToObj(i -> Integer.toString(4 + i))
+        .collect(Collectors.joining(", "));
+  }
+}

@@ -1,0 +1,78 @@
+package io.isochron.engine.valkey;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Schema;
+import io.isochron.engine.server.Generation;
+import io.isochron.engine.server.Server;
+import io.isochron.engine.server.Store;
+import java.util.ArrayList;
+import java.util.List;
+import redis.clients.jedis.CommandArguments;
+import redis.clients.jedis.Protocol.Command;
+
+/** The keys that a node has in the server: one for each copy, all with the same prefix. */
+final class Keyspace implements Server {
+  private final Connections connections;
+  private final String prefix;
+
+  Keyspace(Connections connections, String namespace) {
+    this.connections = connections;
+    prefix = namespace + ":";
+  }
+
+  @Override
+  public void check() {
+    String info = new String((byte[]) connections.run(new CommandArguments(Command.INFO)), UTF_8);
+    if (info.contains("cluster_enabled:1") || !info.contains("role:master")) {
+      throw SqlState.BAD_CONFIGURATION.error(
+          "the server is unfit: it must be a primary, and not part of a Valkey cluster");
+    }
+  }
+
+  @Override
+  public List<Generation> list() {
+    List<Generation> found = new ArrayList<>();
+    String cursor = "0";
+    do {
+      List<?> reply =
+          (List<?>)
+              connections.run(
+                  new CommandArguments(Command.SCAN)
+                      .addObjects(cursor, "MATCH", prefix + "*", "COUNT", 1000));
+      cursor = new String((byte[]) reply.getFirst(), UTF_8);
+      for (Object key : (List<?>) reply.getLast()) {
+        Generation.parse(new String((byte[]) key, UTF_8).substring(prefix.length()))
+            .ifPresent(found::add);
+      }
+    } while (!cursor.equals("0"));
+    return found;
+  }
+
+  @Override
+  public Store create(Generation generation, Schema schema) {
+    Script script = script(generation);
+    script.create();
+    return new ValkeyStore(script);
+  }
+
+  @Override
+  public Store open(Generation generation) {
+    return new ValkeyStore(script(generation));
+  }
+
+  @Override
+  public void drop(Generation generation) {
+    connections.run(new CommandArguments(Command.UNLINK).add(prefix + generation));
+  }
+
+  private Script script(Generation generation) {
+    return new Script(connections, prefix + generation);
+  }
+
+  @Override
+  public void close() {
+    connections.close();
+  }
+}

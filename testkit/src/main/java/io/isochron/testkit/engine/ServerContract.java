@@ -1,0 +1,281 @@
+package io.isochron.testkit.engine;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.disk.Disk;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.engine.Copy;
+import io.isochron.engine.Engine;
+import io.isochron.engine.EngineProvider;
+import io.isochron.engine.Scan;
+import io.isochron.engine.server.Server;
+import io.isochron.engine.server.ServerEngine;
+import io.isochron.engine.server.ServerProvider;
+import io.isochron.engine.server.ServerUrl;
+import io.isochron.testkit.sim.SimDisk;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * {@link EngineContract} for a plug-in whose copies lie in a real server, which may also lose them
+ * or be set back between any two calls. Tests that look at an engine's files are made over here.
+ */
+public abstract class ServerContract extends EngineContract {
+  /** A server is slow, so a test gets one seed for each kind of key unless this says more. */
+  private static final int MOST_SEEDS = Integer.getInteger("isochron.contract.seeds", 4);
+
+  /** The plug-in under test. */
+  protected abstract ServerProvider plugin();
+
+  /** A running server, which all the tests share. */
+  protected abstract String url();
+
+  /** Each of these takes a copy's rows out of a namespace, in another way. */
+  protected abstract List<Consumer<String>> losses();
+
+  /** Saves a namespace, and returns what puts it back, while every connection stays open. */
+  protected abstract Runnable backUp(String namespace);
+
+  /** Gives each trial a namespace of its own. */
+  private final class Plugged implements EngineProvider {
+    final String namespace = ServerEngine.namespace(UUID.randomUUID(), "trial");
+
+    @Override
+    public String name() {
+      return plugin().name();
+    }
+
+    @Override
+    public Engine open(Disk disk, long memoryBytes) {
+      return new ServerEngine(client(), disk);
+    }
+
+    Server client() {
+      return plugin().client(ServerUrl.parse(url()), namespace);
+    }
+  }
+
+  @Override
+  protected final EngineProvider provider() {
+    return new Plugged();
+  }
+
+  @Override
+  final int seedCount(int asked) {
+    return Math.min(asked, MOST_SEEDS);
+  }
+
+  private void inNamespace(int count, BiConsumer<Trial, Plugged> test) {
+    seeds(
+        count,
+        seed -> {
+          Plugged plugged = new Plugged();
+          try (Trial trial = new Trial(plugged, seed, seed, Trial.AMPLE_MEMORY)) {
+            test.accept(trial, plugged);
+          }
+        });
+  }
+
+  @Test
+  @Override
+  void theServiceLoaderFindsTheEngine() {
+    assertThat(ServiceLoader.load(ServerProvider.class).stream().map(it -> it.get().name()))
+        .contains(plugin().name());
+  }
+
+  @Test
+  @Override
+  void droppedHistoryGivesItsSpaceBack() {
+    inNamespace(
+        1,
+        (trial, plugged) -> {
+          int id = trial.workload.addBytesColumn();
+          for (int round = 0; round < 4; round++) {
+            trial.apply(trial.workload.addUpserts(3000, _ -> Map.of(id, "x")));
+          }
+          trial.dropHistory(trial.applied());
+          trial.maintainFully();
+          Scan all = Scan.history(0, trial.applied());
+          assertThat(NumberedRows.count(trial.copy(), all)).isEqualTo(3000);
+
+          Copy replaced = rebuild(trial);
+          try (Server server = plugged.client()) {
+            ((ServerEngine) trial.engine()).sweep();
+            assertThat(NumberedRows.count(replaced, all)).isEqualTo(3000);
+            replaced.close();
+            ((ServerEngine) trial.engine()).sweep();
+            assertThat(server.list()).hasSize(1);
+            trial.checkRecovered();
+            trial.engine().drop(Trial.ID);
+            trial.crash(SimDisk.Crash.PROCESS);
+            ((ServerEngine) trial.engine()).sweep();
+            assertThat(server.list()).isEmpty();
+          }
+        });
+  }
+
+  @Test
+  @Override
+  void aFullDiskFailsWritesAndHarmsNothing() {
+    trials(
+        1,
+        trial -> {
+          trial.apply(500);
+          trial.disk.capacity(trial.disk.usedBytes());
+          assertThat(Trial.survives(SqlState.DISK_FULL, () -> rebuild(trial))).isFalse();
+          trial.disk.capacity(Long.MAX_VALUE);
+          ((ServerEngine) trial.engine()).sweep();
+          trial.checkRecovered();
+        });
+  }
+
+  @Test
+  @Override
+  void aFlippedBitGivesTheRightAnswerOrDamaged() {
+    trials(
+        4,
+        trial -> {
+          trial.apply(300);
+          trial.crash(SimDisk.Crash.POWER_LOSS);
+          trial.disk.flipBit().orElseThrow();
+          trial.crash(SimDisk.Crash.PROCESS);
+          assertThat(Trial.survives(SqlState.DAMAGED, trial::openAfresh)).isFalse();
+          trial.restore(trial.applied(), 0, trial.versions(trial.applied(), 0));
+          trial.checkRecovered();
+        });
+  }
+
+  @Test
+  void aCopyThatTheServerLosesAnswersNothingUntilItIsRebuilt() {
+    for (Consumer<String> loss : losses()) {
+      inNamespace(
+          1,
+          (trial, plugged) -> {
+            trial.apply(3000);
+            trial.apply(300);
+            try (BatchCursor begun = trial.copy().scan(Scan.history(0, trial.applied()))) {
+              assertThat(begun.next()).isNotNull();
+              loss.accept(plugged.namespace);
+              assertRefused(() -> begun.forEach(_ -> {}));
+            }
+            assertEverythingIsRefused(trial);
+            assertThat(Trial.survives(SqlState.DAMAGED, trial::openAfresh)).isFalse();
+            rebuild(trial).close();
+            trial.checkRecovered();
+          });
+    }
+  }
+
+  @Test
+  void aServerThatIsSetBackAnswersNothingUntilItHasCaughtUp() {
+    inNamespace(
+        2,
+        (trial, plugged) -> {
+          trial.apply(1000);
+          long saved = trial.applied();
+          Runnable restore = backUp(plugged.namespace);
+          trial.apply(1000);
+          restore.run();
+          assertEverythingIsRefused(trial);
+
+          try (Copy reopened = trial.engine().open(Trial.ID)) {
+            assertThat(reopened.applied()).isEqualTo(saved);
+            trial.reader.checkAll(reopened, 0, saved);
+            while (reopened.applied() < trial.workload.last()) {
+              Workload.Delta next = requireNonNull(trial.workload.after(reopened.applied()));
+              reopened.apply(next.number(), next.schema(), BatchCursor.of(next.batches()));
+            }
+            trial.reader.checkAll(reopened, 0, reopened.applied());
+          }
+        });
+  }
+
+  @Test
+  void aBackupFromBeforeARebuildNeverPassesForTheCopy() {
+    inNamespace(
+        1,
+        (trial, plugged) -> {
+          trial.apply(100);
+          Runnable restore = backUp(plugged.namespace);
+          rebuild(trial).close();
+          restore.run();
+          assertEverythingIsRefused(trial);
+          assertThat(Trial.survives(SqlState.DAMAGED, trial::openAfresh)).isFalse();
+        });
+  }
+
+  /** After a recovery of the catalog, a delta's number may stand for other changes. */
+  @Test
+  void aDeltaThatBrokeOffLeavesNothingForItsSuccessor() {
+    trials(
+        1,
+        trial -> {
+          trial.apply(100);
+          Workload.Delta next = trial.next(10);
+          Workload.Delta lost = new Workload(trial.seed).addRandom(2000);
+          Iterator<Batch> sent =
+              Stream.generate(() -> lost.batches().getFirst().project(ColumnIds.KEY, ColumnIds.OP))
+                  .limit(3)
+                  .iterator();
+          BatchCursor breakingOff =
+              () -> {
+                if (!sent.hasNext()) {
+                  throw SqlState.NODE_UNREACHABLE.error("the peer is gone");
+                }
+                return sent.next();
+              };
+          assertThatThrownBy(() -> trial.apply(next, breakingOff)).hasMessage("the peer is gone");
+          trial.restart(SimDisk.Crash.PROCESS);
+          trial.checkRecovered();
+        });
+  }
+
+  @Test
+  void aKeyWithMoreHistoryThanFitsInABatchIsScannedWhole() {
+    trials(
+        1,
+        trial -> {
+          int id = trial.workload.addBytesColumn();
+          for (int round = 0; round < 12; round++) {
+            trial.apply(
+                trial.workload.addUpserts(2, _ -> Map.of(id, trial.workload.noise(500_000))));
+          }
+          trial.reader.check(trial.copy(), Scan.history(0, trial.applied(), id), 0);
+        });
+  }
+
+  /** Returns the earlier instance. */
+  private static Copy rebuild(Trial trial) {
+    long last = trial.workload.last();
+    return trial.restore(last, trial.floor(), trial.versions(last, trial.floor())).orElseThrow();
+  }
+
+  private static void assertEverythingIsRefused(Trial trial) {
+    Copy copy = trial.copy();
+    long applied = trial.applied();
+    assertRefused(() -> trial.reader.checkLookup(copy, applied, 20));
+    assertRefused(() -> trial.reader.check(copy, Scan.history(0, applied), 0));
+    assertRefused(copy::verify);
+    assertRefused(() -> trial.apply(10));
+  }
+
+  private static void assertRefused(Runnable call) {
+    assertThatThrownBy(call::run)
+        .isInstanceOfSatisfying(
+            IsochronException.class,
+            error -> assertThat(error.state()).isIn(SqlState.DAMAGED, SqlState.NODE_UNREACHABLE));
+  }
+}
