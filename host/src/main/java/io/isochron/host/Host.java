@@ -7,6 +7,7 @@ import io.isochron.core.disk.Disk;
 import io.isochron.core.run.Scheduler;
 import io.isochron.engine.Engine;
 import io.isochron.engine.fragment.Fragments;
+import io.isochron.engine.server.ServerEngine;
 import io.isochron.host.cold.ColdHistory;
 import io.isochron.host.cold.Exports;
 import io.isochron.host.cold.Sweeper;
@@ -15,6 +16,7 @@ import io.isochron.host.copy.CopyContext;
 import io.isochron.host.copy.LostDeltas;
 import io.isochron.host.copy.Rebuilds;
 import io.isochron.host.copy.RedoLog;
+import io.isochron.host.copy.ServerWatch;
 import io.isochron.host.copy.Throttle;
 import io.isochron.host.read.LookupServer;
 import io.isochron.host.read.ScanServer;
@@ -70,6 +72,9 @@ public final class Host {
     new LostDeltas(context, disk).undo();
     Copies copies = new Copies(context, settings.verifyPause());
 
+    if (engine instanceof ServerEngine served) {
+      ServerWatch.start(scheduler, served, copies);
+    }
     new StageServer(catalog, scheduler, stages, fetcher, settings.stage().cacheBytes())
         .serve(network);
     ColdHistory cold = new ColdHistory(catalog, new ColdReader(coldStore));

@@ -25,10 +25,20 @@ public final class CopyHandle implements AutoCloseable {
     slot.fence(this, reason);
   }
 
+  /** Stops the copy from serving until the engine has said again what it holds. */
+  void reopen() {
+    slot.reopen(this);
+  }
+
   /**
-   * The error to pass on for one that the engine threw. Damage fences the copy, and is a refusal.
+   * The error to pass on for one that the engine threw. Damage fences the copy, and trouble with
+   * its server has it opened afresh. Both are refusals.
    */
   public IsochronException screen(IsochronException error) {
+    if (error.state() == SqlState.NODE_UNREACHABLE) {
+      reopen();
+      return SqlState.UNAVAILABLE.error(error.getMessage(), error);
+    }
     if (error.state() != SqlState.DAMAGED) {
       return error;
     }

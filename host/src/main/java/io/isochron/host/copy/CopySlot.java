@@ -16,13 +16,13 @@ final class CopySlot {
   private static final Logger LOG = LoggerFactory.getLogger(CopySlot.class);
 
   private final CopyId id;
-  private final Runnable onFenced;
+  private final Runnable onWithdrawn;
   private volatile @Nullable CopyHandle serving;
   private volatile HealthCalls.Condition idle = HealthCalls.Condition.OPENING;
 
-  CopySlot(CopyId id, Runnable onFenced) {
+  CopySlot(CopyId id, Runnable onWithdrawn) {
     this.id = id;
-    this.onFenced = onFenced;
+    this.onWithdrawn = onWithdrawn;
   }
 
   /** The copy, to be closed after use; null if it is not serving. */
@@ -74,10 +74,16 @@ final class CopySlot {
     return current;
   }
 
+  void reopen(CopyHandle handle) {
+    if (withdraw(handle, HealthCalls.Condition.OPENING)) {
+      onWithdrawn.run();
+    }
+  }
+
   void fence(CopyHandle handle, String reason) {
     if (withdraw(handle, HealthCalls.Condition.FENCED)) {
       LOG.error("copy {} is fenced: {}", id, reason);
-      onFenced.run();
+      onWithdrawn.run();
     }
   }
 }

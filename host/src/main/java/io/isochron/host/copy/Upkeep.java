@@ -2,7 +2,6 @@ package io.isochron.host.copy;
 
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
-import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Chore;
 import io.isochron.core.run.Locks;
 import io.isochron.core.run.Scheduler;
@@ -97,10 +96,11 @@ final class Upkeep {
     try {
       work.accept(handle.copy());
     } catch (IsochronException e) {
-      if (e.state() != SqlState.DAMAGED) {
-        throw e;
+      switch (e.state()) {
+        case DAMAGED -> handle.fence(e.getMessage());
+        case NODE_UNREACHABLE -> handle.reopen();
+        default -> throw e;
       }
-      handle.fence(e.getMessage());
     }
   }
 }

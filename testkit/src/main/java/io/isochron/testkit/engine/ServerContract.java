@@ -34,8 +34,8 @@ import org.junit.jupiter.api.Test;
  * or be set back between any two calls. Tests that look at an engine's files are made over here.
  */
 public abstract class ServerContract extends EngineContract {
-  /** A server is slow, so a test gets one seed for each kind of key unless this says more. */
-  private static final int MOST_SEEDS = Integer.getInteger("isochron.contract.seeds", 4);
+  /** A server is slow, so a test gets only some of its seeds unless this is set. */
+  private static final boolean ALL_SEEDS = Boolean.getBoolean("isochron.contract.full");
 
   /** The plug-in under test. */
   protected abstract ServerProvider plugin();
@@ -75,7 +75,7 @@ public abstract class ServerContract extends EngineContract {
 
   @Override
   final int seedCount(int asked) {
-    return Math.min(asked, MOST_SEEDS);
+    return ALL_SEEDS ? asked : Math.ceilDiv(asked, 6);
   }
 
   private void inNamespace(int count, BiConsumer<Trial, Plugged> test) {
@@ -150,7 +150,7 @@ public abstract class ServerContract extends EngineContract {
         trial -> {
           trial.apply(300);
           trial.crash(SimDisk.Crash.POWER_LOSS);
-          trial.disk.flipBit().orElseThrow();
+          assertThat(trial.disk.flipBit()).isPresent();
           trial.crash(SimDisk.Crash.PROCESS);
           assertThat(Trial.survives(SqlState.DAMAGED, trial::openAfresh)).isFalse();
           trial.restore(trial.applied(), 0, trial.versions(trial.applied(), 0));
