@@ -30,6 +30,12 @@
       <artifactId>HikariCP</artifactId>
     </dependency>
     <dependency>
+      <!-- javac warns unless it can see the annotations in pgJDBC's classes. -->
+      <groupId>org.checkerframework</groupId>
+      <artifactId>checker-qual</artifactId>
+      <version>3.55.1</version>
+    </dependency>
+    <dependency>
       <groupId>io.isochron</groupId>
       <artifactId>isochron-testkit</artifactId>
       <scope>test</scope>

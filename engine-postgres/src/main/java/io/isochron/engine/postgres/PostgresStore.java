@@ -178,8 +178,7 @@ final class PostgresStore implements Store {
               KeyRange left = IndexKeys.covering(new KeyRange(from, null));
               KeyRange part =
                   Pages.firstPart(session, List.of(tables.history()), left, ROWS_A_PURGE);
-              String delete = "DELETE FROM %s WHERE %s AND sys_to <= ?";
-              session.update(delete.formatted(tables.history(), Conditions.within(part)), floor);
+              session.update("DELETE FROM %s WHERE %s AND sys_to <= ?".formatted(tables.history(), Conditions.within(part)), floor);
               raiseFloor(session, floor);
               return part;
             })

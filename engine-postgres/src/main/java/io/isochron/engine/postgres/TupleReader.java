@@ -41,6 +41,7 @@ final class TupleReader {
     return indexKeys.size();
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // A tuple wraps the whole of its message.
   void add(ByteBuffer tuple) {
     byte[] bytes = tuple.array();
     try {
