@@ -36,7 +36,7 @@ class ArchitectureTest {
     "core, ''",
     "rpc, core",
     "formats, core",
-    "engine, core",
+    "engine, core formats",
     "catalog, core rpc",
     "cold, core catalog engine",
     "protocol, core rpc catalog engine",
@@ -59,7 +59,7 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"row", "column", "memory", "analytic"})
+  @CsvSource({"row", "column", "memory", "analytic", "postgres", "valkey"})
   void anEngineIsKnownOnlyThroughTheInterface(String engine) {
     String[] own = packages("engine." + engine);
     classes()
@@ -76,6 +76,7 @@ class ArchitectureTest {
     "org.apache.ratis.., catalog.raft",
     "org.apache.calcite.., sql",
     "org.apache.parquet.., cold",
+    "redis.clients.., engine.valkey",
     "io.netty.., rpc pgwire gateway cli"
   })
   void aLargeLibraryStaysBehindItsModules(String library, String modules) {

@@ -31,6 +31,7 @@ public final class Round {
   private final Connection postgres;
   private final Findings findings;
   private final Dice dice;
+  private List<String> engines = ENGINES;
   private final List<RandomTable> small = new ArrayList<>();
   private final List<RandomTable> all = new ArrayList<>();
   private final List<String> deltas = new ArrayList<>();
@@ -49,12 +50,24 @@ public final class Round {
     all.add(RandomTable.of(dice, "t%d_large".formatted(seed), 1500));
   }
 
+  /** Keeps the tables in other engines than the standard ones, and asks those. */
+  public Round in(List<String> others) {
+    engines = others;
+    return this;
+  }
+
   /** Makes the tables and changes them, comparing each change's outcome and the rows after it. */
   public void makeHistory() {
     both("set time zone '" + dice.any(ZONES) + "'");
     RandomChanges changes = new RandomChanges(dice, small);
     for (RandomTable table : all) {
       both(table.create());
+      if (!engines.equals(ENGINES)) {
+        run(
+            ours,
+            "alter table %s set (engines = '%s')"
+                .formatted(table.name(), String.join(",", engines)));
+      }
       change(table, List.of(changes.fill(table)));
     }
     for (int version = 0; version < VERSIONS; version++) {
@@ -116,15 +129,15 @@ public final class Round {
       run(ours, "set time zone '%s'; set delta = %s".formatted(zone, delta));
       run(postgres, "set time zone '%s'; set search_path = %s".formatted(zone, schema(version)));
       RandomSelects.Query query = selects.next();
-      List<String> engines =
+      List<String> asked =
           IntStream.range(i, i + enginesEach)
-              .mapToObj(it -> ENGINES.get(it % ENGINES.size()))
+              .mapToObj(it -> engines.get(it % engines.size()))
               .toList();
       ask(
           query.sql(),
           query.ordered(),
-          engines,
-          "version %d in %s on %s".formatted(version, zone, engines));
+          asked,
+          "version %d in %s on %s".formatted(version, zone, asked));
     }
   }
 

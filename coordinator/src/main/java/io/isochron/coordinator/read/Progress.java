@@ -8,6 +8,7 @@ import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.supervise.Scrub;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -101,6 +102,17 @@ public final class Progress {
                 .formatted(delta, String.join("; ", behind)));
       }
       peers.scheduler().sleep(Duration.ofMillis(10));
+    }
+  }
+
+  /** Scrubs some shards out of their turn, so that a copy that is wrong is rebuilt at once. */
+  public void scrub(int table, List<Integer> shards) {
+    for (int shard : shards) {
+      CatalogState state = peers.catalog().state();
+      Table living = state.tables().get(table);
+      if (living != null) {
+        new Scrub(peers).compare(state, living, shard);
+      }
     }
   }
 

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * Compares the copies of one shard after another, history included, and fences any that a majority
  * contradicts. Checksums catch a damaged file; this catches an engine that stored the wrong thing.
  */
-final class Scrub {
+public final class Scrub {
   private static final Logger LOG = LoggerFactory.getLogger(Scrub.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
@@ -41,7 +41,7 @@ final class Scrub {
   private final Peers peers;
   private int turn;
 
-  Scrub(Peers peers) {
+  public Scrub(Peers peers) {
     this.peers = peers;
     turn =
         peers.scheduler().random().nextInt(1 << 20); // Leaders that change often still cover all.
@@ -58,7 +58,8 @@ final class Scrub {
     }
   }
 
-  private void compare(CatalogState state, Table table, int shard) {
+  /** Compares one shard's copies at its last released change. */
+  public void compare(CatalogState state, Table table, int shard) {
     CopyId id = new CopyId(table.id(), shard);
     long delta = table.shards().get(shard).released();
     long floor = table.droppable(shard);

@@ -178,7 +178,10 @@ final class PostgresStore implements Store {
               KeyRange left = IndexKeys.covering(new KeyRange(from, null));
               KeyRange part =
                   Pages.firstPart(session, List.of(tables.history()), left, ROWS_A_PURGE);
-              session.update("DELETE FROM %s WHERE %s AND sys_to <= ?".formatted(tables.history(), Conditions.within(part)), floor);
+              session.update(
+                  "DELETE FROM %s WHERE %s AND sys_to <= ?"
+                      .formatted(tables.history(), Conditions.within(part)),
+                  floor);
               raiseFloor(session, floor);
               return part;
             })

@@ -162,6 +162,7 @@ public final class Queries {
     for (String engine : table.engines()) {
       check.add(engine, checksum.run(run(session.settings().with(Setting.ENGINE, engine))));
     }
+    session.cluster().progress().scrub(table.id(), check.disputed());
     Rows rows = Cells.rows(CHECK_COLUMNS, check.rows(delta));
     return new Result.Rows(
         CHECK_COLUMNS, RowSource.of(rows.count(), rows.columns()), check.warning(table.name()));

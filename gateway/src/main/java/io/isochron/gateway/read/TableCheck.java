@@ -64,6 +64,14 @@ final class TableCheck {
     return rows;
   }
 
+  /** The shards on which the engines differ. */
+  List<Integer> disputed() {
+    return IntStream.range(0, Shards.COUNT)
+        .filter(shard -> camps(shard).size() > 1)
+        .boxed()
+        .toList();
+  }
+
   /** Names the shards on which the engines differ, and who is the odd one out; null if none. */
   @Nullable IsochronException warning(String table) {
     Map<String, List<Integer>> findings = new LinkedHashMap<>();
@@ -87,7 +95,7 @@ final class TableCheck {
         .error("the engines disagree on \"%s\": %s".formatted(table, all))
         .with(
             IsochronException.Field.HINT,
-            "sys.shards names the nodes. One whose data folder is emptied rebuilds from the others.");
+            "A copy that most others contradict is rebuilt; check again. Otherwise sys.shards names the nodes, and one whose data folder is emptied rebuilds from the others.");
   }
 
   /** The engines that are more than half of all and agree on a shard, or none. */
