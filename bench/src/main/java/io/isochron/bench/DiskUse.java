@@ -7,9 +7,8 @@ import static io.isochron.cli.kestrel.ShipmentsTable.ENGINES;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.cli.cluster.LocalCluster;
-import java.io.File;
+import io.isochron.core.disk.LocalDisk;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -47,16 +46,8 @@ record DiskUse(Map<String, Long> bytes, double seconds) {
                 Collectors.groupingBy(
                     node -> node.role(),
                     Collectors.summingLong(
-                        node -> size(cluster.dataFolder(node.name()).toFile())))),
+                        node -> LocalDisk.usedBytes(cluster.dataFolder(node.name()))))),
         secondsSince(start));
-  }
-
-  /** Unlike a walk with {@code Files}, this takes a file that has just been deleted as empty. */
-  private static long size(File file) {
-    File[] children = file.listFiles();
-    return children == null
-        ? file.length()
-        : Arrays.stream(children).mapToLong(DiskUse::size).sum();
   }
 
   private long total() {

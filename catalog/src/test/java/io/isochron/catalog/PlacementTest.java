@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PlacementTest {
@@ -28,14 +29,22 @@ class PlacementTest {
     return nodes;
   }
 
+  private static List<String> wanted(
+      Map<String, Node> nodes, List<String> copies, List<String> present, Set<String> excluded) {
+    return new Placement(nodes, excluded)
+        .wanted(1, copies, present, new Loads(Loads.Weights.EQUAL));
+  }
+
   @Test
   void shardsAreSpreadEvenlyOverEachEnginesNodes() {
     for (int machines : new int[] {4, 16}) {
       Map<String, Node> nodes = nodes(4, nth -> "m" + nth % machines);
       for (int engines = 1; engines <= 4; engines++) {
         Map<String, Integer> copies = new TreeMap<>();
+        Loads loads = new Loads(Loads.Weights.EQUAL);
         for (int shard = 0; shard < Shards.COUNT; shard++) {
-          Placement.wanted(nodes, ENGINES.subList(0, engines), 1, shard, List.of(), Set.of())
+          new Placement(nodes, Set.of())
+              .wanted(1, ENGINES.subList(0, engines), List.of(), loads)
               .forEach(name -> copies.merge(name, 1, Integer::sum));
         }
         int fair = Shards.COUNT * Math.max(3, engines) / (4 * engines);
@@ -51,13 +60,12 @@ class PlacementTest {
   void onlyTheHolderThatMustGoIsReplaced() {
     Map<String, Node> nodes = nodes(2, nth -> "m" + nth);
     List<String> present = List.of("row-1", "column-2", "memory-1", "analytic-2");
-    assertThat(Placement.wanted(nodes, ENGINES, 1, 0, present, Set.of("memory-1")))
-        .containsExactly("row-1", "column-2", "memory-2", "analytic-2");
-    assertThat(Placement.wanted(nodes, ENGINES, 1, 0, present, Set.of("memory-1", "memory-2")))
-        .isEqualTo(present);
+    assertThat(wanted(nodes, ENGINES, present, Set.of("memory-1")))
+        .containsExactlyInAnyOrder("row-1", "column-2", "memory-2", "analytic-2");
+    assertThat(wanted(nodes, ENGINES, present, Set.of("memory-1", "memory-2"))).isEqualTo(present);
     nodes.put("row-1", nodes.get("row-1").asLeaving());
-    assertThat(Placement.wanted(nodes, ENGINES, 1, 0, present, Set.of()))
-        .containsExactly("row-2", "column-2", "memory-1", "analytic-2");
+    assertThat(wanted(nodes, ENGINES, present, Set.of()))
+        .containsExactlyInAnyOrder("row-2", "column-2", "memory-1", "analytic-2");
   }
 
   @Test
@@ -67,9 +75,12 @@ class PlacementTest {
       int machineCount = 1 + random.nextInt(6);
       Map<String, Node> nodes =
           nodes(1 + random.nextInt(4), _ -> "m" + random.nextInt(machineCount));
-      List<String> engines = ENGINES.subList(0, 1 + random.nextInt(4));
-      int shard = random.nextInt(Shards.COUNT);
-      List<String> present = Placement.wanted(nodes, engines, 1, shard, List.of(), Set.of());
+      List<String> engines =
+          Stream.concat(
+                  ENGINES.stream().limit(1 + random.nextInt(4)),
+                  ENGINES.stream().limit(random.nextInt(2)))
+              .toList();
+      List<String> present = wanted(nodes, engines, List.of(), Set.of());
       Set<String> excluded =
           nodes.keySet().stream().filter(_ -> random.nextInt(4) == 0).collect(Collectors.toSet());
       List<String> usable =
@@ -79,7 +90,7 @@ class PlacementTest {
       ToLongFunction<List<String>> machines =
           names -> names.stream().map(name -> nodes.get(name).machine()).distinct().count();
 
-      List<String> wanted = Placement.wanted(nodes, engines, 1, shard, present, excluded);
+      List<String> wanted = wanted(nodes, engines, present, excluded);
       assertThat(wanted.stream().map(name -> nodes.get(name).role()))
           .as("seed %d", seed)
           .containsAll(engines);
@@ -89,7 +100,7 @@ class PlacementTest {
               Math.max(
                   Math.min(3, machines.applyAsLong(usable)),
                   Math.min(2, machines.applyAsLong(present))));
-      assertThat(Placement.wanted(nodes, engines, 1, shard, wanted, excluded))
+      assertThat(wanted(nodes, engines, wanted, excluded))
           .as("seed %d", seed)
           .doesNotHaveDuplicates()
           .isEqualTo(wanted);

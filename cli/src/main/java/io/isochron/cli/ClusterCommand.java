@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -163,16 +164,22 @@ final class ClusterCommand {
               names = "--machine",
               paramLabel = "HOST",
               description = "Where it is to run, with --config.")
-          @Nullable String machine) {
+          @Nullable String machine,
+      @Option(
+              names = "--zone",
+              paramLabel = "ZONE",
+              description = "Its machine's zone, if that is a new machine.")
+          @Nullable String zone) {
+    UnaryOperator<NodeConfig> zoned = node -> zone == null ? node : node.inZone(zone);
     if ((place.folder == null) == (machine == null)) {
       throw SqlState.INVALID_PARAMETER.error("give either --dir, or --config with --machine");
     }
     if (place.folder != null) {
-      System.out.println("added " + LocalCluster.open(place.folder).add(role));
+      System.out.println("added " + LocalCluster.open(place.folder).add(role, zoned));
       return;
     }
     Deployment deployment = new Deployment(place.file());
-    NodeConfig node = place.file().read().next(role, machine, _ -> false);
+    NodeConfig node = zoned.apply(place.file().read().next(role, machine, _ -> false));
     try (Operator operator = new Operator(place.file())) {
       operator.add(
           node,

@@ -2,11 +2,20 @@ package io.isochron.engine;
 
 import io.isochron.core.batch.BatchCursor;
 import java.util.List;
+import java.util.Map;
 
 /** The copies on one node. Thread-safe across copies; calls about one copy never overlap. */
 public interface Engine extends AutoCloseable {
   /** The copies that have anything stored. */
   List<CopyId> stored();
+
+  /**
+   * About how many bytes each stored copy takes, by which nodes are balanced. It may overlap any
+   * other call. Copies that are left out are balanced by their number.
+   */
+  default Map<CopyId, Long> sizes() {
+    return Map.of();
+  }
 
   /**
    * Opens a copy as of its last checkpoint, or empty at delta 0 if nothing is stored. An earlier

@@ -34,7 +34,14 @@ final class HealthServer {
         HealthCalls.REPORT,
         _ ->
             scheduler.spawn(
-                () -> new HealthCalls.Report(catalog.boot(), stages.isCrowded(), copies.report())));
+                () ->
+                    new HealthCalls.Report(
+                        catalog.boot(),
+                        catalog.state().index(),
+                        stages.isCrowded(),
+                        copies.report())));
+    network.serve(
+        HealthCalls.SIZES, _ -> scheduler.spawn(() -> new HealthCalls.Sizes(copies.sizes())));
     network.serve(HealthCalls.AWAIT_APPLIED, request -> scheduler.spawn(() -> await(request)));
     network.serve(
         HealthCalls.FENCE,

@@ -19,6 +19,9 @@ public final class HealthCalls {
   public static final Method<Done, Report> REPORT =
       Method.of("report", Lane.CONTROL, Done.class, Report.class);
 
+  public static final Method<Done, Sizes> SIZES =
+      Method.of("sizes", Lane.CONTROL, Done.class, Sizes.class);
+
   /** Answers once each copy on the node has applied a delta, or with UNAVAILABLE after a second. */
   public static final Method<AwaitApplied, Done> AWAIT_APPLIED =
       Method.of("await-applied", Lane.CONTROL, AwaitApplied.class, Done.class);
@@ -30,9 +33,13 @@ public final class HealthCalls {
   /**
    * What an engine node holds.
    *
+   * @param index it had followed the catalog at least this far
    * @param crowded its committed stages have outgrown their budget
    */
-  public record Report(Boot boot, boolean crowded, Map<CopyId, CopyReport> copies) {}
+  public record Report(Boot boot, long index, boolean crowded, Map<CopyId, CopyReport> copies) {}
+
+  /** About how many bytes each of a node's copies takes. */
+  public record Sizes(Map<CopyId, Long> bytes) {}
 
   /** How far one copy has got. Both deltas are 0 unless it is serving. */
   public record CopyReport(Condition condition, long applied, long durable) {}

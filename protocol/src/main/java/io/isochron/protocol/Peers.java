@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Calls other nodes, and remembers which of them have just been silent so that the next request
@@ -32,6 +33,7 @@ public final class Peers {
   private final Network network;
   private final Scheduler scheduler;
   private final Map<String, Long> suspectSince = new ConcurrentHashMap<>();
+  private final AtomicInteger turns = new AtomicInteger();
 
   public Peers(Catalog catalog, Network network, Scheduler scheduler) {
     this.catalog = catalog;
@@ -59,6 +61,14 @@ public final class Peers {
                 suspect(node);
               }
             });
+  }
+
+  /**
+   * A number for taking equal nodes in turn. It is scrambled, so that no pattern of reads matches
+   * it.
+   */
+  int nextTurn() {
+    return turns.incrementAndGet() * 0x9E3779B9 >>> 16;
   }
 
   public void suspect(Node node) {

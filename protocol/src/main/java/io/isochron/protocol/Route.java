@@ -1,11 +1,15 @@
 package io.isochron.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Table;
 import io.isochron.core.error.SqlState;
 import io.isochron.engine.CopyId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -46,6 +50,25 @@ public record Route(
         best.add(at, node);
       }
     }
+    if (best.size() > 1 && ranks[0] == ranks[1]) {
+      spread(best, ranks, requireNonNull(state.tables().get(copy.table())), peers);
+    }
     return best;
+  }
+
+  /**
+   * Takes the best engine's copies in turn, so that a hot key's reads are shared. One beyond the
+   * number that the table asks for is left last, since it may still be being built.
+   */
+  private static void spread(List<Node> best, int[] ranks, Table table, Peers peers) {
+    int asked =
+        Math.min(best.size(), Collections.frequency(table.copies(), best.getFirst().role()));
+    int equals = 1;
+    while (equals < asked && ranks[equals] == ranks[0]) {
+      equals++;
+    }
+    if (equals > 1) {
+      Collections.rotate(best.subList(0, equals), peers.nextTurn());
+    }
   }
 }

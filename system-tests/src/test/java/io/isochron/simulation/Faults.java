@@ -23,7 +23,6 @@ final class Faults {
   private final SimCluster cluster;
   private final Scheduler clock;
   private final SplittableRandom random;
-  private final List<SimNode> engines;
   private final List<String> members;
   private final SimNode victim;
   private final Set<SimNode> restarting = new HashSet<>();
@@ -35,17 +34,16 @@ final class Faults {
     this.cluster = cluster;
     this.clock = clock;
     random = cluster.world.random();
-    engines = cluster.withRole(Node::isEngine);
     members =
         cluster.withRole(node -> node.role().equals(Node.CATALOG)).stream()
             .map(SimNode::name)
             .toList();
-    victim = any(engines);
+    victim = any(engines());
     victimsPast = victim.disk.image();
     // Each run leaves out some kinds, so that the others come more often and in odd company.
     Stream.<Runnable>of(
             () -> any(cluster.nodes).crash(anyCrash()),
-            () -> any(engines).disk.crashAt(random.nextInt(1, 40), anyCrash()),
+            () -> any(engines()).disk.crashAt(random.nextInt(1, 40), anyCrash()),
             this::cutPower,
             () -> pause(any(cluster.nodes)),
             () -> isolate(any(cluster.nodes)),
@@ -56,7 +54,7 @@ final class Faults {
                 any(cluster.nodes)
                     .process
                     .stepClock(Duration.ofSeconds(random.nextInt(-3600, 3600))),
-            () -> fill(any(engines)),
+            () -> fill(any(engines())),
             this::crashAtAMessage,
             this::loseColdStore,
             cluster.cold.disk::powerLoss,
@@ -102,8 +100,12 @@ final class Faults {
     }
   }
 
+  private List<SimNode> engines() {
+    return cluster.withRole(Node::isEngine);
+  }
+
   private void cutPower() {
-    engines.forEach(node -> node.crash(SimDisk.Crash.POWER_LOSS));
+    engines().forEach(node -> node.crash(SimDisk.Crash.POWER_LOSS));
   }
 
   private void destroy(Runnable damage) {

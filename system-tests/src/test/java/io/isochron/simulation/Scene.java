@@ -115,7 +115,11 @@ final class Scene {
           MemoryLog.serve("catalog", leaderEnd, leader, new SimDisk(0).mount(), members);
           SupervisorSettings settings =
               new SupervisorSettings(
-                  Duration.ofMinutes(10), Duration.ofMinutes(2), 20_000, Duration.ofMillis(200));
+                  Duration.ofMinutes(10),
+                  Duration.ofMinutes(2),
+                  20_000,
+                  Duration.ofMillis(200),
+                  20_000_000);
           Supervisor.start(
               settings,
               CatalogClient.join(leaderEnd, leader, CATALOG, "catalog", null),

@@ -26,9 +26,9 @@ import io.isochron.testkit.sim.SimNetwork;
 import io.isochron.testkit.sim.SimProcess;
 import io.isochron.testkit.sim.SimWorld;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 
 /**
@@ -39,7 +39,7 @@ final class SimCluster {
 
   final SimWorld world;
   final SimNetwork network;
-  final List<SimNode> nodes = new ArrayList<>();
+  final List<SimNode> nodes = new CopyOnWriteArrayList<>();
   final IdealLog log;
   final SimColdStore cold;
   private final Plant plant;
@@ -62,7 +62,8 @@ final class SimCluster {
             Duration.ofSeconds(random.nextBoolean() ? 3 : 600),
             Duration.ofSeconds(random.nextBoolean() ? 1 : 60),
             random.nextBoolean() ? 5 : 20_000,
-            Duration.ofMillis(300));
+            Duration.ofMillis(300),
+            random.nextBoolean() ? 10_000_000 : 1_000_000_000);
     stageLimits =
         new StageLimits(
             random.nextBoolean() ? 1 << 20 : 1000,
@@ -72,9 +73,17 @@ final class SimCluster {
   }
 
   private void add(String role, int count) {
-    for (int number = 1; number <= count; number++) {
-      nodes.add(new SimNode(role, number, world.random().nextLong()));
+    for (int i = 0; i < count; i++) {
+      add(role);
     }
+  }
+
+  /** One more machine. Once started, it is kept running whether or not the catalog admits it. */
+  SimNode add(String role) {
+    int number = withRole(node -> node.role().equals(role)).size() + 1;
+    SimNode node = new SimNode(role, number, world.random().nextLong());
+    nodes.add(node);
+    return node;
   }
 
   List<SimNode> withRole(Predicate<Node> role) {
@@ -97,7 +106,10 @@ final class SimCluster {
     node.gateway = null;
     // A node may be unable to start on a full disk. It is started again, as an operator would.
     process.expectHalts(
-        cause -> cause instanceof IsochronException error && error.state() == SqlState.DISK_FULL);
+        cause ->
+            cause instanceof IsochronException error
+                && (error.state() == SqlState.DISK_FULL
+                    || node.mayBeOutside && isTurnedAway(error)));
     Network endpoint = plant.in(network.attach(process, node.name()));
     process.start(
         () -> {
@@ -107,6 +119,11 @@ final class SimCluster {
             default -> startHost(node, process, endpoint);
           }
         });
+  }
+
+  private static boolean isTurnedAway(IsochronException error) {
+    return error.state() == SqlState.UNDEFINED_OBJECT
+        || error.getMessage().contains("has been removed");
   }
 
   private void startMember(SimNode node, SimProcess process, Network endpoint) {

@@ -19,6 +19,9 @@ final class SimNode {
   SimProcess process;
   boolean paused;
 
+  /** It has been asked to join or to leave, so it may not be a member. */
+  boolean mayBeOutside;
+
   /** Set once a gateway's run has started. */
   Gateway gateway;
 

@@ -80,6 +80,10 @@ final class Simulation {
     if (random.nextInt(3) > 0) {
       clients.add(clock.spawn(() -> keepWorking(clock, sessions, designer::alterSomething, 2000)));
     }
+    Grower grower = new Grower(cluster, sessions, random);
+    if (random.nextBoolean()) {
+      clients.add(clock.spawn(() -> keepWorking(clock, sessions, grower::changeSomething, 3000)));
+    }
     faults.injectFor(CHAOS);
     faults.heal();
     working = false;
@@ -158,7 +162,11 @@ final class Simulation {
     for (Table table : state.tables().values()) {
       require(Designer.isPlaced(table, state), table.name() + " is not in exactly its engines");
     }
+    require(Grower.hasFinished(state), "copies are still moving");
     for (SimNode node : cluster.nodes) {
+      if (node.mayBeOutside && !state.nodes().containsKey(node.name())) {
+        continue;
+      }
       require(state.nodes().get(node.name()).up(), node.name() + " is marked down");
       require(
           node.disk.files().stream().noneMatch(file -> file.startsWith("host/")),

@@ -15,6 +15,7 @@ enum Case {
   SEALER_WIPED(0, run -> TimedFaults.play(run, TimedFaults::sealerWiped)),
   DEPOSED_LEADER(0, run -> TimedFaults.play(run, TimedFaults::deposedLeader)),
   HISTORY_MOVES(0, HistoryMoves::play),
+  MOVES(500_000, Moves::play),
   STALLS(5_000_000, run -> new Stalls(run).measure()),
   REBUILD(10_000_000, Rebuild::measure);
 

@@ -1,7 +1,9 @@
 package io.isochron.bench.torture;
 
 import io.isochron.bench.torture.clients.Broken;
+import io.isochron.bench.torture.clients.Patience;
 import io.isochron.cli.client.ConnectionSettings;
+import io.isochron.cli.client.Sql;
 import io.isochron.cli.config.TextFiles;
 import io.isochron.cli.kestrel.Judge;
 import io.isochron.cli.kestrel.Key;
@@ -17,6 +19,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The Kestrel table, for the cases that need more rows or more reads than a history can hold. */
 final class Freight implements AutoCloseable {
@@ -44,6 +48,39 @@ final class Freight implements AutoCloseable {
     Map<String, String> variables = new HashMap<>(settings.variables());
     variables.put(variable, value);
     return ConnectionSettings.of(variables);
+  }
+
+  /** The settings of a client that knows only the first gateway. */
+  static ConnectionSettings firstGateway(ConnectionSettings settings) {
+    var first = settings.gateways().getFirst();
+    return with(with(settings, "PGHOST", first.host()), "PGPORT", String.valueOf(first.port()));
+  }
+
+  /** Loads that follow one another. Closing ends them, and throws if one failed. */
+  interface Loading extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  Loading keepLoading() {
+    AtomicBoolean done = new AtomicBoolean();
+    CompletableFuture<Void> loads =
+        CompletableFuture.runAsync(() -> loadUntil(done), Thread::startVirtualThread);
+    return () -> {
+      done.set(true);
+      loads.join();
+    };
+  }
+
+  private void loadUntil(AtomicBoolean done) {
+    try {
+      while (!done.get()) {
+        load();
+        Patience.sleep(Duration.ofSeconds(1));
+      }
+    } catch (SQLException e) {
+      throw new Broken("a load failed: " + Sql.describe(e), e);
+    }
   }
 
   /** Loads the next version, and returns its delta. */

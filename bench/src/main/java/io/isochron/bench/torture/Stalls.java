@@ -39,17 +39,11 @@ final class Stalls {
   private final Rig rig;
   private final ConnectionSettings survivor;
   private final List<String> report = new ArrayList<>();
-  private volatile boolean done;
 
   Stalls(Run run) throws IOException {
     this.run = run;
     rig = run.start(run.options.nodes, false);
-    var first = rig.settings().gateways().getFirst();
-    survivor =
-        Freight.with(
-            Freight.with(rig.settings(), "PGHOST", first.host()),
-            "PGPORT",
-            String.valueOf(first.port()));
+    survivor = Freight.firstGateway(rig.settings());
   }
 
   void measure() throws SQLException {
@@ -60,9 +54,7 @@ final class Stalls {
       freight.load();
       freight.awaitApplied();
       try (Readers readers = freight.readers("auto")) {
-        CompletableFuture<Void> loads =
-            CompletableFuture.runAsync(() -> keepLoading(freight), Thread::startVirtualThread);
-        try {
+        try (var _ = freight.keepLoading()) {
           Patience.sleep(OUTAGE);
           for (String role :
               Stream.concat(
@@ -72,24 +64,11 @@ final class Stalls {
             strike(role, "pause", rig::pause, readers, writer);
           }
         } finally {
-          done = true;
           print();
         }
-        loads.join();
         Broken.unless(readers.firstFailure() == null, "a read failed: " + readers.firstFailure());
       }
       freight.verify();
-    }
-  }
-
-  private void keepLoading(Freight freight) {
-    try {
-      while (!done) {
-        freight.load();
-        Patience.sleep(Duration.ofSeconds(1));
-      }
-    } catch (SQLException e) {
-      throw new Broken("a load failed: " + Sql.describe(e), e);
     }
   }
 

@@ -82,13 +82,14 @@ final class Nodes {
   }
 
   private static Node unstarted(Node node) {
-    return Node.of(node.name(), node.role(), node.address(), node.machine());
+    return Node.of(node.name(), node.role(), node.address(), node.machine()).inZone(node.zone());
   }
 
   static void retire(Draft draft, String name) {
     Node node = draft.node(name);
     requireOutsideRaft(node);
     draft.put(node.asLeaving());
+    Tables.requireOtherHolders(draft, name);
   }
 
   static void remove(Draft draft, String name) {

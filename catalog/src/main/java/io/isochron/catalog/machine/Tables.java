@@ -3,6 +3,7 @@ package io.isochron.catalog.machine;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.Loads;
 import io.isochron.catalog.Placement;
 import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Shard;
@@ -11,6 +12,7 @@ import io.isochron.catalog.state.TableHistory;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.error.SqlState;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -32,9 +34,11 @@ final class Tables {
     int id = 1 + draft.tableIds.values().stream().mapToInt(List::getLast).max().orElse(0);
     long delta = draft.nextDelta();
     List<Shard> shards =
-        IntStream.range(0, Shards.COUNT)
-            .mapToObj(shard -> new Shard(place(draft, engines, id, shard, List.of()), 0, List.of()))
-            .toList();
+        place(
+            draft,
+            id,
+            engines,
+            Collections.nCopies(Shards.COUNT, new Shard(List.of(), 0, List.of())));
     draft.put(
         new Table(
             id,
@@ -54,17 +58,24 @@ final class Tables {
     draft.makeDelta(draft.index, create.label(), create.user(), List.of(create.name()), 0, null);
   }
 
+  /** An engine that is named twice gets two copies of each shard. */
   private static List<String> engines(Draft draft, List<String> named) {
-    List<String> engines = named.stream().distinct().toList();
-    for (String engine : engines) {
-      if (draft.nodes.values().stream()
-          .noneMatch(node -> node.isEngine() && !node.leaving() && node.role().equals(engine))) {
+    for (String engine : named) {
+      long nodes =
+          draft.nodes.values().stream()
+              .filter(node -> node.isEngine() && !node.leaving() && node.role().equals(engine))
+              .count();
+      if (nodes == 0) {
         throw SqlState.INVALID_PARAMETER.error(
             "this cluster has no node of engine \"%s\"; add one, or name other engines"
                 .formatted(engine));
+      } else if (nodes < Collections.frequency(named, engine)) {
+        throw SqlState.INVALID_PARAMETER.error(
+            "each copy in engine \"%s\" needs a node of its own, and it has %d; add one, or ask for fewer"
+                .formatted(engine, nodes));
       }
     }
-    return engines;
+    return List.copyOf(named);
   }
 
   /**
@@ -73,25 +84,53 @@ final class Tables {
   static void setEngines(Draft draft, Command.SetEngines set) {
     Table table = draft.livingTable(set.table());
     List<String> engines = engines(draft, set.engines());
-    List<Shard> shards = new ArrayList<>();
-    for (Shard shard : table.shards()) {
-      List<String> wanted = place(draft, engines, table.id(), shards.size(), shard.holders());
-      List<String> holders =
-          Stream.concat(shard.holders().stream(), wanted.stream()).distinct().toList();
-      shards.add(new Shard(holders, shard.released(), shard.pending()));
-    }
-    draft.put(table.withEngines(engines).withShards(List.copyOf(shards)));
+    draft.put(
+        table.withCopies(engines).withShards(place(draft, table.id(), engines, table.shards())));
   }
 
-  private static List<String> place(
-      Draft draft, List<String> engines, int table, int shard, List<String> present) {
-    List<String> holders = Placement.wanted(draft.nodes, engines, table, shard, present, Set.of());
-    if (Nodes.machines(holders.stream().map(draft::node).toList()) < Placement.FEWEST_MACHINES) {
-      throw SqlState.UNAVAILABLE.error(
-          "a table needs nodes on two machines, which the engines %s do not have; add a node, or name more engines"
-              .formatted(engines));
+  /**
+   * The shards with the holders that they lack. Sizes are not known here, so copies are counted.
+   */
+  private static List<Shard> place(
+      Draft draft, int table, List<String> engines, List<Shard> shards) {
+    Placement placement = new Placement(draft.nodes, Set.of());
+    Loads loads = new Loads(Loads.Weights.EQUAL);
+    for (Table other : draft.tables.values()) {
+      for (Shard shard : other.shards()) {
+        placement.nodes(shard.holders()).forEach(node -> loads.add(node, other.id()));
+      }
     }
-    return holders;
+    List<Shard> placed = new ArrayList<>();
+    for (Shard shard : shards) {
+      List<String> wanted = placement.wanted(table, engines, shard.holders(), loads);
+      if (Nodes.machines(placement.nodes(wanted)) < Placement.FEWEST_MACHINES) {
+        throw SqlState.UNAVAILABLE.error(
+            "a table needs nodes on two machines, which the engines %s do not have; add a node, or name more engines"
+                .formatted(engines));
+      }
+      List<String> holders =
+          Stream.concat(shard.holders().stream(), wanted.stream()).distinct().toList();
+      placed.add(new Shard(holders, shard.released(), shard.pending()));
+    }
+    return List.copyOf(placed);
+  }
+
+  /** Refuses if a leaving node has a copy that could go nowhere else. */
+  static void requireOtherHolders(Draft draft, String leaving) {
+    Placement placement = new Placement(draft.nodes, Set.of());
+    Loads loads = new Loads(Loads.Weights.EQUAL);
+    for (Table table : draft.tables.values()) {
+      for (Shard shard : table.shards()) {
+        if (shard.holders().contains(leaving)
+            && placement
+                .wanted(table.id(), table.copies(), shard.holders(), loads)
+                .contains(leaving)) {
+          throw SqlState.INVALID_PARAMETER.error(
+              "no other node could take the copies of table \"%s\" from \"%s\"; first add one, or change the table's engines"
+                  .formatted(table.name(), leaving));
+        }
+      }
+    }
   }
 
   static void drop(Draft draft, Command.DropTable drop) {

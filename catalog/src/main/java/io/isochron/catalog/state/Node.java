@@ -6,6 +6,7 @@ package io.isochron.catalog.state;
  * @param role {@link #CATALOG}, {@link #GATEWAY} or the name of an engine
  * @param address where it answers other nodes, as {@code host:port}
  * @param machine nodes that share one are counted as one disk
+ * @param zone machines that share one may fail together; empty if none was given
  * @param boot the log index of its latest start, or 0
  * @param up a hint, on which no promise rests
  * @param leaving its copies are being moved away, after which it is removed
@@ -15,6 +16,7 @@ public record Node(
     String role,
     String address,
     String machine,
+    String zone,
     long boot,
     boolean up,
     boolean leaving) {
@@ -23,7 +25,7 @@ public record Node(
 
   /** A node that has never started. */
   public static Node of(String name, String role, String address, String machine) {
-    return new Node(name, role, address, machine, 0, false, false);
+    return new Node(name, role, address, machine, "", 0, false, false);
   }
 
   public boolean isEngine() {
@@ -35,10 +37,14 @@ public record Node(
   }
 
   public Node withRun(long newBoot, boolean isUp) {
-    return new Node(name, role, address, machine, newBoot, isUp, leaving);
+    return new Node(name, role, address, machine, zone, newBoot, isUp, leaving);
+  }
+
+  public Node inZone(String newZone) {
+    return new Node(name, role, address, machine, newZone, boot, up, leaving);
   }
 
   public Node asLeaving() {
-    return new Node(name, role, address, machine, boot, up, true);
+    return new Node(name, role, address, machine, zone, boot, up, true);
   }
 }

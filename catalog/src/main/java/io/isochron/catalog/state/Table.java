@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  *
  * @param id never used again
  * @param schemas its columns from each delta on, oldest first; the first delta created the table
+ * @param copies an engine's name for each copy that every shard should have in it
  * @param droppedAt the delta that dropped it, or 0
  * @param lastDelta the last delta that changed its rows or its columns
  * @param lockedBy the open write that holds it, or 0
@@ -21,7 +22,7 @@ public record Table(
     int id,
     String name,
     List<Columns> schemas,
-    List<String> engines,
+    List<String> copies,
     long droppedAt,
     long lastDelta,
     long lockedBy,
@@ -34,6 +35,10 @@ public record Table(
    * @param backfills for those that were added with a default, oldest first
    */
   public record Columns(long since, Schema schema, List<Backfill> backfills) {}
+
+  public List<String> engines() {
+    return copies.stream().distinct().toList();
+  }
 
   public long createdAt() {
     return schemas.getFirst().since();
@@ -110,33 +115,33 @@ public record Table(
   }
 
   public Table withHistory(TableHistory changed) {
-    return new Table(id, name, schemas, engines, droppedAt, lastDelta, lockedBy, changed, shards);
+    return new Table(id, name, schemas, copies, droppedAt, lastDelta, lockedBy, changed, shards);
   }
 
   /** This table with other columns from a delta on. */
   public Table withColumns(Columns columns) {
     List<Columns> all = Stream.concat(schemas.stream(), Stream.of(columns)).toList();
     long delta = columns.since();
-    return new Table(id, name, all, engines, droppedAt, delta, lockedBy, history, shards);
+    return new Table(id, name, all, copies, droppedAt, delta, lockedBy, history, shards);
   }
 
-  public Table withEngines(List<String> changed) {
+  public Table withCopies(List<String> changed) {
     return new Table(id, name, schemas, changed, droppedAt, lastDelta, lockedBy, history, shards);
   }
 
   public Table withLock(long write) {
-    return new Table(id, name, schemas, engines, droppedAt, lastDelta, write, history, shards);
+    return new Table(id, name, schemas, copies, droppedAt, lastDelta, write, history, shards);
   }
 
   public Table withShards(List<Shard> changed) {
-    return new Table(id, name, schemas, engines, droppedAt, lastDelta, lockedBy, history, changed);
+    return new Table(id, name, schemas, copies, droppedAt, lastDelta, lockedBy, history, changed);
   }
 
   public Table changedBy(long delta) {
-    return new Table(id, name, schemas, engines, droppedAt, delta, lockedBy, history, shards);
+    return new Table(id, name, schemas, copies, droppedAt, delta, lockedBy, history, shards);
   }
 
   public Table droppedBy(long delta) {
-    return new Table(id, name, schemas, engines, delta, delta, lockedBy, history, shards);
+    return new Table(id, name, schemas, copies, delta, delta, lockedBy, history, shards);
   }
 }

@@ -128,11 +128,12 @@ class TablesTest {
                 .mapToObj(shard -> new Command.Move(orders, shard, before, after))
                 .toList());
     script.submit(place);
-    script.submit(new Command.RetireNode("row-1"));
+    assertThat(script.refusal(new Command.RetireNode("row-1")).message()).contains("no other node");
     assertThat(script.refusal(new Command.RemoveNode("row-1")).message())
         .contains("still holds copies");
 
     script.submit(new Command.AddNode(Script.node("row-2")));
+    script.submit(new Command.RetireNode("row-1"));
     script.submit(place);
     script.submit(new Command.Place(List.of(new Command.Move(orders, 0, before, before))));
     script.submit(new Command.RemoveNode("row-1"));

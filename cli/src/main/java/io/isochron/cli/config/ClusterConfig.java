@@ -22,8 +22,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tls whether every connection is encrypted, as it must be off loopback
  * @param cold where cold history goes, if anywhere
+ * @param moveMbPerSecond how fast one node is given copies that only move; 0 for the default
  */
-public record ClusterConfig(boolean tls, @Nullable ColdConfig cold, List<NodeConfig> nodes) {
+public record ClusterConfig(
+    boolean tls, @Nullable ColdConfig cold, long moveMbPerSecond, List<NodeConfig> nodes) {
   private static final String LOOPBACK = "127.0.0.1";
   private static final Pattern HOST = Pattern.compile("[A-Za-z0-9:][A-Za-z0-9_.:-]{0,252}");
   private static final Pattern LOOPBACK_HOSTS =
@@ -31,6 +33,10 @@ public record ClusterConfig(boolean tls, @Nullable ColdConfig cold, List<NodeCon
 
   public ClusterConfig {
     nodes = List.copyOf(nodes);
+  }
+
+  public ClusterConfig(boolean tls, @Nullable ColdConfig cold, List<NodeConfig> nodes) {
+    this(tls, cold, 0, nodes);
   }
 
   /** A cluster on this machine, whose gateways take clients on the first ports. */
@@ -112,7 +118,22 @@ public record ClusterConfig(boolean tls, @Nullable ColdConfig cold, List<NodeCon
             .collect(Collectors.toCollection(HashSet::new));
     NodeConfig.Port sql = role.equals(Node.GATEWAY) ? take(taken, host, firstPort) : null;
     return new NodeConfig(
-        name, role, machine, take(taken, host, firstPort + clientPorts), sql, 0, 0);
+        name,
+        role,
+        machine,
+        zoneOf(machine),
+        take(taken, host, firstPort + clientPorts),
+        sql,
+        0,
+        0);
+  }
+
+  private String zoneOf(String machine) {
+    return nodes.stream()
+        .filter(node -> node.machine().equals(machine))
+        .map(NodeConfig::zone)
+        .findFirst()
+        .orElse("");
   }
 
   private static NodeConfig.Port take(Set<Address> taken, String host, int from) {
@@ -176,12 +197,15 @@ public record ClusterConfig(boolean tls, @Nullable ColdConfig cold, List<NodeCon
     Map<String, NodeConfig> byName = new LinkedHashMap<>();
     nodes.forEach(old -> byName.put(old.name(), old));
     byName.put(node.name(), node);
-    return new ClusterConfig(tls, cold, List.copyOf(byName.values()));
+    return new ClusterConfig(tls, cold, moveMbPerSecond, List.copyOf(byName.values()));
   }
 
   public ClusterConfig without(String name) {
     return new ClusterConfig(
-        tls, cold, nodes.stream().filter(node -> !node.name().equals(name)).toList());
+        tls,
+        cold,
+        moveMbPerSecond,
+        nodes.stream().filter(node -> !node.name().equals(name)).toList());
   }
 
   /** Refuses a cluster that could not work, or would not be safe. */
@@ -193,6 +217,11 @@ public record ClusterConfig(boolean tls, @Nullable ColdConfig cold, List<NodeCon
     }
     Map<Address, String> owners = new HashMap<>();
     for (NodeConfig node : nodes) {
+      if (!node.zone().equals(zoneOf(node.machine()))) {
+        throw SqlState.BAD_CONFIGURATION.error(
+            "nodes.%s.zone: every node of the machine %s needs the same one"
+                .formatted(node.name(), node.machine()));
+      }
       for (NodeConfig.Port port : node.ports().toList()) {
         String other = owners.put(port.address(), node.name());
         if (other != null) {

@@ -55,6 +55,7 @@ public record ConfigFile(Path path) {
         new ClusterConfig(
             top.flag("tls"),
             top.has("cold") ? cold(top.section("cold")) : null,
+            top.number("move_mb_per_second", 1, 1_000_000),
             nodes.names().stream().map(name -> node(name, nodes.section(name))).toList());
     top.finish();
     config.check();
@@ -85,6 +86,7 @@ public record ConfigFile(Path path) {
             name,
             role,
             keys.text("machine", text -> text).orElse(rpc.address().host()),
+            keys.text("zone", text -> text).orElse(""),
             rpc,
             role.equals(Node.GATEWAY) ? port(keys, "sql_") : null,
             engine ? keys.number("apply_rows_per_second", 0, Long.MAX_VALUE) : 0,
@@ -109,6 +111,9 @@ public record ConfigFile(Path path) {
     if (config.cold() != null) {
       top.put("cold", config.cold().keys());
     }
+    if (config.moveMbPerSecond() != 0) {
+      top.put("move_mb_per_second", config.moveMbPerSecond());
+    }
     top.put("nodes", nodes);
     String text =
         new Dump(DumpSettings.builder().setDefaultFlowStyle(FlowStyle.BLOCK).build())
@@ -121,6 +126,9 @@ public record ConfigFile(Path path) {
     Map<String, Object> keys = new LinkedHashMap<>();
     keys.put("role", node.role());
     keys.put("machine", node.machine());
+    if (!node.zone().isEmpty()) {
+      keys.put("zone", node.zone());
+    }
     putPort(keys, "", node.rpc());
     if (node.sql() != null) {
       putPort(keys, "sql_", node.sql());

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * One node's entry in {@code cluster.yaml}.
  *
  * @param machine nodes that share one count as one disk
+ * @param zone machines that share one may fail together; empty for none
  * @param rpc where other nodes call it
  * @param sql where a gateway takes clients; null for other roles
  * @param applyRowsPerSecond 0 for no cap
@@ -20,6 +21,7 @@ public record NodeConfig(
     String name,
     String role,
     String machine,
+    String zone,
     Port rpc,
     @Nullable Port sql,
     long applyRowsPerSecond,
@@ -47,18 +49,22 @@ public record NodeConfig(
   }
 
   public Node toNode() {
-    return Node.of(name, role, rpc.address().toString(), machine);
+    return Node.of(name, role, rpc.address().toString(), machine).inZone(zone);
   }
 
   public NodeConfig withPorts(Port newRpc, @Nullable Port newSql) {
-    return new NodeConfig(name, role, machine, newRpc, newSql, applyRowsPerSecond, memoryMb);
+    return new NodeConfig(name, role, machine, zone, newRpc, newSql, applyRowsPerSecond, memoryMb);
+  }
+
+  public NodeConfig inZone(String newZone) {
+    return new NodeConfig(name, role, machine, newZone, rpc, sql, applyRowsPerSecond, memoryMb);
   }
 
   public NodeConfig withApplyRowsPerSecond(long cap) {
-    return new NodeConfig(name, role, machine, rpc, sql, cap, memoryMb);
+    return new NodeConfig(name, role, machine, zone, rpc, sql, cap, memoryMb);
   }
 
   public NodeConfig withMemoryMb(long megabytes) {
-    return new NodeConfig(name, role, machine, rpc, sql, applyRowsPerSecond, megabytes);
+    return new NodeConfig(name, role, machine, zone, rpc, sql, applyRowsPerSecond, megabytes);
   }
 }

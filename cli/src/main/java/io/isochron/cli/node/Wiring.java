@@ -98,7 +98,7 @@ public final class Wiring {
     network.belongTo(cluster);
     Disk disk = folder.claim(cluster);
     if (member != null) {
-      Supervisor.start(SupervisorSettings.STANDARD, catalog, network, scheduler, member::isLeader);
+      Supervisor.start(supervision(), catalog, network, scheduler, member::isLeader);
     } else if (node.role().equals(Node.GATEWAY)) {
       startGateway(catalog);
     } else {
@@ -106,6 +106,12 @@ public final class Wiring {
     }
     OperatorMethods.serve(network, catalog, scheduler);
     LOG.info("{} serves in cluster {}", node.name(), cluster);
+  }
+
+  private SupervisorSettings supervision() {
+    return config.moveMbPerSecond() == 0
+        ? SupervisorSettings.STANDARD
+        : SupervisorSettings.STANDARD.withMoveBytesPerSecond(config.moveMbPerSecond() * 1_000_000);
   }
 
   /** A new catalog member is admitted only once it runs and has caught up, so it waits for that. */

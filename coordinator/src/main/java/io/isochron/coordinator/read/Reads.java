@@ -126,7 +126,7 @@ public final class Reads {
   private static Route route(
       Table table, int shard, long delta, List<String> preference, ReadOptions options) {
     String engine = options.engine();
-    if (engine != null && !table.engines().contains(engine)) {
+    if (engine != null && !table.copies().contains(engine)) {
       throw SqlState.UNAVAILABLE.error(
           "engine %s does not hold table \"%s\"; it is in %s"
               .formatted(engine, table.name(), String.join(", ", table.engines())));

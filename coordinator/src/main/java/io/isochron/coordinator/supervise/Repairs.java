@@ -1,104 +1,113 @@
 package io.isochron.coordinator.supervise;
 
-import static java.util.Objects.requireNonNull;
-
 import io.isochron.catalog.Command;
 import io.isochron.catalog.Placement;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
-import io.isochron.core.batch.Shards;
 import io.isochron.engine.CopyId;
 import io.isochron.protocol.HealthCalls;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Moves each shard toward its wanted holders. A new copy is registered first, which keeps the
- * stages it will need; an old one is let go only once all that stay can stand without it.
- */
+/** Follows the {@link Plan} for the shards, and forgets the leaving nodes that it has emptied. */
 final class Repairs {
-  private static final int MOVES_AN_ENTRY = 256;
+  /** All that a plan follows from. Commits change none of it. */
+  private record Premises(
+      Map<String, Node> nodes,
+      Set<String> lost,
+      Sizes.@Nullable Survey sizes,
+      List<List<String>> layout) {}
+
+  /**
+   * How things stood when a shard was first seen with these holders, some of them to spare.
+   *
+   * @param lastChange those that stay must checkpoint this far; under steady writes they would
+   *     never be quite level with the catalog
+   * @param index and must have followed the catalog this far; one that held the shard before may
+   *     otherwise report a copy that it has yet to drop
+   */
+  private record Handover(List<String> holders, long lastChange, long index) {}
 
   private final Duration replaceAfter;
   private final Watch watch;
+  private final Sizes sizes;
+  private final Pace pace;
+  private final Departures departures = new Departures();
 
-  /**
-   * For each shard with a holder to spare, its last change when that was first seen. Those that
-   * stay must checkpoint this far; under steady writes they would never be quite level with the
-   * catalog.
-   */
-  private final Map<CopyId, Long> handovers = new HashMap<>();
+  private Map<CopyId, Handover> handovers = Map.of();
 
-  Repairs(Duration replaceAfter, Watch watch) {
+  private @Nullable Premises nothingDueUnder;
+
+  Repairs(Duration replaceAfter, Watch watch, Sizes sizes, Pace pace) {
     this.replaceAfter = replaceAfter;
     this.watch = watch;
+    this.sizes = sizes;
+    this.pace = pace;
   }
 
   List<Command> due(CatalogState state) {
+    List<Command> commands = new ArrayList<>(departures.due(state));
+    Premises premises = premises(state);
+    if (!premises.equals(nothingDueUnder)) {
+      Map<CopyId, Handover> earlier = handovers;
+      handovers = new HashMap<>();
+      Plan plan =
+          new Plan(
+              state.tables().values(),
+              new Placement(state.nodes(), premises.lost),
+              premises.sizes,
+              pace,
+              (table, shard, staying) ->
+                  canStandAlone(table, shard, staying, earlier, state.index()));
+      nothingDueUnder = plan.isFinal() ? premises : null;
+      if (!plan.moves().isEmpty()) {
+        commands.addFirst(new Command.Place(plan.moves()));
+      }
+    }
+    return commands;
+  }
+
+  private Premises premises(CatalogState state) {
     Set<String> lost =
         state.nodes().values().stream()
             .filter(node -> watch.hasBeenSilentFor(node, replaceAfter))
             .map(Node::name)
             .collect(Collectors.toSet());
-    List<Command.Move> moves = new ArrayList<>();
-    Set<String> holding = new HashSet<>();
-    Set<String> sealing = new HashSet<>();
-    boolean anyLeaving = state.nodes().values().stream().anyMatch(Node::leaving);
+    List<List<String>> layout = new ArrayList<>();
     for (Table table : state.tables().values()) {
-      for (int number = 0; number < Shards.COUNT; number++) {
-        Shard shard = table.shards().get(number);
-        List<String> next = nextHolders(state, table, number, lost);
-        if (!next.equals(shard.holders()) && moves.size() < MOVES_AN_ENTRY) {
-          moves.add(new Command.Move(table.id(), number, shard.holders(), next));
-        }
-        if (anyLeaving) {
-          holding.addAll(shard.holders());
-          shard.pending().forEach(change -> sealing.addAll(change.sealers()));
-        }
-      }
+      layout.add(table.copies());
+      table.shards().forEach(shard -> layout.add(shard.holders()));
     }
-    if (!moves.isEmpty()) {
-      return List.of(new Command.Place(moves));
-    }
-    // A live node stays until the stages that it sealed have been released.
-    return state.nodes().values().stream()
-        .filter(node -> node.leaving() && !node.role().equals(Node.CATALOG))
-        .filter(
-            node -> !holding.contains(node.name()) && !(node.up() && sealing.contains(node.name())))
-        .<Command>map(node -> new Command.RemoveNode(node.name()))
-        .toList();
+    return new Premises(state.nodes(), lost, sizes.current(state.nodes()), layout);
   }
 
-  private List<String> nextHolders(CatalogState state, Table table, int number, Set<String> lost) {
+  private boolean canStandAlone(
+      Table table, int number, List<Node> staying, Map<CopyId, Handover> earlier, long index) {
     Shard shard = table.shards().get(number);
-    List<String> present = shard.holders();
-    List<String> wanted =
-        Placement.wanted(state.nodes(), table.engines(), table.id(), number, present, lost);
-    if (!present.containsAll(wanted)) {
-      return Stream.concat(present.stream(), wanted.stream()).distinct().toList();
-    }
     CopyId id = new CopyId(table.id(), number);
-    if (wanted.size() == present.size()) {
-      handovers.remove(id);
-      return present;
+    Handover mark = earlier.get(id);
+    if (mark == null || !mark.holders.equals(shard.holders())) {
+      mark = new Handover(shard.holders(), shard.lastChange(), index);
     }
-    long needed =
-        Math.max(shard.released(), handovers.computeIfAbsent(id, _ -> shard.lastChange()));
-    for (String name : wanted) {
-      HealthCalls.CopyReport copy = watch.serving(requireNonNull(state.nodes().get(name)), id);
-      if (copy == null || copy.durable() < needed) {
-        return present;
+    handovers.put(id, mark);
+    for (Node node : staying) {
+      HealthCalls.Report report = watch.report(node);
+      HealthCalls.CopyReport copy = watch.serving(node, id);
+      if (report == null
+          || report.index() < mark.index
+          || copy == null
+          || copy.durable() < Math.max(shard.released(), mark.lastChange)) {
+        return false;
       }
     }
-    return wanted;
+    return true;
   }
 }

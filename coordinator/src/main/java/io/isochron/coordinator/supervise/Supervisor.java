@@ -13,8 +13,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Watches the nodes, releases stages, replaces lost copies, compares the rest, and carries out the
- * tables' history policies.
+ * Watches the nodes, releases stages, replaces lost copies, balances the nodes, compares the
+ * copies, and carries out the tables' history policies.
  *
  * <p>Every catalog member runs one, and the leader's acts. Two acting at once, as after a change of
  * leader, waste work but do no harm: each command is safe on what the nodes themselves reported.
@@ -36,7 +36,13 @@ public final class Supervisor {
     Consumer<Command> submit =
         command -> catalog.submit(command, scheduler.deadline(Duration.ofSeconds(2)));
     Releases releases = new Releases(settings, scheduler, watch);
-    Repairs repairs = new Repairs(settings.replaceAfter(), watch);
+    Sizes sizes = new Sizes(peers);
+    Repairs repairs =
+        new Repairs(
+            settings.replaceAfter(),
+            watch,
+            sizes,
+            new Pace(scheduler, settings.moveBytesPerSecond()));
     Scrub scrub = new Scrub(peers);
     Policies.start(peers, isLeader);
 
@@ -61,6 +67,15 @@ public final class Supervisor {
           if (isLeader.getAsBoolean()) {
             releases.due(catalog.state()).forEach(submit);
             repairs.due(catalog.state()).forEach(submit);
+          }
+        });
+    Chore.repeat(
+        scheduler,
+        "weighing copies",
+        TICK,
+        () -> {
+          if (isLeader.getAsBoolean()) {
+            sizes.refresh(catalog.state().nodes());
           }
         });
     Chore.repeat(

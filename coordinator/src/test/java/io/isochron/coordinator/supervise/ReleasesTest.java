@@ -68,7 +68,8 @@ class ReleasesTest {
               HealthCalls.Condition.SERVING, state.lastDelta(), state.lastDelta()));
     }
     for (String name : PRESENT) {
-      HealthCalls.Report report = new HealthCalls.Report(node(name).currentBoot(), false, copies);
+      HealthCalls.Report report =
+          new HealthCalls.Report(node(name).currentBoot(), 0, false, copies);
       wires
           .attach(world.newProcess(name), name)
           .serve(HealthCalls.REPORT, _ -> CompletableFuture.completedFuture(report));

@@ -40,6 +40,9 @@ public interface Disk {
 
   long freeBytes();
 
+  /** The bytes in a file, or in a folder and all it holds. What is missing counts as empty. */
+  long usedBytes(String name);
+
   /** How messages name a file here. */
   String describe(String name);
 

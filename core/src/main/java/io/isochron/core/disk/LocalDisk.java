@@ -111,6 +111,19 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public long usedBytes(String name) {
+    return usedBytes(folder.resolve(name));
+  }
+
+  /** Unlike a walk with {@code Files}, this takes a file that has just been deleted as empty. */
+  public static long usedBytes(Path path) {
+    String[] children = path.toFile().list();
+    return children == null
+        ? path.toFile().length()
+        : Stream.of(children).map(path::resolve).mapToLong(LocalDisk::usedBytes).sum();
+  }
+
+  @Override
   public String describe(String name) {
     return folder.resolve(name).toString();
   }

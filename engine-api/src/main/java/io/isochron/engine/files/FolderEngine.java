@@ -9,6 +9,8 @@ import io.isochron.engine.Engine;
 import io.isochron.engine.Snapshot;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -35,6 +37,15 @@ public abstract class FolderEngine implements Engine {
   @Override
   public final List<CopyId> stored() {
     return disk.list().stream().flatMap(Generation::parse).map(Generation::id).distinct().toList();
+  }
+
+  @Override
+  public final Map<CopyId, Long> sizes() {
+    Map<CopyId, Long> sizes = new TreeMap<>();
+    disk.list().stream()
+        .flatMap(Generation::parse)
+        .forEach(each -> sizes.merge(each.id, disk.usedBytes(each.name()), Math::max));
+    return sizes;
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Command;
+import io.isochron.catalog.EngineList;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.ColumnIds;
@@ -29,7 +30,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -161,11 +161,7 @@ public final class Definitions {
     if (named == null) {
       return cluster.defaultEngines();
     }
-    List<String> engines =
-        Stream.of(named.toLowerCase(Locale.ROOT).split(",", -1))
-            .map(String::strip)
-            .distinct()
-            .toList();
+    List<String> engines = EngineList.parse(named);
     engines.forEach(cluster::requireEngine);
     return engines;
   }

@@ -102,9 +102,7 @@ public final class KeyLookup {
           boolean stands =
               delta == guessedDelta
                   || table.shards().get(Shards.of(key)).lastChange() <= guessedDelta;
-          if (!stands
-              || guessedDelta < table.floor()
-              || !table.engines().equals(guessed.engines())) {
+          if (!stands || guessedDelta < table.floor() || !table.copies().equals(guessed.copies())) {
             return found(state, lookUp(table, delta));
           }
           // An older guess can be refused where the delta is not, as when a truncation overtakes

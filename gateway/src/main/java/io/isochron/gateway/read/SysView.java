@@ -8,6 +8,7 @@ import static io.isochron.core.schema.DataType.TIMESTAMPTZ;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.catalog.EngineList;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.DeltaRecord;
@@ -213,7 +214,7 @@ enum SysView {
     TableHistory history = table.history();
     return Cells.row(
         table.name(),
-        String.join(",", table.engines()),
+        EngineList.print(table.copies()),
         table.lastDelta(),
         Math.max(oldest, table.horizon()),
         oldest,

@@ -57,6 +57,10 @@ public final class Copies {
     return reports;
   }
 
+  public Map<CopyId, Long> sizes() {
+    return context.scheduler().call(Scheduler.Pool.SYNC, context.engine()::sizes);
+  }
+
   /** Waits until every copy that is placed here can answer at a delta without the stage. */
   public boolean awaitApplied(long delta, Deadline deadline) {
     for (int table : context.catalog().state().tables().keySet()) {

@@ -96,6 +96,16 @@ record SimMount(SimDisk device, int boot, UUID clusterId, List<String> path) imp
   }
 
   @Override
+  public long usedBytes(String name) {
+    return device.read(
+        boot,
+        root -> {
+          SimEntry entry = find(root) instanceof SimFolder it ? it.get(name) : null;
+          return entry == null ? 0L : entry.bytes();
+        });
+  }
+
+  @Override
   public String describe(String name) {
     return path.isEmpty() ? name : String.join("/", path) + "/" + name;
   }

@@ -204,6 +204,13 @@ public final class Rig implements AutoCloseable {
   /** Adds a node of the same role, and removes this one for good. */
   void replace(String node) {
     add(cluster.config().node(node).role());
+    remove(node);
+  }
+
+  /** Returns once the node's copies have moved, and it has stopped. */
+  public void remove(String node) {
+    // It stops by itself, once it hears that it is no member.
+    killed.add(node);
     cluster.remove(node, PATIENCE);
     killed.remove(node);
     note("removed " + node);
