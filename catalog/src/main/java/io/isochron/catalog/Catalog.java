@@ -27,6 +27,9 @@ public interface Catalog {
   /** Raised each time that {@link #state} moves on. */
   Signal changed();
 
+  /** Asks for news now, which a busy engine node otherwise hears a moment late. Does not block. */
+  void hurry();
+
   /**
    * A state at least as new as any that anyone had seen when the call began, resting on no clock.
    * Does not block, and is cheap enough to call for every read. Fails with {@code UNAVAILABLE}

@@ -35,6 +35,9 @@ final class LaggingCatalog implements Catalog {
   }
 
   @Override
+  public void hurry() {}
+
+  @Override
   public CatalogState state() {
     Past shown = past;
     return shown == null ? real.state() : shown.known;

@@ -1,5 +1,6 @@
 package io.isochron.catalog.raft;
 
+import io.isochron.catalog.feed.Offers;
 import io.isochron.catalog.history.History;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Request;
@@ -8,12 +9,13 @@ import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.raft.MemberMethods.Export;
 import io.isochron.catalog.raft.MemberMethods.Force;
 import io.isochron.catalog.raft.MemberMethods.Form;
-import io.isochron.catalog.raft.MemberMethods.Piece;
 import io.isochron.catalog.raft.MemberMethods.Preview;
 import io.isochron.catalog.raft.MemberMethods.SegmentOf;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.wire.CatalogMethods.Deltas;
+import io.isochron.catalog.wire.Piece;
+import io.isochron.core.bytes.Codec;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
@@ -65,7 +67,7 @@ public final class CatalogMember implements AutoCloseable {
   private final Scheduler scheduler;
   private final Peers peers;
   private final RaftFolder folder;
-  private final Exports exports;
+  private final Offers exports;
   private final CompletableFuture<UUID> clusterId = new CompletableFuture<>();
 
   /** Held to change the phase or the disk. */
@@ -80,7 +82,7 @@ public final class CatalogMember implements AutoCloseable {
     this.scheduler = scheduler;
     peers = new Peers(network, scheduler);
     folder = new RaftFolder(settings.folder(), settings.name());
-    exports = new Exports(scheduler);
+    exports = new Offers(scheduler);
     phase = Waiting.with(folder.read());
   }
 
@@ -231,7 +233,7 @@ public final class CatalogMember implements AutoCloseable {
     if (export.afterBarrier()) {
       Futures.join(running().append(new Entry(scheduler.now(), new Request.Barrier())));
     }
-    return exports.begin(image());
+    return exports.offer(Codec.of(RaftImage.class).encode(image()));
   }
 
   private RaftImage image() {

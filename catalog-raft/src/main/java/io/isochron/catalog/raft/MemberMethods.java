@@ -2,6 +2,7 @@ package io.isochron.catalog.raft;
 
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods.Deltas;
+import io.isochron.catalog.wire.Piece;
 import io.isochron.core.run.Done;
 import io.isochron.rpc.Lane;
 import io.isochron.rpc.Method;
@@ -18,8 +19,8 @@ final class MemberMethods {
   static final Method<Export, Piece> EXPORT =
       Method.of("member.export", Lane.BULK, Export.class, Piece.class);
 
-  static final Method<PieceOf, Piece> PIECE =
-      Method.of("member.piece", Lane.BULK, PieceOf.class, Piece.class);
+  static final Method<Piece.Wanted, Piece> PIECE =
+      Method.of("member.piece", Lane.BULK, Piece.Wanted.class, Piece.class);
   static final Method<SegmentOf, Deltas> SEGMENT =
       Method.of("member.segment", Lane.BULK, SegmentOf.class, Deltas.class);
   static final Method<Form, Done> FORM =
@@ -44,10 +45,6 @@ final class MemberMethods {
    * @param afterBarrier the member must first commit a new entry, as the leader
    */
   record Export(boolean afterBarrier) {}
-
-  record PieceOf(long export, int offset) {}
-
-  record Piece(long export, int totalBytes, byte[] bytes) {}
 
   record SegmentOf(UUID clusterId, int number) {}
 

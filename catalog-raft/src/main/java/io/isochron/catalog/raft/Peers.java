@@ -1,12 +1,9 @@
 package io.isochron.catalog.raft;
 
 import io.isochron.catalog.raft.MemberMethods.Export;
-import io.isochron.catalog.raft.MemberMethods.Piece;
-import io.isochron.catalog.raft.MemberMethods.PieceOf;
 import io.isochron.catalog.raft.MemberMethods.SegmentOf;
 import io.isochron.catalog.state.DeltaRecord;
-import io.isochron.core.bytes.ByteSink;
-import io.isochron.core.bytes.ByteSource;
+import io.isochron.catalog.wire.Piece;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -77,13 +74,8 @@ record Peers(Network network, Scheduler scheduler) {
 
   RaftImage copy(String address, boolean afterBarrier) {
     Piece piece = call(address, MemberMethods.EXPORT, new Export(afterBarrier));
-    ByteSink whole = new ByteSink(piece.totalBytes());
-    whole.write(piece.bytes());
-    while (whole.size() < piece.totalBytes()) {
-      whole.write(
-          call(address, MemberMethods.PIECE, new PieceOf(piece.export(), whole.size())).bytes());
-    }
-    return Codec.of(RaftImage.class).read(new ByteSource(whole.array(), 0, whole.size()));
+    return Codec.of(RaftImage.class)
+        .read(piece.withTheRest(wanted -> call(address, MemberMethods.PIECE, wanted)));
   }
 
   /** One file of the history, from the first of these members that has it. */

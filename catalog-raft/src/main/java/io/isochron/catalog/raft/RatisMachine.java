@@ -6,7 +6,10 @@ import io.isochron.catalog.member.Replica;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
+import io.isochron.core.run.Locks;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -42,6 +45,15 @@ final class RatisMachine extends BaseStateMachine {
   /** Held to apply an entry, so that others can take a consistent picture between two. */
   private final ReentrantLock lock = new ReentrantLock();
 
+  /** Held while a snapshot is saved, and taken before the other lock. */
+  private final ReentrantLock saving = new ReentrantLock();
+
+  private final AtomicBoolean due = new AtomicBoolean();
+
+  /** The index of a snapshot that has been saved, until Ratis is told of it. */
+  private final AtomicLong savedIndex = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
+
+  private volatile boolean closed;
   private Voters voters;
   private volatile boolean reloading;
   private volatile long ledTerm = -1;
@@ -140,23 +152,45 @@ final class RatisMachine extends BaseStateMachine {
     return ledTerm;
   }
 
+  /**
+   * Ratis calls this on the thread that applies entries, again and again until it gets a recent
+   * index. So the work is done on another, and commits do not wait for it.
+   */
   @Override
   public long takeSnapshot() {
-    return orFail(
-        () -> {
-          if (reloading) {
-            return RaftLog.INVALID_LOG_INDEX;
-          }
-          Snapshot snapshot = picture();
-          snapshots.save(snapshot);
-          return snapshot.position().index();
-        });
+    long saved = savedIndex.getAndSet(RaftLog.INVALID_LOG_INDEX);
+    if (saved == RaftLog.INVALID_LOG_INDEX && due.compareAndSet(false, true)) {
+      Thread.ofPlatform().daemon().name("snapshot").start(this::saveSnapshot);
+    }
+    return saved;
+  }
+
+  private void saveSnapshot() {
+    saving.lock();
+    try {
+      if (!reloading && !closed) {
+        replica.spill();
+        Snapshot snapshot = picture();
+        snapshots.save(snapshot);
+        savedIndex.set(snapshot.position().index());
+      }
+    } catch (RuntimeException | Error e) {
+      failed.accept(e);
+    } finally {
+      due.set(false);
+      saving.unlock();
+    }
   }
 
   /** Ratis is about to swap the folder of snapshots, so this waits for any that is being saved. */
   @Override
   public void pause() {
-    locked(() -> reloading = true);
+    Locks.holding(
+        saving,
+        () -> {
+          locked(() -> reloading = true);
+          savedIndex.set(RaftLog.INVALID_LOG_INDEX);
+        });
   }
 
   @Override
@@ -191,6 +225,7 @@ final class RatisMachine extends BaseStateMachine {
   /** Ratis also closes itself, when this member is removed. */
   @Override
   public void close() {
+    Locks.holding(saving, () -> closed = true);
     failed.accept(
         SqlState.BAD_CONFIGURATION.error(
             "Raft has stopped: this member was removed from the catalog, or the log above says why"));

@@ -98,6 +98,7 @@ final class Members implements AutoCloseable {
   private final Path root;
   private final List<String> founders;
   private final int snapshotEntries;
+  private final int segmentDeltas;
   private final Map<String, NettyNetwork> ports = new ConcurrentHashMap<>();
   private final Map<String, String> addresses = new ConcurrentHashMap<>();
   private final Map<String, Run> runs = new ConcurrentHashMap<>();
@@ -107,6 +108,11 @@ final class Members implements AutoCloseable {
   private final Run operator;
 
   Members(Path root, List<String> founders, int snapshotEntries) {
+    this(root, founders, snapshotEntries, 16);
+  }
+
+  Members(Path root, List<String> founders, int snapshotEntries, int segmentDeltas) {
+    this.segmentDeltas = segmentDeltas;
     this.root = root;
     this.founders = founders;
     this.snapshotEntries = snapshotEntries;
@@ -200,7 +206,7 @@ final class Members implements AutoCloseable {
                 others.stream().map(this::address).toList(),
                 folder(name),
                 snapshotEntries,
-                16),
+                segmentDeltas),
             run,
             run.scheduler);
   }

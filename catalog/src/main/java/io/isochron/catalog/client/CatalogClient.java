@@ -56,6 +56,7 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   private final Scheduler scheduler;
   private final Follower follower;
   private final Leader leader;
+  private final Poller poller;
   private final UUID clusterId;
   private final PerLoop<FreshReads> freshReads;
   private final Boot boot;
@@ -100,7 +101,8 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     Freshness probe = new MajorityProbe(network, found, seeds, feed, link);
     freshReads =
         new PerLoop<>(network, scheduler, loop -> new FreshReads(probe, feed, scheduler, loop));
-    follower.follow(leader, clusterId);
+    poller = new Poller(network, scheduler, feed, link, found, nodeName);
+    poller.start();
     boot = start(nodeName);
     follower.guard(boot);
     network.serve(
@@ -177,6 +179,11 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   @Override
   public Signal changed() {
     return follower.changed();
+  }
+
+  @Override
+  public void hurry() {
+    poller.hurry();
   }
 
   @Override

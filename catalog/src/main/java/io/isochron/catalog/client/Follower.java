@@ -2,6 +2,7 @@ package io.isochron.catalog.client;
 
 import static io.isochron.core.error.Invariants.invariant;
 
+import io.isochron.catalog.feed.Feed;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Labels;
 import io.isochron.catalog.machine.Rules;
@@ -13,44 +14,40 @@ import io.isochron.catalog.wire.CatalogMethods.Known;
 import io.isochron.catalog.wire.CatalogMethods.News;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
-import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.run.Signal;
 import io.isochron.core.run.Watermark;
-import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** This node's copy of the state, kept current by replaying the leader's feed. Thread-safe. */
 final class Follower {
-  /** The poll is also how a node notices a silent leader, so it gives up early. */
-  private static final Duration POLL_TIMEOUT = CatalogMethods.POLL_HOLD.plusMillis(500);
-
-  /**
-   * A whole state may take longer to arrive, so each failure in a row doubles the time, to this.
-   */
-  private static final int MOST_DOUBLINGS = 4;
-
-  private static final Duration RETRY_AFTER = Duration.ofMillis(5);
+  /** Enough for the nodes that poll this one, which are seldom more than a moment behind. */
+  private static final int RELAY_BYTES = 1 << 20;
 
   private final Scheduler scheduler;
   private final Signal changed = new Signal();
   private final Watermark reached = new Watermark();
-  private volatile CatalogState state = CatalogState.UNFORMED;
+  private final Feed feed;
+  private volatile Runnable whenAwaited = () -> {};
   private volatile @Nullable Boot boot;
   private volatile boolean stopped;
 
   Follower(Scheduler scheduler) {
     this.scheduler = scheduler;
+    feed = new Feed(scheduler, RELAY_BYTES);
   }
 
   CatalogState state() {
-    return state;
+    return feed.state();
   }
 
   Known known(UUID clusterId) {
-    CatalogState now = state;
+    CatalogState now = state();
     return new Known(clusterId, now.index(), now.stampedAt());
   }
 
@@ -58,8 +55,13 @@ final class Follower {
     return changed;
   }
 
-  void follow(Leader leader, UUID clusterId) {
-    poll(leader, clusterId, 0);
+  /** Sets what to do when somebody has to wait for a later state. */
+  void whenAwaited(Runnable action) {
+    whenAwaited = action;
+  }
+
+  boolean isStopped() {
+    return stopped;
   }
 
   void stop() {
@@ -74,12 +76,15 @@ final class Follower {
 
   /** Completes once the state has this index, which must be one that the catalog has reached. */
   CompletableFuture<CatalogState> reach(long index) {
-    return reached.reach(index).thenApply(_ -> state);
+    if (state().index() < index) {
+      whenAwaited.run();
+    }
+    return reached.reach(index).thenApply(_ -> state());
   }
 
   /** Checks freshness, and halts the node if the catalog proves to be behind what it has seen. */
   CompletableFuture<Long> checkWith(Freshness freshness) {
-    long seen = state.index();
+    long seen = state().index();
     return freshness
         .check()
         .thenApply(
@@ -93,47 +98,53 @@ final class Follower {
             });
   }
 
-  private void poll(Leader leader, UUID clusterId, int failures) {
-    if (stopped) {
-      return;
+  /** Takes a whole state, unless it has a later one. */
+  void advance(CatalogState whole) {
+    synchronized (this) {
+      if (whole.index() > state().index()) {
+        feed.reset(whole);
+      }
     }
-    Duration timeout =
-        POLL_TIMEOUT.multipliedBy(1L << Math.clamp(failures - 2L, 0, MOST_DOUBLINGS));
-    Futures.when(
-        leader.call(CatalogMethods.FEED, known(clusterId), timeout),
-        news -> {
-          advance(news);
-          poll(leader, clusterId, 0);
-        },
-        failure -> {
-          if (Leader.isUnreachable(failure)) {
-            scheduler.after(RETRY_AFTER, () -> poll(leader, clusterId, failures + 1));
-          } else {
-            halt(failure);
-          }
-        });
+    announce();
   }
 
-  private void advance(News news) {
-    CatalogState next = news.snapshot() == null ? state : news.snapshot();
-    for (Event event : news.events()) {
-      next = Rules.apply(next, event.index(), Entry.decode(event.entry()), Labels.NONE).state();
-      invariant(
-          next.index() == event.index(),
-          "an entry that changed the leader's state changes a follower's");
+  /** Replays those that it lacks of some events, which follow a state that it has had. */
+  void advance(List<Event> events) {
+    synchronized (this) {
+      CatalogState next = state();
+      List<Feed.Kept> replayed = new ArrayList<>();
+      for (Event event : events) {
+        if (event.index() > next.index()) {
+          next = Rules.apply(next, event.index(), Entry.decode(event.entry()), Labels.NONE).state();
+          invariant(
+              next.index() == event.index(),
+              "an entry that changed the leader's state changes a follower's");
+          replayed.add(new Feed.Kept(event, next.stampedAt()));
+        }
+      }
+      if (replayed.isEmpty()) {
+        return;
+      }
+      feed.publish(replayed, next);
     }
-    if (next.index() == state.index()) {
-      return;
-    }
-    state = next;
+    announce();
+  }
+
+  /** Answers another node's poll. One that is too far behind has to ask the leader. */
+  CompletableFuture<News> relay(Known known) {
+    return feed.hold(known.index())
+        .thenApply(_ -> new News(Objects.requireNonNullElse(feed.after(known), List.of()), null));
+  }
+
+  private void announce() {
     haltIfEnded();
-    reached.raise(next.index());
+    reached.raise(state().index());
     changed.raise();
   }
 
   private void haltIfEnded() {
     Boot run = boot;
-    CatalogState now = state;
+    CatalogState now = state();
     if (run != null && !now.isCurrent(run)) {
       halt(
           SqlState.BAD_CONFIGURATION.error(
@@ -144,7 +155,7 @@ final class Follower {
     }
   }
 
-  private void halt(Throwable cause) {
+  void halt(Throwable cause) {
     if (!stopped) {
       stopped = true;
       scheduler.halt(cause);

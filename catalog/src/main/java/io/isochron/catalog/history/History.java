@@ -1,7 +1,5 @@
 package io.isochron.catalog.history;
 
-import static java.util.Objects.requireNonNull;
-
 import io.isochron.catalog.machine.Labels;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.core.disk.Disk;
@@ -9,10 +7,8 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
 import org.pcollections.PSortedMap;
 import org.pcollections.PVector;
 import org.pcollections.TreePMap;
@@ -41,10 +37,11 @@ public final class History implements Labels {
 
   private record View(
       PVector<Segment> segments,
+      LabelIndex index,
       PVector<DeltaRecord> recent,
       PSortedMap<String, DeltaRecord> labels) {
-    static View of(PVector<Segment> segments, List<DeltaRecord> recent) {
-      View view = new View(segments, TreePVector.empty(), TreePMap.empty());
+    static View of(PVector<Segment> segments, LabelIndex index, List<DeltaRecord> recent) {
+      View view = new View(segments, index, TreePVector.empty(), TreePMap.empty());
       for (DeltaRecord delta : recent) {
         view = view.plus(delta);
       }
@@ -54,7 +51,7 @@ public final class History implements Labels {
     View plus(DeltaRecord delta) {
       String label = delta.label();
       return new View(
-          segments, recent.plus(delta), label == null ? labels : labels.plus(label, delta));
+          segments, index, recent.plus(delta), label == null ? labels : labels.plus(label, delta));
     }
   }
 
@@ -62,39 +59,49 @@ public final class History implements Labels {
 
   private final Disk disk;
   private final int segmentDeltas;
-  private final AtomicReference<View> view =
-      new AtomicReference<>(View.of(TreePVector.empty(), List.of()));
+  private volatile View view;
 
-  /** Starts empty, whatever the disk holds. Only one thread at a time may change it. */
+  /** Starts empty, whatever the disk holds. One thread may add while another spills. */
   public History(Disk disk, int segmentDeltas) {
     this.disk = disk;
     this.segmentDeltas = segmentDeltas;
+    view = View.of(TreePVector.empty(), new LabelIndex(disk), List.of());
   }
 
-  private View view() {
-    return requireNonNull(view.get());
+  public synchronized void add(DeltaRecord delta) {
+    view = view.plus(delta);
   }
 
-  public void add(DeltaRecord delta) {
-    view.set(view().plus(delta));
+  public Image image() {
+    View now = view;
+    return new Image(now.segments().size(), now.recent());
   }
 
   /** Moves every full run of recent deltas to a durable file, and describes the result. */
   public Image spill() {
-    View now = view();
-    if (now.recent().size() >= segmentDeltas) {
-      List<DeltaRecord> recent = new ArrayList<>(now.recent());
-      PVector<Segment> segments = now.segments();
-      for (;
-          recent.size() >= segmentDeltas;
-          recent = recent.subList(segmentDeltas, recent.size())) {
-        segments =
-            segments.plus(Segment.write(disk, segments.size(), recent.subList(0, segmentDeltas)));
-      }
-      now = View.of(segments, recent);
-      view.set(now);
+    View before = view;
+    List<DeltaRecord> recent = new ArrayList<>(before.recent());
+    PVector<Segment> segments = before.segments();
+    for (; recent.size() >= segmentDeltas; recent = recent.subList(segmentDeltas, recent.size())) {
+      List<DeltaRecord> full = recent.subList(0, segmentDeltas);
+      int number = segments.size();
+      segments = segments.plus(Segment.write(disk, number, full));
+      before.index().add(LabelRun.of(disk, number, full));
     }
-    return new Image(now.segments().size(), now.recent());
+    if (segments.size() > before.segments().size()) {
+      replace(before, View.of(segments, before.index(), recent));
+    }
+    return image();
+  }
+
+  /** Puts one view in the place of another, keeping the deltas that were added since. */
+  private synchronized void replace(View before, View after) {
+    PVector<DeltaRecord> recent = view.recent();
+    View next = after;
+    for (int i = before.recent().size(); i < recent.size(); i++) {
+      next = next.plus(recent.get(i));
+    }
+    view = next;
   }
 
   /** Becomes what a snapshot describes, verifying each file and fetching those that fail. */
@@ -111,7 +118,7 @@ public final class History implements Labels {
         segments = segments.plus(Segment.write(disk, number, source.segment(number)));
       }
     }
-    view.set(View.of(segments, image.recent()));
+    view = View.of(segments, LabelIndex.restore(disk, segments), image.recent());
   }
 
   /** What a file holds, for another member that lacks it. Needs no restored history. */
@@ -130,7 +137,7 @@ public final class History implements Labels {
 
   /** Up to {@code limit} deltas after one, in order. */
   public List<DeltaRecord> after(long delta, int limit) {
-    View now = view();
+    View now = view;
     long spilled = (long) now.segments().size() * segmentDeltas;
     long last = spilled + now.recent().size();
     long start = Math.clamp(delta, 0, last);
@@ -150,19 +157,19 @@ public final class History implements Labels {
 
   @Override
   public Optional<DeltaRecord> labelled(String label) {
-    View now = view();
-    Optional<DeltaRecord> found = Optional.ofNullable(now.labels().get(label));
-    long hash = LabelFilter.hash(label);
-    for (Iterator<Segment> segments = now.segments().iterator();
-        found.isEmpty() && segments.hasNext(); ) {
-      found = segments.next().labelled(label, hash);
-    }
-    return found;
+    View now = view;
+    return Optional.ofNullable(now.labels().get(label))
+        .or(
+            () ->
+                now.index().candidates(label).stream()
+                    .flatMap(delta -> after(delta - 1, 1).stream())
+                    .filter(delta -> label.equals(delta.label()))
+                    .findFirst());
   }
 
   /** The last delta committed at or before a time. */
   public Optional<DeltaRecord> lastBy(Instant time) {
-    View now = view();
+    View now = view;
     return Segment.lastBy(now.recent(), DeltaRecord::committedAt, time)
         .or(
             () ->

@@ -1,5 +1,6 @@
 package io.isochron.catalog.member;
 
+import io.isochron.catalog.feed.Source;
 import io.isochron.catalog.history.History;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Outcome;
@@ -28,6 +29,7 @@ public final class CatalogServer {
   private final Replica replica;
   private final ReplicatedLog log;
   private final Scheduler scheduler;
+  private final Source source;
 
   /** The replica must be that of the log, and of a cluster that has been formed. */
   public CatalogServer(String name, Replica replica, ReplicatedLog log, Scheduler scheduler) {
@@ -35,6 +37,7 @@ public final class CatalogServer {
     this.replica = replica;
     this.log = log;
     this.scheduler = scheduler;
+    source = new Source(replica.feed(), scheduler);
   }
 
   public void serve(Network network) {
@@ -47,6 +50,8 @@ public final class CatalogServer {
     network.serve(CatalogMethods.SUBMIT, this::submit);
     network.serve(CatalogMethods.FEED, this::poll);
 
+    network.serve(
+        CatalogMethods.STATE, wanted -> CompletableFuture.completedFuture(source.piece(wanted)));
     network.serve(CatalogMethods.PROBE, this::stand);
     network.serve(CatalogMethods.HISTORY, this::search);
   }
@@ -69,7 +74,7 @@ public final class CatalogServer {
   /** Followers hear of a commit later than the leader does, so they leave the feed to it. */
   private CompletableFuture<News> poll(Known known) {
     requireLeaderOf(known.clusterId());
-    return replica.poll(known);
+    return source.poll(known);
   }
 
   private CompletableFuture<Standing> stand(CatalogMethods.Probe probe) {

@@ -1,5 +1,6 @@
 package io.isochron.catalog.member;
 
+import io.isochron.catalog.feed.Feed;
 import io.isochron.catalog.history.History;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Machine;
@@ -8,8 +9,6 @@ import io.isochron.catalog.machine.Step;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.wire.CatalogMethods.Event;
-import io.isochron.catalog.wire.CatalogMethods.Known;
-import io.isochron.catalog.wire.CatalogMethods.News;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Scheduler;
@@ -26,6 +25,9 @@ public final class Replica {
   /** All that a replica holds, but for the files of its history. */
   public record Image(Machine.Image machine, History.Image history) {}
 
+  /** A node that is further behind than this gets a whole state. */
+  private static final int FEED_BYTES = 16 << 20;
+
   private final UUID clusterId;
   private final History history;
   private final Feed feed;
@@ -40,7 +42,7 @@ public final class Replica {
   public Replica(Disk disk, Scheduler scheduler, int segmentDeltas) {
     clusterId = disk.clusterId();
     history = new History(disk, segmentDeltas);
-    feed = new Feed(scheduler);
+    feed = new Feed(scheduler, FEED_BYTES);
     machine = new Machine(history);
   }
 
@@ -63,7 +65,8 @@ public final class Replica {
       history.add(step.delta());
     }
     if (step.state().index() == index) {
-      feed.publish(new Event(index, entry), step.state());
+      feed.publish(
+          List.of(new Feed.Kept(new Event(index, entry), step.state().stampedAt())), step.state());
     }
     applied.raise(index);
     return step.outcome();
@@ -74,9 +77,14 @@ public final class Replica {
     applied.raise(index);
   }
 
-  /** An immutable picture of this moment. Older history is first made durable in files. */
+  /** An immutable picture of this moment. It costs next to nothing. */
   public Image snapshot() {
-    return new Image(machine.image(), history.spill());
+    return new Image(machine.image(), history.image());
+  }
+
+  /** Moves older history to files. This alone may run beside {@link #apply}. */
+  public void spill() {
+    history.spill();
   }
 
   public void restore(Image image, History.Source source) {
@@ -90,8 +98,8 @@ public final class Replica {
     return history.segment(number);
   }
 
-  CompletableFuture<News> poll(Known known) {
-    return feed.poll(known);
+  Feed feed() {
+    return feed;
   }
 
   /** Completes once the entry at this index has been applied or skipped. */

@@ -2,7 +2,6 @@ package io.isochron.catalog.wire;
 
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
-import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Node;
 import io.isochron.core.error.IsochronException;
@@ -44,6 +43,14 @@ public final class CatalogMethods {
   /** Answers as soon as there is anything after the caller's index, or after {@link #POLL_HOLD}. */
   public static final Method<Known, News> FEED =
       Method.of("catalog.feed", Lane.CONTROL, Known.class, News.class);
+
+  /** The rest of a whole state that a poll began. */
+  public static final Method<Piece.Wanted, Piece> STATE =
+      Method.of("catalog.state", Lane.BULK, Piece.Wanted.class, Piece.class);
+
+  /** As {@link #FEED}, but answered by any node, and only with the events that it has at hand. */
+  public static final Method<Known, News> RELAY =
+      Method.of("catalog.relay", Lane.CONTROL, Known.class, News.class);
 
   /** Answered by every member that has passed its start gate, whether or not it leads. */
   public static final Method<Probe, Standing> PROBE =
@@ -88,10 +95,8 @@ public final class CatalogMethods {
   /** An encoded entry that changed the state, and that can be replayed without the history. */
   public record Event(long index, byte[] entry) {}
 
-  /** Every event after the caller's index up to some point, or else a whole state. */
-  public record News(List<Event> events, @Nullable CatalogState snapshot) {
-    public static final News NONE = new News(List.of(), null);
-  }
+  /** Every event after the caller's index up to some point, or else the start of a whole state. */
+  public record News(List<Event> events, @Nullable Piece state) {}
 
   /** Answered only by a member that knows at least as much as the caller. */
   public record Search(Known known, Query query) {}

@@ -82,6 +82,20 @@ class HistoryTest {
   }
 
   @Test
+  void labelsAreFoundThroughMergesAndAfterTheirIndexIsDamaged() {
+    History small = new History(disk.mount(), 15);
+    DELTAS.forEach(small::add);
+    History.Image image = small.spill();
+    assertAnswersEverything(small);
+    assertThat(disk.files()).filteredOn(file -> file.startsWith("labels-")).hasSize(3);
+
+    disk.flipBit("labels-0-64");
+    History restored = new History(disk.mount(), 15);
+    restored.restore(image, _ -> List.of());
+    assertAnswersEverything(restored);
+  }
+
+  @Test
   void aDamagedFileStopsTheMemberRatherThanAnswerDifferently() {
     DELTAS.forEach(history::add);
     history.spill();

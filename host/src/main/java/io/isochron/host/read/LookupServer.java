@@ -70,6 +70,7 @@ public final class LookupServer {
   /** The gateway has heard of a commit a moment before this node. */
   private CompletableFuture<ReadCalls.Rows> lookUpOnceHeard(ReadCalls.Lookup request) {
     BooleanSupplier heard = () -> catalog.state().lastDelta() >= request.needed();
+    catalog.hurry();
     return scheduler.spawn(
         () -> {
           if (!catalog.changed().await(heard, scheduler.deadline(FEED_PATIENCE))) {
