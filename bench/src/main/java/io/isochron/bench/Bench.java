@@ -94,6 +94,8 @@ public final class Bench implements Callable<Integer> {
       description = "Adds two deltas, in which a memory node is paused, and killed.")
   boolean stalls;
 
+  @CommandLine.Mixin Commits.Options commits = new Commits.Options();
+
   @Option(names = "--seed", paramLabel = "N", description = "Decides the data and the reads.")
   long seed = 1;
 
@@ -158,7 +160,9 @@ public final class Bench implements Callable<Integer> {
             throw SqlState.INVALID_PARAMETER.error(
                 "--deltas, --small-deltas, --files, --rate and --connections must be at least 1");
           }
-          if (history) {
+          if (commits.wanted) {
+            runCommits(scratch);
+          } else if (history) {
             runHistory(scratch);
           } else if (tpch) {
             requireOwnCluster("--tpch");
@@ -198,6 +202,15 @@ public final class Bench implements Callable<Integer> {
     if (usesRunningCluster()) {
       throw SqlState.INVALID_PARAMETER.error(
           option + " needs a cluster of its own; leave out --dir and --env");
+    }
+  }
+
+  private void runCommits(Scratch scratch) throws SQLException, IOException {
+    if (environment) {
+      new Commits(commits, ConnectionSettings.of(System.getenv()), null, seed).run();
+    } else {
+      LocalCluster cluster = folder == null ? start(scratch) : LocalCluster.open(folder);
+      new Commits(commits, cluster.connection(), cluster, seed).run();
     }
   }
 

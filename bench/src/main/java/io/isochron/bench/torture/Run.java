@@ -69,7 +69,7 @@ final class Run implements AutoCloseable {
   void check(
       ConnectionSettings settings, Patience patience, Map<String, Integer> minimums, Script script)
       throws SQLException {
-    Trial trial = new Trial(settings, history);
+    Trial trial = new Trial(settings, history, options.tables);
     try (Auditor auditor = new Auditor(trial, patience, random.split())) {
       auditor.begin();
       script.play(trial, auditor);

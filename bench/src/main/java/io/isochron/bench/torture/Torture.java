@@ -29,6 +29,7 @@ import picocli.CommandLine.Option;
             + " fault that never fired, or if too little was checked.")
 public final class Torture implements Callable<Integer> {
   private static final long SMALL_NODE_MB = 500;
+  private static final int FEW_NODES = 32;
   private static final long SMALL_TABLE_ROWS = 500_000;
 
   @Option(
@@ -64,6 +65,12 @@ public final class Torture implements Callable<Integer> {
           "The table's size. Default: 200,000 for half-applied, 5 million for stalls, and 10 million for drain and rebuild.")
   @Nullable Long rows;
 
+  @Option(
+      names = "--tables",
+      paramLabel = "N",
+      description = "How many the clients use; at least 5.")
+  int tables = 5;
+
   @Option(names = "--rate", paramLabel = "N", description = "Point reads a second of that table.")
   int rate = 20_000;
 
@@ -82,10 +89,14 @@ public final class Torture implements Callable<Integer> {
   @Option(
       names = "--memory-mb",
       paramLabel = "N",
-      description = "For each node. Default: 500, or with a large table a share of the machine's.")
+      description =
+          "For each node. Default: 500, or with a large table or many nodes a share of the machine's.")
   @Nullable Long memoryMb;
 
-  @Option(names = "--port", paramLabel = "P", description = "The first of 100; 0 is any free ones.")
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "The first of 100, or of 1,000 for many nodes; 0 is any free ones.")
   int port;
 
   @Option(
@@ -119,11 +130,16 @@ public final class Torture implements Callable<Integer> {
 
   /** Zero for a share of the machine's. */
   long memoryMb() {
-    return memoryMb != null ? memoryMb : rows() <= SMALL_TABLE_ROWS ? SMALL_NODE_MB : 0;
+    boolean few = nodes.values().stream().mapToInt(count -> count).sum() <= FEW_NODES;
+    return memoryMb != null ? memoryMb : rows() <= SMALL_TABLE_ROWS && few ? SMALL_NODE_MB : 0;
   }
 
   @Override
   public Integer call() throws IOException {
+    if (tables < 5) {
+      System.out.println("--tables must be at least 5");
+      return 2;
+    }
     Path folder = Files.createTempDirectory(Files.createDirectories(work), "isochron-torture-");
     System.out.println("seed " + seed + ", in " + folder);
     try (Run run = new Run(this, folder)) {

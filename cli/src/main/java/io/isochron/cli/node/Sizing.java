@@ -29,6 +29,9 @@ public record Sizing(long heapBytes, long engineBytes, int cores, int writeCores
   /** The rest is left to the JVMs themselves and to the page cache. */
   private static final int USABLE_PERCENT = 70;
 
+  /** So many nodes on a machine are there to try out a large cluster, and each has little to do. */
+  private static final int CROWD = 24;
+
   private static final String MEMORY_ENGINE = "memory";
 
   /** The size of a node that runs on this machine. */
@@ -38,18 +41,19 @@ public record Sizing(long heapBytes, long engineBytes, int cores, int writeCores
         config, node, system.getTotalMemorySize(), Runtime.getRuntime().availableProcessors());
   }
 
-  static Sizing of(ClusterConfig config, NodeConfig node, long machineBytes, int cores) {
+  static Sizing of(ClusterConfig config, NodeConfig node, long machineBytes, int machineCores) {
     String host = node.rpc().address().host();
     List<NodeConfig> here =
         config.nodes().stream().filter(other -> other.rpc().address().host().equals(host)).toList();
+    int cores = here.size() >= CROWD ? coresInACrowd(node, machineCores) : machineCores;
     long share =
         node.memoryMb() != 0
             ? node.memoryMb() * MIB
             : machineBytes
                 / 100
                 * USABLE_PERCENT
-                * weight(node)
-                / here.stream().mapToInt(Sizing::weight).sum();
+                * weight(node, here.size())
+                / here.stream().mapToInt(it -> weight(it, here.size())).sum();
     boolean inMemory = node.role().equals(MEMORY_ENGINE);
     long heap = inMemory ? share * 3 / 8 : share;
     if (node.memoryMb() == 0) {
@@ -72,7 +76,14 @@ public record Sizing(long heapBytes, long engineBytes, int cores, int writeCores
     return new Sizing(heap, inMemory ? share * 5 / 8 : heap / 3, cores, writeCores, here.size());
   }
 
-  private static int weight(NodeConfig node) {
+  private static int coresInACrowd(NodeConfig node, int machineCores) {
+    return Math.min(machineCores, node.toNode().isEngine() ? 2 : 8);
+  }
+
+  private static int weight(NodeConfig node, int neighbours) {
+    if (neighbours >= CROWD && !node.toNode().isEngine()) {
+      return 16; // Its work does not shrink as the engine nodes' does.
+    }
     return switch (node.role()) {
       case Node.CATALOG -> 1;
       case MEMORY_ENGINE -> 8;
@@ -112,6 +123,14 @@ public record Sizing(long heapBytes, long engineBytes, int cores, int writeCores
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Dio.netty.leakDetection.level=disabled",
                 "-Disochron.log=INFO"));
+    if (neighbours >= CROWD) {
+      options.add("-XX:ActiveProcessorCount=" + cores);
+    }
+    if (neighbours >= CROWD && cores <= 2) {
+      // Hundreds of optimizing compilers and concurrent collectors would leave no core for work.
+      options.addAll(
+          List.of("-XX:-UseZGC", "-XX:+UseSerialGC", "-Xms32m", "-XX:TieredStopAtLevel=1"));
+    }
     String extra = System.getenv().getOrDefault("ISOCHRON_JAVA_OPTS", "");
     Arrays.stream(extra.split("\\s+", -1))
         .filter(option -> !option.isEmpty())

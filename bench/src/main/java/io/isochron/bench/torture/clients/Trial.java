@@ -14,19 +14,18 @@ import java.util.stream.IntStream;
 public final class Trial {
   public static final List<String> ENGINES = List.of("row", "column", "memory", "analytic");
   static final int KEYS = 4096;
-  private static final int TABLES = 5;
 
   final ConnectionSettings settings;
   final History history;
   private final String name =
       "torture_" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
-  private final List<String> tables =
-      IntStream.range(0, TABLES).mapToObj(i -> name + "_" + i).toList();
+  private final List<String> tables;
   private final AtomicLong serial = new AtomicLong();
   private final AtomicLong newest = new AtomicLong();
   private volatile long first;
 
-  public Trial(ConnectionSettings settings, History history) {
+  public Trial(ConnectionSettings settings, History history, int tableCount) {
+    tables = IntStream.range(0, tableCount).mapToObj(i -> name + "_" + i).toList();
     this.settings = settings;
     this.history = history;
   }
