@@ -42,6 +42,14 @@
       <artifactId>isochron-engine-analytic</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-engine-postgres</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-engine-valkey</artifactId>
+    </dependency>
+    <dependency>
       <groupId>de.siegmar</groupId>
       <artifactId>fastcsv</artifactId>
       <version>4.4.0</version>

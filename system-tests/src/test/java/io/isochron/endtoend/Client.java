@@ -60,8 +60,13 @@ record Client(Connection connection) implements AutoCloseable {
 
   /** The rows of a query, which must be the same from each engine. */
   List<String> rowsOfEveryEngine(String sql, Object... parameters) throws SQLException {
+    return rowsOfEach(ENGINES, sql, parameters);
+  }
+
+  List<String> rowsOfEach(List<String> engines, String sql, Object... parameters)
+      throws SQLException {
     List<String> rows = rows(sql, parameters);
-    for (String engine : ENGINES) {
+    for (String engine : engines) {
       run("SET engine = '" + engine + "'");
       assertThat(rows(sql, parameters)).as("%s on the %s engine", sql, engine).isEqualTo(rows);
     }

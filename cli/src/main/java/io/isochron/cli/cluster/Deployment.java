@@ -7,6 +7,7 @@ import io.isochron.cli.config.ClusterConfig;
 import io.isochron.cli.config.ConfigFile;
 import io.isochron.cli.config.NodeConfig;
 import io.isochron.cli.config.Secrets;
+import io.isochron.cli.config.Servers;
 import io.isochron.core.error.SqlState;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ public record Deployment(ConfigFile file) {
   /** Writes the configuration, secrets and certificates of a new cluster. */
   public static Deployment create(Path folder, ClusterConfig config) {
     config.check();
+    config.nodes().forEach(node -> Servers.refuseAtFirst(node.role()));
     if (LocalCluster.existsIn(folder)) {
       throw SqlState.BAD_CONFIGURATION.error(folder + " already holds a cluster");
     }
@@ -47,6 +49,7 @@ public record Deployment(ConfigFile file) {
         new Authority(file.secrets()).issue(node.rpc().address().host(), machine.secrets());
       }
       file.secrets().shareWith(machine.secrets(), node.role().equals(Node.GATEWAY));
+      new Servers(file.secrets()).share(node, machine.secrets());
       machine.write(config);
     }
   }

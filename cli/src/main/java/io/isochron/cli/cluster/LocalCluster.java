@@ -7,6 +7,7 @@ import io.isochron.cli.config.ClusterConfig;
 import io.isochron.cli.config.ColdConfig;
 import io.isochron.cli.config.ConfigFile;
 import io.isochron.cli.config.NodeConfig;
+import io.isochron.cli.config.Servers;
 import io.isochron.cli.config.TextFiles;
 import io.isochron.cli.node.FolderLock;
 import io.isochron.cli.node.Sizing;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster on this machine, one process a node. All its state is in its folder, so any number of
@@ -243,8 +245,14 @@ public final class LocalCluster {
 
   /** The same, with a change to the entry that the node would get. */
   public String add(String role, UnaryOperator<NodeConfig> change) {
+    return add(role, null, change);
+  }
+
+  /** The same, with the URL of the node's server if its role has one. */
+  public String add(String role, @Nullable String url, UnaryOperator<NodeConfig> change) {
     NodeConfig node =
         change.apply(config().next(role, null, name -> Files.exists(process(name).folder())));
+    new Servers(file.secrets()).admit(node, url);
     try (Operator operator = new Operator(file)) {
       operator.add(node, () -> start(node.name()), START_PATIENCE);
       awaitServing(operator, List.of(node.name()));

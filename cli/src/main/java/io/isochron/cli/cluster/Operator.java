@@ -8,6 +8,7 @@ import io.isochron.cli.client.ConnectionSettings;
 import io.isochron.cli.config.ClusterConfig;
 import io.isochron.cli.config.ConfigFile;
 import io.isochron.cli.config.NodeConfig;
+import io.isochron.cli.config.Servers;
 import io.isochron.cli.node.OperatorMethods;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -101,6 +102,7 @@ public final class Operator implements AutoCloseable {
       retire(name, scheduler.deadline(patience));
     }
     save(file.read().without(name));
+    new Servers(file.secrets()).forget(node);
   }
 
   private void retire(String name, Deadline deadline) {

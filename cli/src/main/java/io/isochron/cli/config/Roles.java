@@ -18,6 +18,11 @@ public final class Roles {
   private Roles() {}
 
   public static List<String> all() {
+    return Stream.concat(selfContained().stream(), Servers.roles().stream()).toList();
+  }
+
+  /** The roles that need no server. */
+  private static List<String> selfContained() {
     return Stream.concat(
             Stream.of(Node.GATEWAY, Node.CATALOG), ENGINES.stream().map(EngineProvider::name))
         .toList();
@@ -41,13 +46,17 @@ public final class Roles {
         "\"%s\" is not a role; the roles are %s".formatted(role, String.join(", ", all())));
   }
 
-  /** Three catalog members, and two nodes of every other role, unless {@code counts} differs. */
+  /**
+   * Three catalog members, and two nodes of every other role that needs no server, unless {@code
+   * counts} differs.
+   */
   public static Map<String, Integer> shape(Map<String, Integer> counts) {
     Map<String, Integer> shape = new LinkedHashMap<>();
-    all().forEach(role -> shape.put(role, role.equals(Node.CATALOG) ? 3 : 2));
+    selfContained().forEach(role -> shape.put(role, role.equals(Node.CATALOG) ? 3 : 2));
     counts.forEach(
         (role, count) -> {
           check(role);
+          Servers.refuseAtFirst(role);
           if (count < 0 || count > 256) {
             throw SqlState.BAD_CONFIGURATION.error("ask for 0 to 256 nodes of the role " + role);
           }

@@ -139,7 +139,7 @@ public record Secrets(Path folder) {
     return secret;
   }
 
-  private static Path checkPrivate(Path file) {
+  static Path checkPrivate(Path file) {
     try {
       if (!PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).endsWith("------")) {
         throw SqlState.BAD_CONFIGURATION.error("others can read " + file + "; give it mode 0600");
