@@ -31,13 +31,16 @@ public final class Rig implements AutoCloseable {
   public static final String CATALOG = "catalog";
   public static final String GATEWAY = "gateway";
 
-  /** A node's proxy takes the port this far above its own. */
-  private static final int PROXY_OFFSET = 50;
+  private static final int FEW_NODES = 32;
 
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private final LocalCluster cluster;
   private final Consumer<String> notes;
+
+  /** A node's proxy takes the port this far above its own. */
+  private final int proxyOffset;
+
   private final Switchboard switchboard = new Switchboard();
   private final Set<String> killed = ConcurrentHashMap.newKeySet();
   private final Set<String> paused = ConcurrentHashMap.newKeySet();
@@ -46,6 +49,7 @@ public final class Rig implements AutoCloseable {
   /** Lays out a cluster, and starts nothing. Only with proxies can its network be cut. */
   public Rig(Path folder, ClusterConfig config, boolean proxies, Consumer<String> notes) {
     this.notes = notes;
+    proxyOffset = config.nodes().size() <= FEW_NODES ? 50 : 500;
     List<NodeConfig> nodes =
         config.nodes().stream().map(node -> proxies ? behindProxy(node) : node).toList();
     cluster = LocalCluster.create(folder, new ClusterConfig(config.tls(), config.cold(), nodes));
@@ -54,7 +58,7 @@ public final class Rig implements AutoCloseable {
 
   private NodeConfig behindProxy(NodeConfig node) {
     Address listen = node.rpc().listen();
-    Address proxy = new Address(listen.host(), listen.port() + PROXY_OFFSET);
+    Address proxy = new Address(listen.host(), listen.port() + proxyOffset);
     switchboard.front(node.name(), proxy.port(), listen);
     return node.withPorts(node.rpc().behind(proxy), node.sql());
   }
