@@ -18,25 +18,10 @@
       <artifactId>isochron-cli</artifactId>
     </dependency>
     <dependency>
-      <!-- For its throw-away PostgreSQL and Valkey servers. -->
-      <groupId>io.isochron</groupId>
-      <artifactId>isochron-testkit</artifactId>
-      <exclusions>
-        <exclusion>
-          <groupId>org.junit.jupiter</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>org.assertj</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
       <groupId>io.isochron</groupId>
       <artifactId>isochron-testkit</artifactId>
       <scope>compile</scope>
-      <!-- Only its PostgreSQL and its way to find programs are used. -->
+      <!-- Only its servers and its way to find programs are used. -->
       <exclusions>
         <exclusion>
           <groupId>org.junit.jupiter</groupId>
