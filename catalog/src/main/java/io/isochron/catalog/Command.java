@@ -140,6 +140,9 @@ public sealed interface Command {
   /** Gives up the moves of an epoch, if the table is still in it, so that their files can go. */
   record EndEpoch(int table, long epoch) implements Command {}
 
+  /** Notes what a scrub found of a cold file, if the table still has it. */
+  record MarkColdFile(int table, String name, boolean damaged) implements Command {}
+
   /** Gives a shard new holders, if it still has the expected ones. */
   record Move(int table, int shard, List<String> expected, List<String> holders) {}
 

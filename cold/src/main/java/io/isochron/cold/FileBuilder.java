@@ -83,7 +83,8 @@ final class FileBuilder {
         place,
         groups.getFirst().firstKey(),
         groups.getLast().lastKey(),
-        groups.stream().mapToLong(FileIndex.Group::firstFrom).min().orElseThrow());
+        groups.stream().mapToLong(FileIndex.Group::firstFrom).min().orElseThrow(),
+        false);
   }
 
   private ColdFile.Extent addPage(Field field, Vector values) {

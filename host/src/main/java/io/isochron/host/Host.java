@@ -9,6 +9,7 @@ import io.isochron.engine.Engine;
 import io.isochron.engine.fragment.Fragments;
 import io.isochron.engine.server.ServerEngine;
 import io.isochron.host.cold.ColdHistory;
+import io.isochron.host.cold.ColdScrub;
 import io.isochron.host.cold.Exports;
 import io.isochron.host.cold.Sweeper;
 import io.isochron.host.copy.Copies;
@@ -82,6 +83,7 @@ public final class Host {
     Exports exports = new Exports(catalog, scheduler, coldStore);
     new ScanServer(catalog.boot(), scheduler, copies, cold, exports, fragments).serve(network);
     Sweeper.start(catalog, scheduler, coldStore);
+    ColdScrub.start(catalog, scheduler, coldStore);
     new HealthServer(catalog, scheduler, copies, stages).serve(network);
   }
 }

@@ -78,6 +78,23 @@ final class Retention {
     }
   }
 
+  static void mark(Draft draft, Command.MarkColdFile mark) {
+    Table table = draft.tables.get(mark.table());
+    if (table != null) {
+      Stream<ColdRange> ranges = table.history().cold().stream().map(range -> marked(range, mark));
+      put(draft, table, table.horizon(), table.floor(), table.history().epoch(), ranges);
+    }
+  }
+
+  private static ColdRange marked(ColdRange range, Command.MarkColdFile mark) {
+    return new ColdRange(
+        range.after(),
+        range.through(),
+        range.files().stream()
+            .map(file -> file.name().equals(mark.name()) ? file.marked(mark.damaged()) : file)
+            .toList());
+  }
+
   private static boolean overlaps(ColdRange one, ColdRange other) {
     return one.after() < other.through() && other.after() < one.through();
   }

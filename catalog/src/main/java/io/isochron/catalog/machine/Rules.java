@@ -65,6 +65,7 @@ public final class Rules {
       case Command.RaiseFloor raise -> Retention.raiseFloor(draft, raise);
       case Command.Archive archive -> Retention.archive(draft, archive);
       case Command.EndEpoch end -> Retention.endEpoch(draft, end);
+      case Command.MarkColdFile mark -> Retention.mark(draft, mark);
       case Command.Place place -> place.moves().forEach(move -> Tables.move(draft, move));
       case Command.Mark mark -> Nodes.mark(draft, mark.boot(), mark.up());
       case Command.AddNode add -> Nodes.add(draft, add.node());

@@ -7,6 +7,7 @@ package io.isochron.catalog.state;
  * @param digest of all its bytes
  * @param index where its index lies, which in turn holds the checksum of every page
  * @param firstFrom its least {@code sys_from}
+ * @param damaged whether it was damaged or missing when last scrubbed; reads try it all the same
  */
 public record ColdFile(
     String name,
@@ -17,7 +18,13 @@ public record ColdFile(
     Extent index,
     byte[] firstKey,
     byte[] lastKey,
-    long firstFrom) {
+    long firstFrom,
+    boolean damaged) {
+  public ColdFile marked(boolean isDamaged) {
+    return new ColdFile(
+        name, shard, rows, bytes, digest, index, firstKey, lastKey, firstFrom, isDamaged);
+  }
+
   /** Some bytes of a file, and their CRC-32. */
   public record Extent(int offset, int length, int checksum) {
     public int end() {

@@ -36,7 +36,8 @@ class RetentionTest {
             new ColdFile.Extent(0, 1, 0),
             Bytes.EMPTY,
             Bytes.EMPTY,
-            1);
+            1,
+            false);
     return new Command.Archive(
         table, history().epoch(), new ColdRange(after, through, List.of(file)));
   }

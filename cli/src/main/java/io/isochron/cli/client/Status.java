@@ -12,7 +12,7 @@ public final class Status {
   private static final List<String> QUERIES =
       List.of(
           "SELECT name, role, address, state, is_leader FROM sys.nodes ORDER BY role, name",
-          "SELECT table_name, engines, last_delta, oldest_delta FROM sys.tables ORDER BY table_name",
+          "SELECT table_name, engines, last_delta, oldest_delta, damaged_cold_files FROM sys.tables ORDER BY table_name",
           """
           SELECT s.table_name, s.engine, s.state, count(*) AS copies,
             min(s.applied_delta) AS applied_delta,

@@ -18,7 +18,7 @@ class RewritesTest {
     return new ColdRange(
         after,
         through,
-        List.of(new ColdFile("f", 0, 1, bytes, 0, index, Bytes.EMPTY, Bytes.EMPTY, 1)));
+        List.of(new ColdFile("f", 0, 1, bytes, 0, index, Bytes.EMPTY, Bytes.EMPTY, 1, false)));
   }
 
   private static Optional<Rewrites.Span> due(long floor, List<ColdRange> ranges) {

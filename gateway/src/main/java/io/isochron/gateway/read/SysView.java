@@ -11,6 +11,7 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.catalog.EngineList;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.OpenWrite;
@@ -66,7 +67,7 @@ enum SysView {
       TEXT,
       INTEGER),
   TABLES(
-      "table_name engines last_delta oldest_hot_delta oldest_delta table_id hot_history retain_history cold_files cold_rows cold_bytes",
+      "table_name engines last_delta oldest_hot_delta oldest_delta table_id hot_history retain_history cold_files cold_rows cold_bytes damaged_cold_files",
       TEXT,
       TEXT,
       BIGINT,
@@ -77,7 +78,19 @@ enum SysView {
       TEXT,
       BIGINT,
       BIGINT,
+      BIGINT,
       BIGINT),
+  COLD_FILES(
+      "table_name table_id file shard after_delta through_delta row_count bytes damaged",
+      TEXT,
+      INTEGER,
+      TEXT,
+      INTEGER,
+      BIGINT,
+      BIGINT,
+      BIGINT,
+      INTEGER,
+      BOOLEAN),
   SHARDS(
       "table_name engine shard node applied_delta state", TEXT, TEXT, INTEGER, TEXT, BIGINT, TEXT),
   TAGS("name delta tables user_name created_at", TEXT, BIGINT, TEXT, TEXT, TIMESTAMPTZ),
@@ -129,6 +142,7 @@ enum SysView {
       case WRITES -> cursor(state.writes().values().stream().map(write -> row(write, state)));
       case TABLES ->
           cursor(state.tables().values().stream().filter(SysView::isLiving).map(SysView::row));
+      case COLD_FILES -> cursor(state.tables().values().stream().flatMap(SysView::coldFiles));
       case SHARDS ->
           cursor(
               cluster.progress().copies(state).stream()
@@ -223,7 +237,26 @@ enum SysView {
         Objects.toString(history.retainFor(), null),
         history.files().count(),
         history.files().mapToLong(ColdFile::rows).sum(),
-        history.files().mapToLong(ColdFile::bytes).sum());
+        history.files().mapToLong(ColdFile::bytes).sum(),
+        history.files().filter(ColdFile::damaged).count());
+  }
+
+  private static Stream<List<@Nullable Object>> coldFiles(Table table) {
+    return table.history().cold().stream()
+        .flatMap(range -> range.files().stream().map(file -> row(table, range, file)));
+  }
+
+  private static List<@Nullable Object> row(Table table, ColdRange range, ColdFile file) {
+    return Cells.row(
+        table.name(),
+        table.id(),
+        file.name(),
+        file.shard(),
+        range.after(),
+        range.through(),
+        file.rows(),
+        file.bytes(),
+        file.damaged());
   }
 
   private static List<@Nullable Object> row(Progress.CopyStatus copy) {

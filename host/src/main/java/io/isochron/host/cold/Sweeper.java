@@ -58,15 +58,20 @@ public final class Sweeper {
     Chore.repeat(scheduler, "sweeping the cold store", TICK, sweeper::sweepIfDue);
   }
 
-  private void sweepIfDue() {
-    CatalogState state = catalog.state();
-    if (!state.nodes().values().stream()
+  /** Whether this is the first engine node that is up. */
+  static boolean actsHere(Catalog catalog) {
+    return catalog.state().nodes().values().stream()
         .filter(node -> node.isEngine() && node.up())
         .findFirst()
         .map(Node::name)
-        .equals(Optional.of(catalog.boot().node()))) {
+        .equals(Optional.of(catalog.boot().node()));
+  }
+
+  private void sweepIfDue() {
+    if (!actsHere(catalog)) {
       return;
     }
+    CatalogState state = catalog.state();
     List<Mark> marks =
         state.tables().values().stream()
             .map(
