@@ -1,7 +1,5 @@
 package io.isochron.executor;
 
-import static java.util.Objects.requireNonNull;
-
 import io.isochron.core.batch.Shards;
 import io.isochron.executor.operator.HashJoin;
 import io.isochron.executor.operator.JoinCondition;
@@ -15,11 +13,10 @@ import io.isochron.executor.rows.Rows;
 import io.isochron.executor.scan.KeyFilter;
 import io.isochron.executor.scan.Pipeline;
 import io.isochron.executor.scan.TableRead;
+import io.isochron.executor.scan.WantedKeys;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,18 +27,28 @@ import java.util.stream.Stream;
  * large tables that are joined on their keys are joined a shard at a time.
  */
 final class JoinSteps {
+  private static final int FEW_ROWS = 20_000;
+
+  /** The keys of a whole table seldom rule out many rows, but those that passed a filter do. */
+  private static final int FEW_FILTERED_ROWS = 500_000;
+
   /**
    * One input.
    *
    * @param filterable the keys by which rows of this input may be left out at their scan
+   * @param fewRows the most rows whose keys are worth sending to the other input
    */
-  private record Side(Plan plan, Step step, List<Expr> keys, List<Integer> filterable) {}
+  private record Side(
+      Plan plan, Step step, List<Expr> keys, List<Integer> filterable, int fewRows) {}
 
   private final Plan.Join join;
   private final JoinCondition condition;
   private final List<Side> sides;
 
-  /** The side that is likelier to be small: the right one, unless the left is found by key. */
+  /**
+   * The side that is likelier to be small: the right one, unless the left is found by key, or is
+   * filtered and tested by a subquery.
+   */
   private final int first;
 
   /** Both inputs, if rows can match only within a shard; otherwise neither. */
@@ -55,7 +62,12 @@ final class JoinSteps {
             side(join.left(), condition.leftKeys(), !join.kind().keepsUnmatchedLeft()),
             side(join.right(), condition.rightKeys(), !join.kind().keepsUnmatchedRight()));
     Pipeline left = Pipeline.of(join.left());
-    first = left != null && TableRead.whole(left).isLookup() ? 0 : 1;
+    first =
+        left != null
+                && (TableRead.whole(left).isLookup()
+                    || join.kind() == Plan.JoinKind.SEMI && !left.conditions().isEmpty())
+            ? 0
+            : 1;
     Pipeline right = Pipeline.of(join.right());
     alike =
         left != null
@@ -81,10 +93,12 @@ final class JoinSteps {
     List<Integer> filterable =
         IntStream.range(0, mayLoseRows ? keys.size() : 0)
             .filter(i -> !condition.matchesNull().get(i))
-            .filter(i -> KeyFilter.push(plan, keys.get(i), List.of()) != null)
+            .filter(i -> KeyFilter.canPush(plan, keys.get(i)))
             .boxed()
             .toList();
-    return new Side(plan, Steps.of(plan), keys, filterable);
+    Pipeline pipeline = Pipeline.of(plan);
+    boolean isWhole = pipeline != null && pipeline.conditions().isEmpty();
+    return new Side(plan, Steps.of(plan), keys, filterable, isWhole ? FEW_ROWS : FEW_FILTERED_ROWS);
   }
 
   private RowCursor start(Run run) {
@@ -96,23 +110,31 @@ final class JoinSteps {
           if (filterByOther(1 - first, inputs, run)
               || filterByOther(first, inputs, run)
               || alike.isEmpty()
-              || inputs[first].wholeIfSmall() != null) {
+              || inputs[first].wholeIfAtMost(FEW_ROWS) != null) {
             return join(inputs[0], inputs[1], run);
           }
           close.run();
-          return Cursors.inTurn(
-              IntStream.range(0, Shards.COUNT)
-                  .<Supplier<RowCursor>>mapToObj(shard -> () -> joinShard(shard, run))
-                  .toList());
+          return byShard(run);
         };
     return Cursors.lazy(joined).onClose(close);
   }
 
-  private RowCursor joinShard(int shard, Run run) {
-    return join(
-        lazily(Steps.of(alike.getFirst().inShard(shard)), run),
-        lazily(Steps.of(alike.getLast().inShard(shard)), run),
-        run);
+  private RowCursor byShard(Run run) {
+    int[] shard = {-1};
+    List<Step> steps =
+        alike.stream()
+            .map(
+                input ->
+                    new Step(
+                        TableRead.whole(input).describe() + ", one shard",
+                        List.of(),
+                        it -> Steps.of(input.inShard(shard[0])).start().apply(it)))
+            .toList();
+    return Cursors.inTurn(
+        () ->
+            ++shard[0] == Shards.COUNT
+                ? null
+                : join(lazily(steps.getFirst(), run), lazily(steps.getLast(), run), run));
   }
 
   private RowCursor join(RowCursor left, RowCursor right, Run run) {
@@ -132,23 +154,21 @@ final class JoinSteps {
   /** Replaces one input with a filtered one, if the other is small; returns whether it did. */
   private boolean filterByOther(int target, Preview[] inputs, Run run) {
     Side side = sides.get(target);
-    List<Rows> small = side.filterable.isEmpty() ? null : inputs[1 - target].wholeIfSmall();
+    List<Rows> small =
+        side.filterable.isEmpty()
+            ? null
+            : inputs[1 - target].wholeIfAtMost(sides.get(1 - target).fewRows);
     if (small == null) {
       return false;
     }
     Plan filtered = side.plan;
     for (int i : side.filterable) {
       Expr otherKey = sides.get(1 - target).keys.get(i);
-      Set<Expr> values = new LinkedHashSet<>();
-      Cursors.concat(small.stream().map(RowCursor::of).toList())
-          .map(run.evaluators().projection(List.of(otherKey)))
-          .drain(
-              keys ->
-                  IntStream.range(0, keys.count())
-                      .forEach(
-                          row ->
-                              values.add(Expr.Literal.of(otherKey.type(), keys.column(0), row))));
-      filtered = requireNonNull(KeyFilter.push(filtered, side.keys.get(i), List.copyOf(values)));
+      RowCursor values =
+          Cursors.concat(small.stream().map(RowCursor::of).toList())
+              .map(run.evaluators().projection(List.of(otherKey)));
+      filtered =
+          KeyFilter.push(filtered, side.keys.get(i), new WantedKeys(otherKey.type(), values));
     }
     Step step = Steps.of(filtered);
     inputs[target].close();

@@ -86,15 +86,19 @@ final class OrderedSteps {
             : new TableRead(pipeline, new Work.Top(columns, keys, Work.ALL));
     FirstRows first =
         merged
-            ? (run, wanted) -> run.openByKey(stream, wanted)
+            ? (run, wanted) -> run.open(Steps.read(stream, wanted, true))
             : (run, wanted) -> {
               boolean onNodes =
                   wanted <= MAX_TOP_ROWS && limit != null && pipeline.allowsAnyOrder();
-              RowCursor rows = onNodes ? run.open(top, wanted) : run.open(stream, Work.ALL);
+              RowCursor rows =
+                  run.open(
+                      onNodes
+                          ? Steps.read(top, wanted, false)
+                          : Steps.read(stream, Work.ALL, false));
               return Sorter.sort(
                   rows, ExprTrees.types(columns), keys, wanted, run.evaluators(), run.memory());
             };
-    Step shown = new Step(top.describe(), List.of(), run -> run.open(stream, Work.ALL));
+    Step shown = Steps.read(top, Work.ALL, false);
     return Steps.project(
         limited(merged ? "Merge by key" : "Sort", shown, limit, first),
         ExprTrees.map(pipeline.columns(), carried::apply));

@@ -6,6 +6,7 @@ import io.isochron.executor.plan.Plan;
 import io.isochron.executor.rows.Cursors;
 import io.isochron.executor.rows.RowCursor;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** A plan made ready to run. Thread-safe, so a plan cache can keep it and run it many times. */
 public final class Query {
@@ -30,7 +31,14 @@ public final class Query {
    * The caller closes the result, also after an error.
    */
   public RowCursor run(QueryContext context) {
-    return Cursors.lazy(() -> new Run(context).open(root));
+    return Cursors.lazy(() -> new Run(context, null).open(root));
+  }
+
+  /** Runs the query, drops its rows, and gives the lines of EXPLAIN ANALYZE. */
+  public List<String> analyze(QueryContext context, LongSupplier nanoTime) {
+    Trace trace = new Trace(nanoTime);
+    new Run(context, trace).open(root).drain(_ -> {});
+    return trace.lines();
   }
 
   /** The lines of EXPLAIN: one for each operator, indented under the one that reads it. */

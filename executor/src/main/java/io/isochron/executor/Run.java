@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a plan in the gateway: that of a statement, or of a subquery for some arguments. */
 final class Run implements Scope {
@@ -39,9 +40,11 @@ final class Run implements Scope {
   private final Map<Expr.SessionCall, Vector> sessionValues;
   private final IdentityHashMap<Plan, Subquery> subqueries;
   private final List<Expr.Literal> outerValues;
+  private final @Nullable Trace trace;
   private final Evaluators evaluators = new Evaluators(this);
 
-  Run(QueryContext context) {
+  Run(QueryContext context, @Nullable Trace trace) {
+    this.trace = trace;
     this.context = context;
     memory = new Memory(context.memoryLimit());
     sessionValues = new HashMap<>();
@@ -51,6 +54,7 @@ final class Run implements Scope {
 
   private Run(Run parent, List<Expr.Literal> outerValues) {
     context = parent.context;
+    trace = parent.trace;
     memory = parent.memory;
     sessionValues = parent.sessionValues;
     subqueries = parent.subqueries;
@@ -71,8 +75,9 @@ final class Run implements Scope {
 
   /** A step's rows, with a check for cancellation at each batch. */
   RowCursor open(Step step) {
-    return step.start()
-        .apply(this)
+    return (trace == null
+            ? step.start().apply(this)
+            : trace.open(step, step.label(), () -> step.start().apply(this)))
         .map(
             rows -> {
               context.checkCancelled();
@@ -80,13 +85,9 @@ final class Run implements Scope {
             });
   }
 
-  RowCursor open(TableRead read, long limit) {
-    return read.open(context, evaluators, memory, limit, false);
-  }
-
-  /** The rows of a read whose first column is the key, in its order. */
-  RowCursor openByKey(TableRead read, long limit) {
-    return read.open(context, evaluators, memory, limit, true);
+  /** See {@link TableRead#open}. */
+  RowCursor open(TableRead read, long limit, boolean byKey) {
+    return read.open(context, evaluators, memory, limit, byKey);
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.isochron.core.batch.Vector;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.aggregate.Accumulators;
 import io.isochron.executor.aggregate.Groups;
+import io.isochron.executor.aggregate.SplitGroups;
 import io.isochron.executor.fragment.Work;
 import io.isochron.executor.operator.Series;
 import io.isochron.executor.operator.Tally;
@@ -41,7 +42,11 @@ final class Steps {
   }
 
   private static Step read(TableRead read) {
-    return new Step(read.describe(), List.of(), run -> run.open(read, Work.ALL));
+    return read(read, Work.ALL, false);
+  }
+
+  static Step read(TableRead read, long limit, boolean byKey) {
+    return new Step(read.describe(), List.of(), run -> run.open(read, limit, byKey));
   }
 
   private static Step inGateway(Plan plan) {
@@ -139,7 +144,22 @@ final class Steps {
         return group(aggregate, read(new TableRead(pipeline, work)), Groups::add);
       }
     }
-    return group(aggregate, of(new Plan.Project(aggregate.input(), inputs)), Groups::add);
+    Step inGateway = group(aggregate, of(new Plan.Project(aggregate.input(), inputs)), Groups::add);
+    if (!aggregate.calls().stream().allMatch(Accumulators::isMergeable)
+        || !Broadcast.suits(aggregate.input())) {
+      return inGateway;
+    }
+    return new Step(
+        inGateway.label(),
+        inGateway.inputs(),
+        run -> {
+          Plan flat = Broadcast.of(aggregate.input(), inputs, run);
+          Step chosen =
+              flat == null
+                  ? inGateway
+                  : aggregate(new Plan.Aggregate(flat, aggregate.keys(), aggregate.calls()));
+          return chosen.start().apply(run);
+        });
   }
 
   private static Step group(Plan.Aggregate aggregate, Step input, BiConsumer<Groups, Rows> add) {
@@ -148,12 +168,12 @@ final class Steps {
         "Aggregate",
         List.of(input),
         run -> {
-          Groups groups = new Groups(keyTypes, aggregate.calls());
+          SplitGroups groups = new SplitGroups(keyTypes, aggregate.calls(), add, run.context());
           Memory.Share share = run.memory().share("grouping");
           run.open(input)
               .drain(
                   rows -> {
-                    add.accept(groups, rows);
+                    groups.add(rows);
                     share.set(groups.byteSize());
                   });
           return groups.results(run.memory()).onClose(share::close);

@@ -118,6 +118,13 @@ class ReadsTest extends GatewayTest {
   }
 
   @Test
+  void explainAnalyzeCountsEachStepAndNamesTheDeltaAndTheNodes() throws Exception {
+    assertThat(two.run("SET engine = 'column'; EXPLAIN ANALYZE SELECT count(*) FROM #"))
+        .containsPattern("Aggregate  \\(rows=1 time=[0-9.]+ ms\\)")
+        .contains("at delta " + loaded + ", engine: column", "(column): 64", "Execution Time");
+  }
+
+  @Test
   void copyOutWritesInTheSessionsTimeZone() throws Exception {
     one.run("SET TIME ZONE 'asia/tokyo'");
     StringWriter out = new StringWriter();

@@ -15,11 +15,12 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's part of a scan, from whichever copies can give it. It starts at once, and reads one
- * reply ahead.
+ * One shard's part of a scan, from whichever copies can give it. It starts at once, and reads a
+ * little ahead.
  *
  * <p>If a copy fails part-way, an ordered scan carries on elsewhere after the last key it got. An
  * unordered one cannot, so it hands over nothing until one copy has given it everything.
@@ -27,12 +28,19 @@ import org.jspecify.annotations.Nullable;
 public final class ShardScan implements PageCursor {
   private static final long MOST_HELD_BYTES = 256 << 20;
 
+  /** Shards are read in turn, so each must get on with its work while it has little to show. */
+  private static final long AHEAD_BYTES = 512 << 10;
+
+  /** Counted for each page, so that empty ones are bounded too. */
+  private static final int PAGE_BYTES = 100;
+
   private final Peers peers;
   private final Route route;
   private final Program program;
   private final Deque<Page> ready = new ArrayDeque<>();
   private volatile boolean closed;
-  private @Nullable CompletableFuture<List<Page>> ahead;
+  private @Nullable CompletableFuture<Stretch> ahead;
+  private volatile @Nullable Node server;
 
   // Used by one read-ahead task at a time.
   private Scan rest;
@@ -46,29 +54,75 @@ public final class ShardScan implements PageCursor {
 
   private record Source(Node node, ReadCalls.NextPage next) {}
 
+  /** Some pages, and the next ones if those are being read already. */
+  private record Stretch(List<Page> pages, @Nullable CompletableFuture<Stretch> next) {}
+
   public ShardScan(Peers peers, Route route, Scan scan, Program program) {
     this.peers = peers;
     this.route = route;
     this.rest = scan;
     this.program = program;
-    ahead = peers.scheduler().spawn(this::read);
+    ahead = readAhead(AHEAD_BYTES);
+  }
+
+  /** The node that last sent pages, if any has. */
+  public @Nullable Node server() {
+    return server;
+  }
+
+  /** Whether {@link #next} would return without waiting. */
+  public boolean isReady() {
+    while (ready.isEmpty() && ahead != null && ahead.state() == Future.State.SUCCESS) {
+      take(ahead.resultNow());
+    }
+    return !ready.isEmpty() || ahead == null;
   }
 
   @Override
   public @Nullable Page next() {
     while (ready.isEmpty() && ahead != null) {
-      ready.addAll(Futures.join(ahead));
-      ahead = ended ? null : peers.scheduler().spawn(this::read);
+      take(Futures.join(ahead));
     }
     return ready.poll();
+  }
+
+  private void take(Stretch stretch) {
+    ready.addAll(stretch.pages);
+    ahead = stretch.next != null || ended ? stretch.next : readAhead(AHEAD_BYTES);
   }
 
   @Override
   public void close() {
     closed = true;
     if (ahead != null) {
-      Futures.always(ahead, this::abandonSource);
+      abandonAfter(ahead);
     }
+  }
+
+  private void abandonAfter(CompletableFuture<Stretch> reading) {
+    Futures.always(
+        reading,
+        () -> {
+          CompletableFuture<Stretch> next =
+              reading.state() == Future.State.SUCCESS ? reading.resultNow().next : null;
+          if (next == null) {
+            abandonSource();
+          } else {
+            abandonAfter(next);
+          }
+        });
+  }
+
+  private CompletableFuture<Stretch> readAhead(long room) {
+    return peers
+        .scheduler()
+        .spawn(
+            () -> {
+              List<Page> pages = read();
+              long left =
+                  room - pages.stream().mapToLong(page -> PAGE_BYTES + page.bytes().length).sum();
+              return new Stretch(pages, ended || closed || left <= 0 ? null : readAhead(left));
+            });
   }
 
   /** The next pages that are safe to hand over. */
@@ -127,6 +181,7 @@ public final class ShardScan implements PageCursor {
                   : peers.call(node, ReadCalls.NEXT_PAGE, source.next, timeout));
       long received = (source == null ? 0 : source.next.received()) + reply.pages().size();
       ended = reply.ended();
+      server = node;
       source = ended ? null : new Source(node, new ReadCalls.NextPage(reply.cursor(), received));
       pages.addAll(reply.pages());
       bytes += reply.pages().stream().mapToLong(page -> page.bytes().length).sum();

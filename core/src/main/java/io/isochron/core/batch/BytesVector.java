@@ -9,8 +9,13 @@ public final class BytesVector extends Vector {
   /** Values up to this long are copied as three words, which beats a call to arraycopy. */
   private static final int SHORT = 3 * Long.BYTES;
 
+  private static final int[] NO_CODES = {};
+
   private byte[] data;
   private int[] offsets;
+
+  private int[] codes = NO_CODES;
+  private int codeCount;
 
   public BytesVector(int capacity) {
     this(capacity, Long.BYTES * capacity);
@@ -40,6 +45,23 @@ public final class BytesVector extends Vector {
   /** Where each row starts in {@link #data}, then where the last one ends. */
   public int[] offsets() {
     return offsets;
+  }
+
+  /** Notes the dictionary codes, each below {@code count}, from which the rows were decoded. */
+  public BytesVector withCodes(int[] rowCodes, int count) {
+    codes = rowCodes;
+    codeCount = count;
+    return this;
+  }
+
+  /** How many {@link #codes} there may be, or 0 if the rows have none. */
+  public int codeCount() {
+    return codeCount;
+  }
+
+  /** A number for each row. Rows with equal codes have equal values. */
+  public int[] codes() {
+    return codes;
   }
 
   public int start(int row) {
@@ -213,6 +235,7 @@ public final class BytesVector extends Vector {
   }
 
   private void reserve(int rows, int bytes) {
+    codeCount = 0;
     if (rows >= offsets.length - size) {
       offsets = Arrays.copyOf(offsets, Bytes.grown(offsets.length, size + 1L + rows));
     }

@@ -46,10 +46,7 @@ final class DictionaryStrings implements PackedStrings {
 
   @Override
   public BytesVector select(int[] indexes, int selected) {
-    int[] picked = new int[selected];
-    for (int i = 0; i < selected; i++) {
-      picked[i] = (int) codes.get(indexes[i]);
-    }
+    int[] picked = codes.selectInts(indexes, selected);
     return selected < entryCount ? entries.select(picked, selected) : decode(picked, selected);
   }
 
@@ -61,7 +58,7 @@ final class DictionaryStrings implements PackedStrings {
   private BytesVector decode(int[] picked, int count) {
     BytesVector strings = new BytesVector(count, 0);
     decode(picked, count, strings);
-    return strings;
+    return strings.withCodes(picked, entryCount);
   }
 
   private void decode(int[] picked, int count, BytesVector out) {

@@ -157,6 +157,15 @@ final class PackedLongs {
     return values;
   }
 
+  /** Some values that fit in an int. */
+  int[] selectInts(int[] indexes, int selected) {
+    int[] values = new int[selected];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = (int) get(indexes[i]);
+    }
+    return values;
+  }
+
   boolean isConstant() {
     return width == 0;
   }

@@ -10,6 +10,7 @@ import io.isochron.executor.plan.AggregateCall;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.rows.Collation;
 import io.isochron.executor.rows.Cursors;
+import io.isochron.executor.rows.FewKeys;
 import io.isochron.executor.rows.KeyTable;
 import io.isochron.executor.rows.Memory;
 import io.isochron.executor.rows.RowCursor;
@@ -29,6 +30,7 @@ public final class Groups {
   private final List<DataType> keyTypes;
   private final List<AggregateCall> calls;
   private final KeyTable table;
+  private final FewKeys numbers;
   private final List<Accumulator> accumulators;
 
   /** The keys of each group, as they were first seen. */
@@ -43,6 +45,7 @@ public final class Groups {
     this.keyTypes = keyTypes;
     this.calls = calls;
     table = new KeyTable(keyTypes);
+    numbers = new FewKeys(table, keyTypes.size());
     accumulators = calls.stream().map(Accumulators::create).toList();
     keys = Rows.empty(keyTypes).columns();
     spellings = new Extreme[keys.length];
@@ -85,7 +88,7 @@ public final class Groups {
 
   private int[] number(Rows rows) {
     int next = table.size();
-    int[] groups = table.add(rows);
+    int[] groups = numbers.add(rows);
     for (int row = 0; next < table.size(); row++) {
       if (groups[row] == next) {
         for (int i = 0; i < keys.length; i++) {
@@ -109,6 +112,10 @@ public final class Groups {
 
   private Stream<Accumulator> everyAccumulator() {
     return Stream.concat(accumulators.stream(), Arrays.stream(spellings).filter(Objects::nonNull));
+  }
+
+  int size() {
+    return table.size();
   }
 
   public long byteSize() {

@@ -9,7 +9,7 @@ import java.time.ZoneId;
 import java.util.Map;
 
 /** One run of one statement. Called only by the thread that reads the result; calls may block. */
-public interface QueryContext {
+public interface QueryContext extends Workers {
   /**
    * Fixes the deltas at which a table is read, or refuses. Called at least once for each scan that
    * starts, and must give the same deltas each time.

@@ -11,6 +11,7 @@ import io.isochron.executor.function.Functions;
 import io.isochron.executor.function.Kernel;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
+import io.isochron.executor.rows.KeyBits;
 import io.isochron.executor.rows.Rows;
 import io.isochron.executor.rows.Selection;
 import java.util.ArrayList;
@@ -110,6 +111,14 @@ public final class Evaluators {
           call(Functions.kernel(call), call.arguments(), call.type(), Functions.isStrict(call));
       case Expr.Compare compare -> Comparisons.compare(compare, this);
       case Expr.In in -> Comparisons.in(in, this);
+      case Expr.MayBeIn in -> {
+        Evaluator operand = of(in.operand());
+        yield rows -> {
+          Vector values = operand.evaluate(rows);
+          return Logic.unknownWhereNull(KeyBits.test(in.filter(), values), values);
+        };
+      }
+      case Expr.Mapped mapped -> new Mapping(mapped, this);
       case Expr.IsNull isNull -> Logic.isNull(of(isNull.operand()));
       case Expr.Not not -> Logic.not(of(not.operand()));
       case Expr.And and -> Logic.connective(branches(and.operands()), 0);

@@ -122,6 +122,16 @@ public sealed interface Expr {
   /** Whether a value equals one of the candidates, which have its type. */
   record In(Expr operand, List<Expr> candidates) implements Condition {}
 
+  /** True for each value in a Bloom filter, and for a few others. Only the executor makes it. */
+  record MayBeIn(Expr operand, byte[] filter) implements Condition {}
+
+  /**
+   * The value that a small table has for some keys, or NULL. Only the executor makes it.
+   *
+   * @param entries a packed batch of the keys, distinct and not NULL, and then the values
+   */
+  record Mapped(List<Expr> keys, byte[] entries, DataType type) implements Expr {}
+
   record IsNull(Expr operand) implements Condition {}
 
   record Not(Expr operand) implements Condition {}

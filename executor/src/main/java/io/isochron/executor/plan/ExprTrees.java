@@ -23,6 +23,8 @@ public final class ExprTrees {
       case Expr.Compare e ->
           new Expr.Compare(e.comparison(), f.apply(e.left()), f.apply(e.right()));
       case Expr.In e -> new Expr.In(f.apply(e.operand()), map(e.candidates(), f));
+      case Expr.MayBeIn e -> new Expr.MayBeIn(f.apply(e.operand()), e.filter());
+      case Expr.Mapped e -> new Expr.Mapped(map(e.keys(), f), e.entries(), e.type());
       case Expr.IsNull e -> new Expr.IsNull(f.apply(e.operand()));
       case Expr.Not e -> new Expr.Not(f.apply(e.operand()));
       case Expr.And e -> new Expr.And(map(e.operands(), f));

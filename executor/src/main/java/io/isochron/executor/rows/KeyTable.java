@@ -2,6 +2,7 @@ package io.isochron.executor.rows;
 
 import io.isochron.core.schema.DataType;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -46,6 +47,20 @@ public final class KeyTable {
   /** The number of each row, which is added if it is new. */
   public int[] add(Rows rows) {
     return number(rows, true);
+  }
+
+  /** Adds the rows, and selects those whose key had not come before. */
+  public Selection addNew(Rows rows) {
+    int before = size;
+    int[] numbers = add(rows);
+    BitSet firsts = new BitSet();
+    for (int row = 0, next = before; next < size; row++) {
+      if (numbers[row] == next) {
+        firsts.set(row);
+        next++;
+      }
+    }
+    return new Selection(rows.count()).keep(firsts::get);
   }
 
   /** The number of each row, or {@link #ABSENT}. */

@@ -7,8 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A stream that can be looked into before it is read, to see whether it is small. */
 public final class Preview implements RowCursor {
-  private static final int SMALL_ROWS = 20_000;
-  private static final int SMALL_BYTES = 4 << 20;
+  private static final int MOST_BYTES = 16 << 20;
 
   private final RowCursor input;
   private final Deque<Rows> ahead = new ArrayDeque<>();
@@ -19,9 +18,9 @@ public final class Preview implements RowCursor {
     this.input = input;
   }
 
-  /** Every batch, or null if there are many rows. Call it only before {@link #next}. */
-  public @Nullable List<Rows> wholeIfSmall() {
-    while (count <= SMALL_ROWS && bytes <= SMALL_BYTES) {
+  /** Every batch, or null if there are more rows than this. Call it only before {@link #next}. */
+  public @Nullable List<Rows> wholeIfAtMost(int mostRows) {
+    while (count <= mostRows && bytes <= MOST_BYTES) {
       Rows rows = input.next();
       if (rows == null) {
         return List.copyOf(ahead);

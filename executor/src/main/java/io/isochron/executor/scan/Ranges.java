@@ -49,19 +49,24 @@ final class Ranges {
       Range old = ranges.getOrDefault(restriction.column(), Range.ALL);
       Range range =
           new Range(
-              comparison.holds(-1) ? old.least : tighter(old.least, extreme(values, -1), 1),
-              comparison.holds(1) ? old.most : tighter(old.most, extreme(values, 1), -1));
+              comparison.holds(-1) ? old.least : tighter(old.least, extremeValue(values, -1), 1),
+              comparison.holds(1) ? old.most : tighter(old.most, extremeValue(values, 1), -1));
       empty |= range.isEmpty();
       ranges.put(restriction.column(), range);
     }
   }
 
-  private static Vector extreme(Vector values, int sign) {
+  private static Vector extremeValue(Vector values, int sign) {
+    return values.select(new int[] {extreme(values, sign)}, 1);
+  }
+
+  /** The row of the least value for a sign of -1, and of the greatest for 1. */
+  static int extreme(Vector values, int sign) {
     int best = 0;
     for (int row = 1; row < values.size(); row++) {
       best = sign * ValueOrder.STORED.compare(values, row, values, best) > 0 ? row : best;
     }
-    return values.select(new int[] {best}, 1);
+    return best;
   }
 
   private static Vector tighter(@Nullable Vector old, Vector offered, int sign) {

@@ -26,6 +26,8 @@ import io.isochron.sql.statement.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The statements that read tables through the executor. They block. */
@@ -108,28 +110,32 @@ public final class Queries {
 
   /** The plan, the delta and the engines; with {@code analyze}, also what running it took. */
   public Result explain(CompiledPlan plan, boolean analyze) {
-    List<String> lines = new ArrayList<>(plan.query().explain());
-    plan.planned().resolved().entrySet().stream()
-        .filter(name -> name.getValue() instanceof Tables.Stored)
-        .map(name -> describe(snapshot.span(name.getKey()), plan.pointRead() != null))
-        .sorted()
-        .forEach(lines::add);
-    if (analyze) {
-      if (plan.planned() instanceof Planned.Change) {
-        throw SqlState.NOT_SUPPORTED.error("EXPLAIN ANALYZE of a change is not supported");
-      }
-      long began = session.cluster().scheduler().nanoTime();
-      long count = 0;
-      try (RowCursor cursor = start(plan)) {
-        for (Rows rows = fetch(session, cursor); rows != null; rows = fetch(session, cursor)) {
-          count += rows.count();
-        }
-      }
-      double millis = (session.cluster().scheduler().nanoTime() - began) / 1e6;
-      lines.add("Rows: " + count);
-      lines.add(String.format(Locale.ROOT, "Execution Time: %.3f ms", millis));
-    }
+    List<String> tables =
+        plan.planned().resolved().entrySet().stream()
+            .filter(name -> name.getValue() instanceof Tables.Stored)
+            .map(name -> describe(snapshot.span(name.getKey()), plan.pointRead() != null))
+            .sorted()
+            .toList();
+    List<String> lines =
+        analyze
+            ? analyze(plan, tables)
+            : Stream.concat(plan.query().explain().stream(), tables.stream()).toList();
     return Cells.result(EXPLAIN_COLUMNS, lines.stream().map(line -> Cells.row(line)).toList());
+  }
+
+  private List<String> analyze(CompiledPlan plan, List<String> tables) {
+    if (plan.planned() instanceof Planned.Change) {
+      throw SqlState.NOT_SUPPORTED.error("EXPLAIN ANALYZE of a change is not supported");
+    }
+    LongSupplier clock = session.cluster().scheduler()::nanoTime;
+    long began = clock.getAsLong();
+    Run run = begin(plan);
+    List<String> lines = new ArrayList<>(plan.query().analyze(run, clock));
+    double millis = (clock.getAsLong() - began) / 1e6;
+    lines.addAll(tables);
+    run.scansByNode().forEach((node, count) -> lines.add("Shard scans on " + node + ": " + count));
+    lines.add(String.format(Locale.ROOT, "Execution Time: %.3f ms", millis));
+    return lines;
   }
 
   private String describe(Snapshot.Span span, boolean byKey) {
@@ -169,11 +175,14 @@ public final class Queries {
   }
 
   private RowCursor start(CompiledPlan plan) {
-    Run run = run(session.settings());
+    return plan.query().run(begin(plan));
+  }
+
+  private Run begin(CompiledPlan plan) {
     if (plan.readsTables()) {
       session.noteRead(snapshot.delta());
     }
-    return plan.query().run(run);
+    return run(session.settings());
   }
 
   private Run run(Settings settings) {

@@ -2,6 +2,7 @@ package io.isochron.gateway.read;
 
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Scheduler;
 import io.isochron.executor.context.OpenTable;
 import io.isochron.executor.context.QueryContext;
 import io.isochron.executor.plan.Expr;
@@ -12,8 +13,13 @@ import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.sql.SessionFunction;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** One run of one statement, as the executor sees it. */
 public final class Run implements QueryContext {
@@ -22,6 +28,7 @@ public final class Run implements QueryContext {
   private final Snapshot snapshot;
   private final Parameters parameters;
   private final SessionCalls calls;
+  private final Map<String, Integer> scansByNode = new TreeMap<>();
   private final Function<TableAccess, OpenTable> currentRows;
 
   /**
@@ -43,6 +50,11 @@ public final class Run implements QueryContext {
     calls = new SessionCalls(session, snapshot);
   }
 
+  /** For each node, with its engine, how many scans of a shard it has served. */
+  Map<String, Integer> scansByNode() {
+    return scansByNode;
+  }
+
   @Override
   public OpenTable open(TableRef reference, long[] arguments) {
     Snapshot.Span span = snapshot.span(reference.name(), reference.period(), arguments);
@@ -54,7 +66,14 @@ public final class Run implements QueryContext {
     }
     session.noteRead(snapshot.delta());
     TableAccess table =
-        new TableAccess(session, span.table(), span.first(), span.last(), settings.readOptions());
+        new TableAccess(
+            session,
+            span.table(),
+            span.first(),
+            span.last(),
+            settings.readOptions(),
+            node ->
+                scansByNode.merge("%s (%s)".formatted(node.name(), node.role()), 1, Integer::sum));
     return reference.period() == TableRef.Period.CURRENT ? currentRows.apply(table) : table;
   }
 
@@ -86,6 +105,16 @@ public final class Run implements QueryContext {
   @Override
   public void checkCancelled() {
     session.cancellation().check();
+  }
+
+  @Override
+  public <T> List<T> map(int count, IntFunction<T> task) {
+    Scheduler scheduler = session.cluster().scheduler();
+    List<CompletableFuture<T>> running =
+        IntStream.range(0, count)
+            .mapToObj(i -> scheduler.compute(Scheduler.Pool.QUERY, () -> task.apply(i)))
+            .toList();
+    return running.stream().map(session.cancellation()::await).toList();
   }
 
   @Override

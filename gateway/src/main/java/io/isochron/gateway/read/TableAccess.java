@@ -2,6 +2,7 @@ package io.isochron.gateway.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.core.batch.BatchCursor;
@@ -13,16 +14,33 @@ import io.isochron.engine.fragment.Page;
 import io.isochron.engine.fragment.PageCursor;
 import io.isochron.executor.context.OpenTable;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.protocol.ShardScan;
 import io.isochron.protocol.VersionScan;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A table at some deltas, read from the engines. Its waits end when the statement is cancelled. */
+/**
+ * A table at some deltas, read from the engines. Its waits end when the statement is cancelled.
+ *
+ * @param scanned is told, as each shard's scan is closed, which node served it
+ */
 public record TableAccess(
-    SessionState session, Table table, long first, long last, ReadOptions options)
+    SessionState session,
+    Table table,
+    long first,
+    long last,
+    ReadOptions options,
+    Consumer<Node> scanned)
     implements OpenTable {
+
+  public TableAccess(
+      SessionState session, Table table, long first, long last, ReadOptions options) {
+    this(session, table, first, last, options, _ -> {});
+  }
+
   @Override
   public List<StoredRow> lookup(BytesVector keys) {
     return session
@@ -43,18 +61,23 @@ public record TableAccess(
         cancellable(session.cluster().reads().versions(table, shard, scan, options)));
   }
 
-  private PageCursor cancellable(PageCursor pages) {
+  private PageCursor cancellable(PageCursor cursor) {
+    ShardScan pages = (ShardScan) cursor;
     return new PageCursor() {
       private CompletableFuture<Optional<Page>> reading = completedFuture(Optional.empty());
 
       @Override
       public @Nullable Page next() {
+        if (pages.isReady()) {
+          return pages.next();
+        }
         reading = session.cluster().scheduler().spawn(() -> Optional.ofNullable(pages.next()));
         return session.cancellation().await(reading).orElse(null);
       }
 
       @Override
       public void close() {
+        Optional.ofNullable(pages.server()).ifPresent(scanned);
         Futures.always(reading, pages::close);
       }
     };
