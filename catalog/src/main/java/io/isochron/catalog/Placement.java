@@ -160,7 +160,9 @@ public final class Placement {
     }
 
     private boolean isOnNewMachine(Node node) {
-      return chosen.stream().noneMatch(other -> other.machine().equals(node.machine()));
+      return node.durable()
+          && chosen.stream()
+              .noneMatch(other -> other.durable() && other.machine().equals(node.machine()));
     }
 
     /**

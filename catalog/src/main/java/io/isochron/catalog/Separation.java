@@ -22,12 +22,17 @@ public record Separation(int machines, int zones, int engineMachines)
   public static Separation of(List<Node> holders) {
     return new Separation(
         Math.min(Placement.WANTED_MACHINES, allMachines(holders)),
-        Math.min(Placement.WANTED_MACHINES, distinct(holders, Node::zone)),
+        Math.min(Placement.WANTED_MACHINES, distinct(durable(holders), Node::zone)),
         distinct(holders, node -> List.of(node.role(), node.machine())));
   }
 
+  /** The machines that have a durable copy. */
   public static int allMachines(List<Node> holders) {
-    return distinct(holders, Node::machine);
+    return distinct(durable(holders), Node::machine);
+  }
+
+  private static List<Node> durable(List<Node> holders) {
+    return holders.stream().filter(Node::durable).toList();
   }
 
   private static int distinct(List<Node> nodes, Function<Node, Object> place) {

@@ -8,6 +8,7 @@ import io.isochron.cli.cluster.Operator;
 import io.isochron.cli.config.ClusterConfig;
 import io.isochron.cli.config.ConfigFile;
 import io.isochron.cli.config.NodeConfig;
+import io.isochron.cli.config.Servers;
 import io.isochron.core.error.SqlState;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -169,17 +170,25 @@ final class ClusterCommand {
               names = "--zone",
               paramLabel = "ZONE",
               description = "Its machine's zone, if that is a new machine.")
-          @Nullable String zone) {
+          @Nullable String zone,
+      @Option(
+              names = "--url",
+              paramLabel = "URL",
+              description =
+                  "The server of a postgres or valkey node. With -, it is read from standard input.")
+          @Nullable String given) {
+    String url = "-".equals(given) ? IO.readln() : given;
     UnaryOperator<NodeConfig> zoned = node -> zone == null ? node : node.inZone(zone);
     if ((place.folder == null) == (machine == null)) {
       throw SqlState.INVALID_PARAMETER.error("give either --dir, or --config with --machine");
     }
     if (place.folder != null) {
-      System.out.println("added " + LocalCluster.open(place.folder).add(role, zoned));
+      System.out.println("added " + LocalCluster.open(place.folder).add(role, url, zoned));
       return;
     }
     Deployment deployment = new Deployment(place.file());
     NodeConfig node = zoned.apply(place.file().read().next(role, machine, _ -> false));
+    new Servers(place.file().secrets()).admit(node, url);
     try (Operator operator = new Operator(place.file())) {
       operator.add(
           node,

@@ -62,6 +62,11 @@ class TortureTest {
   }
 
   @Test
+  void promisesHoldWhileRealServersAreKilledPausedEmptiedAndSetBack() {
+    assertPasses("--case=real-engines", "--seconds=0");
+  }
+
+  @Test
   void aDeposedLeaderGivesNoStaleDelta() {
     assertPasses("--case=deposed-leader");
   }

@@ -82,7 +82,9 @@ final class Nodes {
   }
 
   private static Node unstarted(Node node) {
-    return Node.of(node.name(), node.role(), node.address(), node.machine()).inZone(node.zone());
+    return Node.of(node.name(), node.role(), node.address(), node.machine())
+        .inZone(node.zone())
+        .withDurability(node.durable());
   }
 
   static void retire(Draft draft, String name) {

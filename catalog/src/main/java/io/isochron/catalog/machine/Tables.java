@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.Loads;
 import io.isochron.catalog.Placement;
+import io.isochron.catalog.Separation;
 import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
@@ -103,9 +104,9 @@ final class Tables {
     List<Shard> placed = new ArrayList<>();
     for (Shard shard : shards) {
       List<String> wanted = placement.wanted(table, engines, shard.holders(), loads);
-      if (Nodes.machines(placement.nodes(wanted)) < Placement.FEWEST_MACHINES) {
+      if (Separation.allMachines(placement.nodes(wanted)) < Placement.FEWEST_MACHINES) {
         throw SqlState.UNAVAILABLE.error(
-            "a table needs nodes on two machines, which the engines %s do not have; add a node, or name more engines"
+            "a table needs durable copies on two machines, which the engines %s do not have; add a node, or name more engines"
                 .formatted(engines));
       }
       List<String> holders =

@@ -7,6 +7,7 @@ package io.isochron.catalog.state;
  * @param address where it answers other nodes, as {@code host:port}
  * @param machine nodes that share one are counted as one disk
  * @param zone machines that share one may fail together; empty if none was given
+ * @param durable whether its engine keeps what it has applied; if not, its copies count as no disk
  * @param boot the log index of its latest start, or 0
  * @param up a hint, on which no promise rests
  * @param leaving its copies are being moved away, after which it is removed
@@ -17,6 +18,7 @@ public record Node(
     String address,
     String machine,
     String zone,
+    boolean durable,
     long boot,
     boolean up,
     boolean leaving) {
@@ -25,7 +27,7 @@ public record Node(
 
   /** A node that has never started. */
   public static Node of(String name, String role, String address, String machine) {
-    return new Node(name, role, address, machine, "", 0, false, false);
+    return new Node(name, role, address, machine, "", true, 0, false, false);
   }
 
   public boolean isEngine() {
@@ -37,14 +39,18 @@ public record Node(
   }
 
   public Node withRun(long newBoot, boolean isUp) {
-    return new Node(name, role, address, machine, zone, newBoot, isUp, leaving);
+    return new Node(name, role, address, machine, zone, durable, newBoot, isUp, leaving);
   }
 
   public Node inZone(String newZone) {
-    return new Node(name, role, address, machine, newZone, boot, up, leaving);
+    return new Node(name, role, address, machine, newZone, durable, boot, up, leaving);
+  }
+
+  public Node withDurability(boolean isDurable) {
+    return new Node(name, role, address, machine, zone, isDurable, boot, up, leaving);
   }
 
   public Node asLeaving() {
-    return new Node(name, role, address, machine, zone, boot, up, true);
+    return new Node(name, role, address, machine, zone, durable, boot, up, true);
   }
 }

@@ -49,7 +49,9 @@ public record NodeConfig(
   }
 
   public Node toNode() {
-    return Node.of(name, role, rpc.address().toString(), machine).inZone(zone);
+    return Node.of(name, role, rpc.address().toString(), machine)
+        .inZone(zone)
+        .withDurability(Servers.keepData(role));
   }
 
   public NodeConfig withPorts(Port newRpc, @Nullable Port newSql) {

@@ -31,7 +31,7 @@ public record Servers(Secrets secrets) {
   }
 
   /** Whether the copies of a node with this role count as disks. */
-  public static boolean keepData(String role) {
+  static boolean keepData(String role) {
     return kind(role).map(ServerProvider::isDurable).orElse(true);
   }
 

@@ -10,6 +10,7 @@ import io.isochron.cli.config.ConfigFile;
 import io.isochron.cli.config.NodeConfig;
 import io.isochron.cli.config.Roles;
 import io.isochron.cli.config.Secrets;
+import io.isochron.cli.config.Servers;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.coordinator.supervise.Supervisor;
 import io.isochron.coordinator.supervise.SupervisorSettings;
@@ -44,6 +45,9 @@ public final class Wiring {
   /** An earlier run that was just killed may still be giving back its memory. */
   private static final Duration LOCK_PATIENCE = Duration.ofSeconds(5);
 
+  /** An apply in a server waits for a socket, and so takes none of this machine's cores. */
+  private static final int SERVER_WRITE_THREADS = 32;
+
   private final ConfigFile file;
   private final ClusterConfig config;
   private final NodeConfig node;
@@ -56,7 +60,7 @@ public final class Wiring {
     config = file.read();
     node = config.node(name);
     size = Sizing.of(config, node);
-    scheduler = new SystemScheduler(size.cores(), size.writeCores(), Wiring::halt);
+    scheduler = new SystemScheduler(size.cores(), writeThreads(), Wiring::halt);
 
     network =
         new NettyNetwork(
@@ -64,6 +68,10 @@ public final class Wiring {
             size.lookupThreads(node.role()),
             size.networkThreads(),
             Wiring::halt);
+  }
+
+  private int writeThreads() {
+    return Servers.areBehind(node.role()) ? SERVER_WRITE_THREADS : size.writeCores();
   }
 
   /** Serves until the process ends. */
@@ -144,9 +152,12 @@ public final class Wiring {
   }
 
   private void startHost(Catalog catalog, Disk disk) {
-    Engine engine = Roles.engine(node.role()).open(disk.folder("engine"), size.engineBytes());
+    Engine engine =
+        Servers.areBehind(node.role())
+            ? new Servers(file.secrets()).open(node, disk.folder("engine"))
+            : Roles.engine(node.role()).open(disk.folder("engine"), size.engineBytes());
     HostSettings settings =
-        HostSettings.standard(node.applyRowsPerSecond(), size.writeCores(), size.heapBytes());
+        HostSettings.standard(node.applyRowsPerSecond(), writeThreads(), size.heapBytes());
     Host.start(
         settings,
         catalog,

@@ -84,7 +84,9 @@ final class Releases {
     for (Node holder : Peers.holders(state, id)) {
       HealthCalls.CopyReport copy = watch.serving(holder, id);
       long durable = copy == null ? 0 : copy.durable();
-      byMachine.merge(holder.machine(), durable, Math::max);
+      if (holder.durable()) {
+        byMachine.merge(holder.machine(), durable, Math::max);
+      }
       if (patience == Patience.EVERY_COPY || patience == Patience.LIVE_COPIES && holder.up()) {
         slowest = Math.min(slowest, durable);
       }

@@ -15,6 +15,7 @@ import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * The client that begins and ends a run. Unlike the others it insists, and fails if that takes for
@@ -58,6 +59,16 @@ public final class Auditor implements AutoCloseable {
     trial.beginAt(trial.newest());
   }
 
+  /** Puts every table in some more engines, which the readers then ask too. */
+  public void addEngines(List<String> more) {
+    List<String> all = Stream.concat(trial.engines.stream(), more.stream()).toList();
+    String engines = Sql.literal(String.join(",", all));
+    trial
+        .tables()
+        .forEach(table -> insist("ALTER TABLE " + table + " SET (engines = " + engines + ")"));
+    trial.engines = all;
+  }
+
   /** Shows that no write is stuck with a table. */
   private void writeEveryTable() {
     for (String table : trial.tables()) {
@@ -93,7 +104,7 @@ public final class Auditor implements AutoCloseable {
   /** Has every engine account for every table, now and in the past. */
   public void examineEngines() {
     for (String table : trial.tables()) {
-      for (String engine : Trial.ENGINES) {
+      for (String engine : trial.engines) {
         patience.until(
             "the %s engine answers for %s".formatted(engine, table),
             () -> {
@@ -114,7 +125,7 @@ public final class Auditor implements AutoCloseable {
   private boolean check(String table, long delta) throws SQLException {
     long began = trial.history.now();
     try {
-      return Reading.on(trial, connection(), "auto").check(table, delta) == Trial.ENGINES.size();
+      return Reading.on(trial, connection(), "auto").check(table, delta) == trial.engines.size();
     } catch (SQLException e) {
       trial.failed(table, delta, began, e);
       if ("72000".equals(e.getSQLState())) {

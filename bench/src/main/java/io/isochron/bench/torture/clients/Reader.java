@@ -53,8 +53,8 @@ final class Reader extends Client {
   }
 
   private String engine() {
-    int pick = random.nextInt(Trial.ENGINES.size() + 2);
-    return pick < Trial.ENGINES.size() ? Trial.ENGINES.get(pick) : "auto";
+    int pick = random.nextInt(trial.engines.size() + 2);
+    return pick < trial.engines.size() ? trial.engines.get(pick) : "auto";
   }
 
   private long olderDelta() {

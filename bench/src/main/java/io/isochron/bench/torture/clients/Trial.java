@@ -24,6 +24,9 @@ public final class Trial {
   private final AtomicLong newest = new AtomicLong();
   private volatile long first;
 
+  /** Those that its tables are in. */
+  volatile List<String> engines = ENGINES;
+
   public Trial(ConnectionSettings settings, History history, int tableCount) {
     tables = IntStream.range(0, tableCount).mapToObj(i -> name + "_" + i).toList();
     this.settings = settings;
