@@ -1,5 +1,6 @@
 package io.isochron.bench;
 
+import io.isochron.bench.fleet.Fleet;
 import io.isochron.bench.tpch.TpchJob;
 import io.isochron.cli.client.ConnectionSettings;
 import io.isochron.cli.cluster.LocalCluster;
@@ -29,6 +30,7 @@ import picocli.CommandLine.Option;
     name = "isochron bench",
     showDefaultValues = true,
     sortOptions = false,
+    subcommands = Fleet.class,
     description =
         "Times the main job: deltas loaded into all four engines under point reads. Exits with 1"
             + " if any answer is wrong or stale.")

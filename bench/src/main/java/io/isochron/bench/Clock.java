@@ -4,17 +4,17 @@ import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 
 /** Waits and times by {@link System#nanoTime}. */
-final class Clock {
+public final class Clock {
   private Clock() {}
 
-  static void pause(Duration time) {
+  public static void pause(Duration time) {
     long end = System.nanoTime() + time.toNanos();
     for (long rest = time.toNanos(); rest > 0; rest = end - System.nanoTime()) {
       LockSupport.parkNanos(rest);
     }
   }
 
-  static double secondsSince(long start) {
+  public static double secondsSince(long start) {
     return (System.nanoTime() - start) / 1e9;
   }
 }

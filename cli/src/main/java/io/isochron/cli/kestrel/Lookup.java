@@ -16,6 +16,7 @@ import org.postgresql.PGStatement;
 /** One reader's connection, which moves to the next gateway when it is lost. */
 final class Lookup implements AutoCloseable {
   private final Gateways gateways;
+  private final String table;
   private final Key key;
   private final Source source;
   private int turn;
@@ -24,9 +25,11 @@ final class Lookup implements AutoCloseable {
   private @Nullable ResultSet result;
   private boolean found;
 
-  Lookup(ConnectionSettings settings, int turn, Key key, Source source) throws SQLException {
+  Lookup(ConnectionSettings settings, int turn, Workload workload, Source source)
+      throws SQLException {
     this.gateways = new Gateways(settings);
-    this.key = key;
+    table = workload.table();
+    key = workload.shape().key();
     this.source = source;
     this.turn = turn;
     connect();
@@ -42,7 +45,7 @@ final class Lookup implements AutoCloseable {
     }
     byKey =
         connection.prepareStatement(
-            "SELECT read_delta(), * FROM " + ShipmentsTable.NAME + " WHERE " + key.condition);
+            "SELECT read_delta(), * FROM " + table + " WHERE " + key.condition);
     byKey.unwrap(PGStatement.class).setPrepareThreshold(1);
   }
 

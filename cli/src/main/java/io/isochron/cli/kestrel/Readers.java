@@ -58,14 +58,27 @@ public final class Readers implements AutoCloseable {
   public Readers(
       ConnectionSettings settings, Workload workload, Judge judge, int rate, List<Source> sources)
       throws SQLException {
+    this(settings, workload, judge, rate, sources, 0);
+  }
+
+  /** The same for one of several clients, whose number decides its keys, moments and gateways. */
+  public Readers(
+      ConnectionSettings settings,
+      Workload workload,
+      Judge judge,
+      int rate,
+      List<Source> sources,
+      int client)
+      throws SQLException {
     this.workload = workload;
     this.judge = judge;
     meanGapNanos = 1e9 / rate;
-    schedule = new SplittableRandom(workload.seed());
+    schedule = new SplittableRandom(workload.seed() + client);
     taken = new AtomicLongArray(sources.size());
     for (int i = 0; i < sources.size(); i++) {
       int reader = i;
-      Lookup lookup = new Lookup(settings, reader, workload.shape().key(), sources.get(i));
+      Lookup lookup =
+          new Lookup(settings, client * sources.size() + reader, workload, sources.get(i));
       SplittableRandom random = schedule.split();
       threads.add(
           Thread.ofPlatform()
@@ -85,8 +98,17 @@ public final class Readers implements AutoCloseable {
 
   /** Ends the window now, and waits for the reads that fell due within it. */
   public Latencies endWindow() {
-    Window ended = new Window(window.start(), now(), window.latencies());
-    window = ended;
+    closeWindow();
+    return awaitWindow();
+  }
+
+  public void closeWindow() {
+    window = new Window(window.start(), now(), window.latencies());
+  }
+
+  /** Waits for the reads that fell due within the window, which must be closed. */
+  public Latencies awaitWindow() {
+    Window ended = window;
     for (int reader = 0; reader < taken.length(); reader++) {
       while (taken.get(reader) < ended.end()) {
         invariant(threads.get(reader).isAlive(), "every reader runs");

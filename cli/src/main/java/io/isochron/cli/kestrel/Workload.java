@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * number. Each later one is a shuffled delta with no key twice: some new shipments, and the rest
  * updates and deletes, twelve to one. Nothing is stored, so any size takes no memory.
  */
-public record Workload(long seed, long baseRows, long deltaRows, Shape shape) {
+public record Workload(String table, long seed, long baseRows, long deltaRows, Shape shape) {
   private static final long MOST_ROWS = 1L << 32;
   private static final int WRITE_BYTES = 1 << 16;
 
@@ -27,9 +27,17 @@ public record Workload(long seed, long baseRows, long deltaRows, Shape shape) {
     }
   }
 
+  public Workload(long seed, long baseRows, long deltaRows, Shape shape) {
+    this(ShipmentsTable.NAME, seed, baseRows, deltaRows, shape);
+  }
+
   /** The main job's columns and mix. */
   public Workload(long seed, long baseRows, long deltaRows, Key key) {
     this(seed, baseRows, deltaRows, new Shape(key, Width.USUAL, Shape.USUAL_NEW_PERCENT, false));
+  }
+
+  public Workload named(String otherTable) {
+    return new Workload(otherTable, seed, baseRows, deltaRows, shape);
   }
 
   /**
@@ -77,7 +85,7 @@ public record Workload(long seed, long baseRows, long deltaRows, Shape shape) {
   }
 
   /** The shipment on a line of a version's files, taken end to end. */
-  long idOnLine(int version, long line) {
+  public long idOnLine(int version, long line) {
     if (version == 0) {
       return line;
     }
@@ -111,15 +119,20 @@ public record Workload(long seed, long baseRows, long deltaRows, Shape shape) {
   }
 
   /** The row of a shipment at a version, as a line of CSV; null if there is none. */
-  @Nullable String row(long id, int version) {
-    Shipment shipment = shipment(id, version);
-    if (shipment == null) {
-      return null;
-    }
+  public @Nullable String row(long id, int version) {
     Csv row = new Csv();
-    shape.key().append(id, row);
-    shipment.appendValues(shape.width(), row);
-    return row.toString();
+    return row(id, version, row) ? row.toString() : null;
+  }
+
+  /** Replaces the text with that row, and returns whether there is one. */
+  public boolean row(long id, int version, Csv text) {
+    Shipment shipment = shipment(id, version);
+    text.clear();
+    if (shipment != null) {
+      shape.key().append(id, text);
+      shipment.appendValues(shape.width(), text);
+    }
+    return shipment != null;
   }
 
   /** By how much a version changes the totals. */

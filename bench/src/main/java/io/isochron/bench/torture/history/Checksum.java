@@ -15,6 +15,10 @@ public record Checksum(long rows, BigInteger sum) {
     return new Checksum(rows + 1, sum.add(hash(line)).mod(MODULUS));
   }
 
+  public Checksum plus(Checksum other) {
+    return new Checksum(rows + other.rows, sum.add(other.sum).mod(MODULUS));
+  }
+
   Checksum minus(String line) {
     return new Checksum(rows - 1, sum.subtract(hash(line)).mod(MODULUS));
   }
@@ -24,9 +28,12 @@ public record Checksum(long rows, BigInteger sum) {
   }
 
   private static BigInteger hash(String line) {
+    return new BigInteger(1, sha256().digest(line.getBytes(UTF_8)), 0, 16);
+  }
+
+  public static MessageDigest sha256() {
     try {
-      byte[] digest = MessageDigest.getInstance("SHA-256").digest(line.getBytes(UTF_8));
-      return new BigInteger(1, digest, 0, 16);
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every JDK has SHA-256", e);
     }
