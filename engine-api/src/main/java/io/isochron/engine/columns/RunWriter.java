@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Cuts sorted rows into chunks, and writes each column of each chunk as a block. */
 final class RunWriter {
@@ -92,7 +93,10 @@ final class RunWriter {
           PackedVector.wrap(written, rows.rows(), ColumnIds.holdsBytes(id)).extremes();
       Span span = Span.of(extremes != null ? extremes : column);
       if (id == ColumnIds.SYS_FROM) {
-        sysFrom = column.mayHaveNulls() ? span.union(new Span(0, 0)) : span;
+        // A merge's vector may have had NULLs that are gone, and a 0 here makes every scan read it.
+        boolean anyNull =
+            column.mayHaveNulls() && IntStream.range(0, rows.rows()).anyMatch(column::isNull);
+        sysFrom = anyNull ? span.union(new Span(0, 0)) : span;
       }
       sysTo = id == ColumnIds.SYS_TO ? span : sysTo;
       if (id == ColumnIds.SYS_FROM || id == Layout.OWN_DELTA) {
