@@ -49,5 +49,10 @@
       <artifactId>postgresql</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

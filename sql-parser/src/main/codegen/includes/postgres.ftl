@@ -31,7 +31,7 @@ void NamedOperator(List<Object> list, ExprContext exprContext, Span s) :
         checkNonQueryExpression(exprContext);
         final String name = id.getSimple();
         final int rank =
-            name.equals("::") ? 94
+            name.equals("::") || name.equals("[]") ? 94
             : name.equals("at time zone") ? 74
             : name.equals("^") ? 70
             : name.equals("%") ? 60

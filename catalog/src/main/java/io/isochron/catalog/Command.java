@@ -5,6 +5,7 @@ import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Staged;
+import io.isochron.catalog.state.View;
 import io.isochron.core.schema.Schema;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -118,6 +119,12 @@ public sealed interface Command {
   record CreateTag(String name, long delta, List<Integer> tables, String user) implements Command {}
 
   record DropTag(String name) implements Command {}
+
+  /** Keeps a view, under an id that the catalog chooses. */
+  record CreateView(View view, boolean replace) implements Command {}
+
+  /** Drops those of the views that exist, and with {@code cascade} those that read them. */
+  record DropViews(List<String> names, boolean cascade) implements Command {}
 
   /** For each shard of a table, lets go of the stages of the changes up to a delta. */
   record Release(int table, long[] through) implements Command {}

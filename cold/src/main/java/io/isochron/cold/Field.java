@@ -48,7 +48,8 @@ record Field(int id, String name, DataType type, boolean required) {
       case DECIMAL -> type.holdsBytes() ? Form.SIXTEEN_BYTES : Form.EIGHT_BYTES;
       case UUID -> Form.SIXTEEN_BYTES;
       case VARCHAR, TEXT, BYTEA -> Form.SIZED;
-      case INTERVAL -> throw new IllegalArgumentException("no table has a column of " + type);
+      case INTERVAL, ARRAY ->
+          throw new IllegalArgumentException("no table has a column of " + type);
     };
   }
 }

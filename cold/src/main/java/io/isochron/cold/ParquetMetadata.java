@@ -168,7 +168,7 @@ final class ParquetMetadata {
                           TimeUnit.MICROS(new MicroSeconds()))))
               .setConverted_type(ConvertedType.TIMESTAMP_MICROS);
       case UUID -> element.setLogicalType(LogicalType.UUID(new UUIDType()));
-      case BOOLEAN, INTEGER, BIGINT, DOUBLE, BYTEA, INTERVAL -> element;
+      case BOOLEAN, INTEGER, BIGINT, DOUBLE, BYTEA, INTERVAL, ARRAY -> element;
     };
   }
 

@@ -30,6 +30,7 @@ public final class ValueFormats {
       case UUID -> new UuidText();
       case BYTEA -> new ByteaText();
       case INTERVAL -> new IntervalText();
+      case ARRAY -> new ArrayText(type, text(type.element(), zone));
     };
   }
 
@@ -41,6 +42,7 @@ public final class ValueFormats {
       case VARCHAR, TEXT -> new CharacterString(type);
       case UUID, BYTEA -> new OctetsBinary(type);
       case INTERVAL -> new IntervalBinary();
+      case ARRAY -> new ArrayBinary(type, binary(type.element()));
     };
   }
 }

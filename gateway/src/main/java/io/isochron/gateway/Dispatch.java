@@ -11,6 +11,7 @@ import io.isochron.gateway.change.CopyLoad;
 import io.isochron.gateway.change.Definitions;
 import io.isochron.gateway.change.Tags;
 import io.isochron.gateway.change.Undo;
+import io.isochron.gateway.change.ViewDefinitions;
 import io.isochron.gateway.read.CompiledPlan;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.Queries;
@@ -88,6 +89,8 @@ final class Dispatch {
       case Statement.CreateTable create -> blocking(() -> Definitions.create(session, create));
       case Statement.DropTable drop -> blocking(() -> Definitions.drop(session, drop));
       case Statement.AlterTable alter -> blocking(() -> Alterations.run(session, alter));
+      case Statement.CreateView create -> blocking(() -> ViewDefinitions.create(session, create));
+      case Statement.DropView drop -> blocking(() -> ViewDefinitions.drop(session, drop));
       case Statement.CreateTag create -> blocking(() -> Tags.create(session, create));
       case Statement.DropTag drop -> blocking(() -> Tags.drop(session, drop));
       case Statement.Restore restore -> blocking(() -> Undo.restore(session, restore));

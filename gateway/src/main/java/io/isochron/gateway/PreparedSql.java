@@ -59,6 +59,8 @@ final class PreparedSql implements Prepared {
     columns =
         switch (statement) {
           case Statement.Query _ -> requireNonNull(plan).columns();
+          case Statement.Change _ ->
+              requireNonNull(plan).columns().isEmpty() ? null : plan.columns();
           case Statement.Explain _ -> Queries.EXPLAIN_COLUMNS;
           case Statement.CheckTable _ -> Queries.CHECK_COLUMNS;
           case Statement.Revert _ -> Undo.SKIPPED_COLUMNS;

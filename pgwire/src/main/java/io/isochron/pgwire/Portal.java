@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.formats.ValueFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a statement, whose rows the client may fetch a few at a time. */
@@ -17,6 +18,7 @@ final class Portal {
   private ValueFormat[] formats = {};
   private RowSource.@Nullable Block block;
   private int nextRow;
+  private LongFunction<String> tags = rows -> "SELECT " + rows;
 
   Portal(
       Session.Step step,
@@ -50,6 +52,7 @@ final class Portal {
 
   void open(Result.Rows rows, Session session) {
     source = rows.source();
+    tags = rows.source()::tag;
     formats = new ValueFormat[rows.columns().size()];
     for (int i = 0; i < formats.length; i++) {
       formats[i] = session.format(rows.columns().get(i).type(), codes.isBinary(i));
@@ -78,6 +81,10 @@ final class Portal {
       }
     }
     return count;
+  }
+
+  String tag(long rows) {
+    return tags.apply(rows);
   }
 
   void close() {

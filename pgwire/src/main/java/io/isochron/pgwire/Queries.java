@@ -267,17 +267,17 @@ final class Queries {
     if (portal.blocks()) {
       conversation.stream(
           outflow -> portal.fetch(limit, outflow.replies(), outflow::sendIfFull),
-          rows -> fetched(rows, limit));
+          rows -> fetched(portal, rows, limit));
     } else {
-      fetched(portal.fetch(limit, replies, () -> {}), limit);
+      fetched(portal, portal.fetch(limit, replies, () -> {}), limit);
     }
   }
 
-  private void fetched(long rows, long limit) {
+  private void fetched(Portal portal, long rows, long limit) {
     if (rows == limit) {
       replies.portalSuspended();
     } else {
-      complete("SELECT " + rows);
+      complete(portal.tag(rows));
     }
   }
 

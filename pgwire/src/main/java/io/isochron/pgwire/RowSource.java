@@ -14,6 +14,11 @@ public interface RowSource extends AutoCloseable {
   /** Whether {@link #next} or {@link #close} may wait, and so must be kept off the event loop. */
   boolean blocks();
 
+  /** The command tag to send after the last rows, which were so many. */
+  default String tag(long rows) {
+    return "SELECT " + rows;
+  }
+
   @Override
   void close();
 

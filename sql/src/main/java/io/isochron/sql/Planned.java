@@ -7,6 +7,7 @@ import io.isochron.sql.statement.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A planned statement. Immutable, so any number of sessions may share it. */
@@ -31,7 +32,25 @@ public sealed interface Planned {
       @Nullable PointRead pointRead,
       List<DataType> parameterTypes,
       Map<Tables.Reference, Tables.Relation> resolved)
-      implements Planned {}
+      implements Planned {
+    /** The result as the columns of a view. */
+    public List<Column> columns() {
+      List<DataType> types = plan.types();
+      return IntStream.range(0, names.size())
+          .mapToObj(i -> new Column(i, names.get(i), types.get(i), false, null))
+          .toList();
+    }
+  }
+
+  /** What an INSERT does about a key that has a row. */
+  enum Conflict {
+    REFUSE,
+    SKIP,
+    /**
+     * The plan has already changed such rows, and the caller only refuses a key that comes twice.
+     */
+    UPDATE
+  }
 
   /**
    * A statement that changes rows. Its plan gives them, and the caller writes them.
@@ -39,6 +58,7 @@ public sealed interface Planned {
    * @param columns what the plan's columns are for, each with exactly that column's type: those
    *     named in an INSERT or UPSERT, all for an UPDATE, and the key's, in order, for a DELETE.
    *     Omitted columns and NOT NULL are left to the caller. An UPDATE never changes a key.
+   * @param returning the names of the columns of RETURNING, which follow the others in the plan
    * @param namedKeys for a DELETE whose only condition is that the whole key is among given values,
    *     a plan that gives those keys, present or not, without reading the table
    * @param reads the ids of the tables that {@code plan} reads
@@ -48,6 +68,8 @@ public sealed interface Planned {
       Tables.Stored table,
       List<Column> columns,
       Plan plan,
+      Conflict conflict,
+      List<String> returning,
       @Nullable Plan namedKeys,
       Set<Integer> reads,
       List<DataType> parameterTypes,

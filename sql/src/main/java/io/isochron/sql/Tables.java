@@ -1,11 +1,14 @@
 package io.isochron.sql;
 
 import io.isochron.core.schema.Column;
+import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.sql.statement.Operand;
 import io.isochron.sql.statement.TableName;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Where the planner finds tables. */
 @FunctionalInterface
@@ -26,6 +29,11 @@ public interface Tables {
       return arguments.stream().anyMatch(Operand.Parameter.class::isInstance);
     }
 
+    /** Whether it reads up to the statement's own delta, and so has that delta's columns. */
+    public boolean isLatest() {
+      return period == TableRef.Period.CURRENT || period == TableRef.Period.HISTORY;
+    }
+
     public static Reference current(TableName name) {
       return new Reference(name, TableRef.Period.CURRENT, List.of());
     }
@@ -36,6 +44,25 @@ public interface Tables {
 
   record Stored(int id, String name, Schema schema) implements Relation {}
 
+  /**
+   * A query under a name.
+   *
+   * @param columns their names and types; none if the query alone decides them
+   * @param seen by name, what the query's tables and views were when it was made
+   */
+  record View(String name, String query, List<Column> columns, Map<String, Relation> seen)
+      implements Relation {}
+
   /** Rows that the gateway makes. Only the names and types of the columns matter. */
-  record SystemView(String name, List<Column> columns) implements Relation {}
+  record SystemView(String name, List<Column> columns) implements Relation {
+    /** The columns' names are divided by spaces. */
+    public static SystemView of(String name, String columns, DataType... types) {
+      String[] names = columns.split(" ", -1);
+      return new SystemView(
+          name,
+          IntStream.range(0, types.length)
+              .mapToObj(i -> new Column(i, names[i], types[i], false, null))
+              .toList());
+    }
+  }
 }

@@ -127,3 +127,6 @@ select id, sum(a) over (order by id rows between 1 preceding and 1 following), c
 select id, max(a) over w, min(a) over (w order by id range between current row and unbounded following) from t window w as (partition by b)
 select status, sum(sum(a)) over (order by status), count(*) filter (where status > 'p') over () from t group by status
 select * from (select id, row_number() over (partition by b order by id) as n from t) x where n = 1 and id > 1
+select 1 as one where not exists (select 1 from t where a > 100)
+select count(*) where false having true
+select substring(data from 2), substring(data from 0 for 2) from v

@@ -5,8 +5,8 @@ select * from t, lateral (select t.a) x
 select * from t for update
 select * into copied from t
 select * from t tablesample system (10)
-select array[1]
-select 1 = any('{1}')
+select array[1.5]
+select '{{1}}'::int[]
 select (1, 2)
 select t from t
 select 'a' similar to 'a'
@@ -30,8 +30,8 @@ select generate_series(1, 2)
 select from t
 select * from (t join u using (id)) x
 select * from t, generate_series(1, t.b)
-insert into stock values ('a') on conflict do nothing
-insert into stock values ('a') returning item
+select (array[1])[1:2]
+select array[array[1]]
 update stock set item = item || 'x'
 update stock set count = t.a from t
 update stock set (count, note) = (1, 'x')
@@ -39,7 +39,7 @@ delete from stock using t
 savepoint s
 set transaction isolation level serializable
 create index on t (a)
-create view w as select 1
+create materialized view w as select 1
 create table x (a int primary key, b int unique)
 create table x (a int primary key, b int check (b > 0))
 create table x (a int primary key, b timestamptz default now())

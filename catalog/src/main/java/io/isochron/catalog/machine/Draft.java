@@ -6,6 +6,7 @@ import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.Tag;
+import io.isochron.catalog.state.View;
 import io.isochron.core.error.Failure;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -51,6 +52,7 @@ final class Draft {
   PSortedMap<Long, Integer> stages;
   List<Long> recoveries;
   PSortedMap<String, Tag> tags;
+  PSortedMap<String, View> views;
 
   private final Labels labels;
   private @Nullable DeltaRecord delta;
@@ -71,6 +73,7 @@ final class Draft {
     stages = persistent(state.stages());
     recoveries = state.recoveries();
     tags = persistent(state.tags());
+    views = persistent(state.views());
   }
 
   /** Copies only the plain maps of a state that was just decoded. */
@@ -174,7 +177,8 @@ final class Draft {
             writes,
             stages,
             recoveries,
-            tags),
+            tags,
+            views),
         new Outcome(index, lastDelta, refusal),
         delta);
   }

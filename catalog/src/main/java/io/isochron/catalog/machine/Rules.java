@@ -41,6 +41,7 @@ public final class Rules {
   }
 
   private static void run(Draft draft, Boot sender, Command command) {
+    Views.requireUnharmed(draft, command);
     switch (command) {
       case Command.Tick _ -> {}
       case Command.Open open -> Writes.open(draft, sender, open);
@@ -59,6 +60,8 @@ public final class Rules {
       case Command.SetEngines set -> Tables.setEngines(draft, set);
       case Command.CreateTag create -> Tags.create(draft, create);
       case Command.DropTag drop -> Tags.drop(draft, drop);
+      case Command.CreateView create -> Views.create(draft, create);
+      case Command.DropViews drop -> Views.drop(draft, drop);
       case Command.Release release -> Tables.release(draft, release);
       case Command.ReleaseAll all -> all.releases().forEach(it -> Tables.release(draft, it));
       case Command.SetPolicies set -> Retention.setPolicies(draft, set);

@@ -29,7 +29,8 @@ public record CatalogState(
     Map<Long, OpenWrite> writes,
     Map<Long, Integer> stages,
     List<Long> recoveries,
-    Map<String, Tag> tags) {
+    Map<String, Tag> tags,
+    Map<String, View> views) {
 
   /** Before the entry that forms the cluster. */
   public static final CatalogState UNFORMED =
@@ -45,6 +46,7 @@ public record CatalogState(
           Map.of(),
           Map.of(),
           List.of(),
+          Map.of(),
           Map.of());
 
   /** The table that had this name at a delta. */

@@ -122,6 +122,7 @@ class ReleasesTest {
         Map.of(),
         stages,
         List.of(),
+        Map.of(),
         Map.of());
   }
 

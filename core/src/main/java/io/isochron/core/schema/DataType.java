@@ -3,13 +3,15 @@ package io.isochron.core.schema;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
+import io.isochron.core.error.SqlState;
 import java.util.Locale;
+import java.util.UUID;
 
 /**
  * A SQL type, and with it how its values lie in a vector.
  *
  * @param precision a DECIMAL's digits or a VARCHAR's length; 0 is unlimited
- * @param scale a DECIMAL's digits after the point
+ * @param scale a DECIMAL's digits after the point; an ARRAY's kind of element, by its place
  */
 public record DataType(Kind kind, int precision, int scale) {
   /** The families of types, each with its physical form. */
@@ -37,7 +39,9 @@ public record DataType(Kind kind, int precision, int scale) {
     UUID,
     BYTEA,
     /** In expressions only. Sixteen bytes: little-endian microseconds (8), days (4), months (4). */
-    INTERVAL
+    INTERVAL,
+    /** In expressions only. Bytes, as {@link Elements} says. */
+    ARRAY
   }
 
   public static final int MAX_LONG_DIGITS = 18;
@@ -71,11 +75,35 @@ public record DataType(Kind kind, int precision, int scale) {
     return new DataType(Kind.VARCHAR, length, 0);
   }
 
+  /** The array of a type, less any limit on its length or digits. */
+  @SuppressWarnings("EnumOrdinal") // No array type is ever stored.
+  public static DataType arrayOf(DataType element) {
+    if (element.isArray()) {
+      throw SqlState.NOT_SUPPORTED.error("an array of arrays is not supported");
+    }
+    return new DataType(Kind.ARRAY, 0, element.kind.ordinal());
+  }
+
+  public boolean isArray() {
+    return kind == Kind.ARRAY;
+  }
+
+  /** The type of an ARRAY's elements. */
+  @SuppressWarnings("EnumOrdinal")
+  public DataType element() {
+    return of(Kind.values()[scale]);
+  }
+
+  /** This type with no limit on length or digits. */
+  public DataType unlimited() {
+    return isArray() ? this : of(kind);
+  }
+
   /** Whether values lie in a {@code BytesVector}; otherwise they lie in a {@code LongVector}. */
   public boolean holdsBytes() {
     return switch (kind) {
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, DOUBLE, DATE, TIMESTAMP, TIMESTAMPTZ -> false;
-      case VARCHAR, TEXT, UUID, BYTEA, INTERVAL -> true;
+      case VARCHAR, TEXT, UUID, BYTEA, INTERVAL, ARRAY -> true;
       case DECIMAL -> precision == 0 || precision > MAX_LONG_DIGITS;
     };
   }
@@ -93,6 +121,7 @@ public record DataType(Kind kind, int precision, int scale) {
       case DOUBLE -> "double precision";
       case TIMESTAMP -> "timestamp without time zone";
       case TIMESTAMPTZ -> "timestamp with time zone";
+      case ARRAY -> element() + "[]";
       default -> kind.name().toLowerCase(Locale.ROOT);
     };
   }

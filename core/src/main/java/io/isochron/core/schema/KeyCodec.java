@@ -7,6 +7,7 @@ import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.Bytes;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
@@ -37,7 +38,8 @@ public final class KeyCodec {
       case BIGINT, TIMESTAMP, TIMESTAMPTZ -> 8;
       case DECIMAL, UUID -> type.holdsBytes() ? 16 : 8;
       case VARCHAR, TEXT, BYTEA -> VARIABLE;
-      case DOUBLE, INTERVAL -> throw new IllegalArgumentException(type + " cannot be in a key");
+      case DOUBLE, INTERVAL, ARRAY ->
+          throw new IllegalArgumentException(type + " cannot be in a key");
     };
   }
 

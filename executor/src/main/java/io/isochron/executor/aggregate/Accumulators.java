@@ -46,6 +46,7 @@ public final class Accumulators {
           case "stddev", "stddev_samp" -> new Spread(types.getFirst(), true, true);
           case "stddev_pop" -> new Spread(types.getFirst(), false, true);
           case "string_agg" -> new Joined();
+          case "array_agg" -> new Gathered();
           case "single_value" -> new SingleValue(call.type());
           case "sys_checksum" -> new Checksum(types);
           default ->

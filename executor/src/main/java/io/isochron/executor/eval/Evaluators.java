@@ -107,6 +107,7 @@ public final class Evaluators {
       case Expr.Cast cast when Casts.changesNothing(cast.operand().type(), cast.type()) ->
           of(cast.operand());
       case Expr.Cast cast -> call(Casts.kernel(cast), List.of(cast.operand()), cast.type(), true);
+      case Expr.Call call when ArrayReads.handles(call) -> ArrayReads.of(call, this);
       case Expr.Call call ->
           call(Functions.kernel(call), call.arguments(), call.type(), Functions.isStrict(call));
       case Expr.Compare compare -> Comparisons.compare(compare, this);

@@ -77,6 +77,7 @@ public final class Casts {
               : Casts::rescale;
       case DOUBLE -> in -> in.toDoubles(row -> toDouble(in, row));
       case DATE, TIMESTAMP, TIMESTAMPTZ -> in -> in.toLongs(row -> toMoment(in, from, row));
+      case ARRAY -> in -> in.toBytes(row -> ArrayFunctions.convert(in, row));
       case VARCHAR, TEXT, UUID, BYTEA, INTERVAL ->
           throw new IllegalArgumentException("no cast " + cast);
     };

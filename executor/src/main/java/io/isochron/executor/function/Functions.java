@@ -4,10 +4,12 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.plan.AggregateCall;
 import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Types;
 import io.isochron.executor.plan.WindowCall;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves calls as PostgreSQL does: picks the overload, casts the arguments and decides the type
@@ -38,6 +40,12 @@ public final class Functions {
    * {@code least}. Comparisons, logic, IN, CASE, COALESCE and casts are in {@link Exprs}.
    */
   public static Expr call(String name, List<Expr> arguments) {
+    boolean joinsArrays =
+        name.equals("||") && arguments.stream().anyMatch(it -> it.type().isArray());
+    ArrayFunctions ofArrays = joinsArrays ? ArrayFunctions.ARRAY_CAT : ArrayFunctions.named(name);
+    if (ofArrays != null) {
+      return ofArrays.call(arguments);
+    }
     GenericFunction generic = GenericFunction.named(name);
     if (generic != null) {
       List<Expr> coerced = generic.coerce(arguments);
@@ -64,19 +72,24 @@ public final class Functions {
 
   /** How a resolved call is computed. */
   public static Kernel kernel(Expr.Call call) {
-    GenericFunction generic = GenericFunction.named(call.name());
+    Kernel generic = generic(call.name());
     return generic != null ? generic : OVERLOADS.kernel(call);
+  }
+
+  private static @Nullable Kernel generic(String name) {
+    Kernel generic = GenericFunction.named(name);
+    return generic != null ? generic : ArrayFunctions.named(name);
   }
 
   /** Whether the call gives NULL if any argument is NULL, so that its kernel never sees one. */
   public static boolean isStrict(Expr.Call call) {
-    return GenericFunction.named(call.name()) == null;
+    return generic(call.name()) == null && ArrayFunctions.comparisonOf(call) == null;
   }
 
   /**
    * Whether this names an aggregate: {@code count sum avg min max bool_and bool_or every string_agg
-   * variance var_samp var_pop stddev stddev_samp stddev_pop}, {@code sys_checksum}, or {@code
-   * single_value}, which gives the value of a group's only row and fails if it has two.
+   * array_agg variance var_samp var_pop stddev stddev_samp stddev_pop}, {@code sys_checksum}, or
+   * {@code single_value}, which gives the value of a group's only row and fails if it has two.
    */
   public static boolean isAggregate(String name) {
     return GroupSignatures.isAggregate(name);
@@ -85,12 +98,19 @@ public final class Functions {
   /** A call of an aggregate. Without a FILTER clause, {@code filter} is TRUE. */
   public static AggregateCall aggregate(
       String name, List<Expr> arguments, boolean distinct, Expr filter) {
-    boolean seesNulls = name.equals("sys_checksum") || name.equals("single_value");
+    boolean seesNulls =
+        name.equals("sys_checksum") || name.equals("single_value") || name.equals("array_agg");
+    if (distinct && name.equals("array_agg")) {
+      throw SqlState.NOT_SUPPORTED.error("DISTINCT is not supported for array_agg; use a subquery");
+    }
     if (seesNulls && !filter.equals(Expr.Literal.TRUE)) {
       throw SqlState.NOT_SUPPORTED.error("FILTER is not supported for " + name + "; use WHERE");
     }
     Signature signature = GroupSignatures.aggregate(name, arguments);
     List<Expr> coerced = signature.coerce(arguments);
+    if (name.equals("array_agg")) {
+      coerced = ExprTrees.map(coerced, it -> Exprs.coerce(it, it.type().unlimited()));
+    }
     return new AggregateCall(
         name,
         coerced,

@@ -51,6 +51,8 @@ final class GroupSignatures {
       case "single_value" -> List.of(new Signature(List.of(any), GroupSignatures::likeFirst));
       case "bool_and", "bool_or", "every" -> List.of(Signature.of(DataType.BOOLEAN, BOOLEAN));
       case "string_agg" -> List.of(Signature.of(DataType.TEXT, TEXT, TEXT));
+      case "array_agg" ->
+          List.of(new Signature(List.of(any), it -> DataType.arrayOf(likeFirst(it))));
       case "sys_checksum" -> List.of(new Signature(given, _ -> DataType.TEXT));
       default -> List.of();
     };

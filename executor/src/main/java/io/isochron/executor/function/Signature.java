@@ -80,11 +80,7 @@ record Signature(List<Kind> parameters, Function<List<Expr>, DataType> result) {
   static IsochronException undefined(String name, List<Expr> arguments) {
     List<String> types =
         arguments.stream()
-            .map(
-                it ->
-                    it instanceof Expr.Untyped
-                        ? "unknown"
-                        : Types.unlimited(it.type().kind()).toString())
+            .map(it -> it instanceof Expr.Untyped ? "unknown" : it.type().unlimited().toString())
             .toList();
     String message =
         Character.isLetter(name.charAt(0))

@@ -23,7 +23,9 @@ public final class Exprs {
 
   /** CAST, or {@code ::}. */
   public static Expr cast(Expr operand, DataType type) {
-    if (!Types.convertsExplicitly(operand.type().kind(), type.kind())) {
+    boolean arrays = operand.type().isArray() && type.isArray();
+    DataType from = arrays ? operand.type().element() : operand.type();
+    if (!Types.convertsExplicitly(from.kind(), (arrays ? type.element() : type).kind())) {
       throw SqlState.CANNOT_CAST.error("cannot cast type " + operand.type() + " to " + type);
     }
     return convert(operand, type, true);
@@ -49,7 +51,7 @@ public final class Exprs {
     if (operand instanceof Expr.Untyped(Expr text)) {
       Expr typed =
           text instanceof Expr.Parameter parameter
-              ? new Expr.Parameter(parameter.index(), Types.unlimited(type.kind()))
+              ? new Expr.Parameter(parameter.index(), type.unlimited())
               : text;
       return convert(typed, type, explicit);
     }
@@ -181,7 +183,7 @@ public final class Exprs {
                 it ->
                     it instanceof Expr.Untyped(Expr text)
                         && !(text instanceof Expr.Literal literal && literal.value() == null));
-    DataType type = open ? Types.unlimited(known.kind()) : known;
+    DataType type = open ? known.unlimited() : known;
     return values.stream().map(it -> coerce(it, type)).toList();
   }
 }

@@ -87,6 +87,9 @@ public final class Types {
     if (one.equals(other)) {
       return Optional.of(one);
     }
+    if (one.isArray() && other.isArray()) {
+      return comparable(one.element(), other.element()).map(DataType::arrayOf);
+    }
     if (isText(one.kind()) && isText(other.kind())) {
       return Optional.of(unlimited(one.kind()));
     }

@@ -87,11 +87,11 @@ final class KeyLookup {
                 column ->
                     equalities.stream()
                         .filter(it -> it.column().equals(column))
-                        .min(Comparator.comparingInt(it -> it.values().size()))
+                        .min(Comparator.comparingLong(it -> it.count(MAX_COMBINATIONS)))
                         .stream())
             .toList();
     double combinations =
-        key.stream().mapToDouble(it -> it.values().size()).reduce(1, (a, b) -> a * b);
+        key.stream().mapToDouble(it -> it.count(MAX_COMBINATIONS)).reduce(1, (a, b) -> a * b);
     return key.size() == layout.keyColumns().size()
             && (key.size() == 1 || combinations <= MAX_COMBINATIONS)
         ? key

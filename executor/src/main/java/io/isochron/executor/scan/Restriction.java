@@ -5,7 +5,9 @@ import io.isochron.core.batch.Vector;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.DataType.Kind;
 import io.isochron.core.schema.Decimals;
+import io.isochron.core.schema.Elements;
 import io.isochron.executor.eval.Evaluators;
+import io.isochron.executor.function.ArrayFunctions;
 import io.isochron.executor.function.Casts;
 import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * may let through more than the condition does, which is always tested as well.
  *
  * @param comparison of the column with each value; EQUAL holds if it does for any
+ * @param values constants, or one array of them
  */
 record Restriction(ScanColumn.Stored column, Comparison comparison, List<Expr> values) {
   private static final Set<Comparison> ORDERING =
@@ -37,6 +40,8 @@ record Restriction(ScanColumn.Stored column, Comparison comparison, List<Expr> v
   static @Nullable Restriction of(Expr condition, List<ScanColumn> columns) {
     return switch (condition) {
       case Expr.In in -> of(in.operand(), Comparison.EQUAL, in.candidates(), columns);
+      case Expr.Call any when ArrayFunctions.comparisonOf(any) == Comparison.EQUAL ->
+          of(any.arguments().getFirst(), Comparison.EQUAL, any.arguments().subList(1, 2), columns);
       case Expr.Compare compare when ORDERING.contains(compare.comparison()) ->
           Evaluators.isConstant(compare.left())
               ? of(
@@ -66,26 +71,35 @@ record Restriction(ScanColumn.Stored column, Comparison comparison, List<Expr> v
         : null;
   }
 
+  /** How many values there are, or {@code ofArray} if that is not known before the query runs. */
+  long count(long ofArray) {
+    return values.stream().anyMatch(it -> it.type().isArray()) ? ofArray : values.size();
+  }
+
   /** For each value that is not NULL, the nearest that the column can hold. */
   Vector nearestValues(Evaluators evaluators) {
     Vector out = column.type().newVector(values.size());
     for (Expr value : values) {
       Vector given = evaluators.value(value);
-      if (!given.isNull(0)) {
-        appendNearest(value.type(), given, column.type(), out);
+      boolean many = value.type().isArray() && !given.isNull(0);
+      Vector all = many ? Elements.unpack(value.type(), given, 0) : given;
+      for (int row = 0; row < all.size(); row++) {
+        if (!all.isNull(row)) {
+          appendNearest(many ? value.type().element() : value.type(), all, row, column.type(), out);
+        }
       }
     }
     return out;
   }
 
   /** Rounding and clamping can only let more rows through, since no stored value lies between. */
-  private static void appendNearest(DataType from, Vector value, DataType to, Vector out) {
+  private static void appendNearest(DataType from, Vector value, int row, DataType to, Vector out) {
     if (!Types.isExact(to.kind()) || from.equals(to)) {
-      out.append(value, 0);
+      out.append(value, row);
     } else if (to.kind() == Kind.DECIMAL) {
       BigDecimal most =
           new BigDecimal(BigInteger.TEN.pow(to.precision()).subtract(BigInteger.ONE), to.scale());
-      Decimals.append(to, Decimals.get(from, value, 0).min(most).max(most.negate()), out);
+      Decimals.append(to, Decimals.get(from, value, row).min(most).max(most.negate()), out);
     } else {
       long most =
           switch (to.kind()) {
@@ -94,7 +108,7 @@ record Restriction(ScanColumn.Stored column, Comparison comparison, List<Expr> v
             default -> Long.MAX_VALUE;
           };
       BigDecimal clamped =
-          Decimals.get(from, value, 0)
+          Decimals.get(from, value, row)
               .min(BigDecimal.valueOf(most))
               .max(BigDecimal.valueOf(-most - 1));
       ((LongVector) out).append(clamped.longValue());

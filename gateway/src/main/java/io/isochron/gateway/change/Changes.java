@@ -9,6 +9,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.executor.Query;
 import io.isochron.executor.context.OpenTable;
+import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.read.CompiledPlan;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.ReadRules;
@@ -75,14 +76,18 @@ public final class Changes {
               snapshot,
               parameters,
               it -> new LockingScans(overlaid(it, overlay, statement), transaction));
-      write(plan, run, writer);
+      Returned returned = new Returned(session.cluster().queryMemoryBytes());
+      write(plan, run, writer, returned);
       long rows = writer.finish();
-      return new Result.Completed(
+      String tag =
           switch (statement.verb()) {
             case INSERT, UPSERT -> "INSERT 0 " + rows;
             case UPDATE -> "UPDATE " + rows;
             case DELETE -> "DELETE " + rows;
-          });
+          };
+      return plan.columns().isEmpty()
+          ? new Result.Completed(tag)
+          : new Result.Rows(plan.columns(), returned.source(tag));
     } catch (IsochronException e) {
       if (brief && session.settings().ifSet(Setting.LABEL) != null) {
         // A repeat of a write that has committed must hear that, and not of the rows that it left.
@@ -105,14 +110,23 @@ public final class Changes {
     return overlaid;
   }
 
-  private static void write(CompiledPlan plan, Run run, TableWriter writer) {
+  private static void write(CompiledPlan plan, Run run, TableWriter writer, Returned returned) {
     Planned.Change change = (Planned.Change) plan.planned();
     ChangeLayout layout = new ChangeLayout(writer.table(), change.columns());
     long op = change.verb() == Statement.Verb.DELETE ? ColumnIds.DELETE : ColumnIds.UPSERT;
+    Function<Rows, Batch> arrange =
+        rows ->
+            layout.arrange(
+                rows.columns(), LongVector.filled(op, rows.count()), ChangeLayout.Locator.NOWHERE);
     Query namedKeys = plan.namedKeys();
     Consumer<Batch> sink =
         switch (change.verb()) {
-          case INSERT -> batch -> writer.insert(batch, layout);
+          case INSERT ->
+              switch (change.conflict()) {
+                case REFUSE -> batch -> writer.insert(batch, layout);
+                case SKIP -> writer::add;
+                case UPDATE -> writer::addOnce;
+              };
           case UPSERT, UPDATE ->
               batch -> writer.upsert(batch, layout, ChangeLayout.Locator.NOWHERE);
           case DELETE -> namedKeys == null ? writer::add : writer::deleteNamed;
@@ -121,8 +135,15 @@ public final class Changes {
         .run(run)
         .drain(
             rows -> {
-              LongVector ops = LongVector.filled(op, rows.count());
-              sink.accept(layout.arrange(rows.columns(), ops, ChangeLayout.Locator.NOWHERE));
+              Rows kept = rows;
+              if (change.conflict() == Planned.Conflict.SKIP) {
+                int[] absent = writer.claimAbsent(arrange.apply(rows).keys());
+                kept = rows.select(absent, absent.length);
+              }
+              if (kept.count() > 0) {
+                sink.accept(arrange.apply(kept));
+                returned.add(kept.columnRange(change.columns().size(), kept.width()));
+              }
             });
   }
 

@@ -111,6 +111,25 @@ final class TableWriter {
     send(whole);
   }
 
+  /** The places of the keys that have no row, and that this statement has not met before. */
+  int[] claimAbsent(BytesVector offered) {
+    List<StoredRow> before = visible().lookup(offered);
+    return IntStream.range(0, offered.size())
+        .filter(row -> !before.get(row).exists() && keys.add(offered.get(row)))
+        .toArray();
+  }
+
+  /** Sends whole rows whose keys must all differ. */
+  void addOnce(Batch changes) {
+    for (int row = 0; row < changes.rows(); row++) {
+      if (!keys.add(changes.keys().get(row))) {
+        throw SqlState.CARDINALITY_VIOLATION.error(
+            "ON CONFLICT DO UPDATE command cannot affect row a second time; send each key once, or use UPSERT");
+      }
+    }
+    add(changes);
+  }
+
   /** Sends whole rows, and deletes of rows that are known to exist. */
   void add(Batch changes) {
     rows += changes.rows();

@@ -9,6 +9,7 @@ import io.isochron.executor.rows.Rows;
 import io.isochron.pgwire.Result;
 import io.isochron.pgwire.ResultColumn;
 import io.isochron.pgwire.RowSource;
+import io.isochron.sql.Tables;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
@@ -34,6 +35,10 @@ public final class Cells {
       }
     }
     return new Rows(rows.size(), vectors);
+  }
+
+  static List<ResultColumn> columns(Tables.SystemView view) {
+    return view.columns().stream().map(it -> new ResultColumn(it.name(), it.type())).toList();
   }
 
   public static Result result(List<ResultColumn> columns, List<List<@Nullable Object>> rows) {

@@ -1,5 +1,6 @@
 package io.isochron.gateway.read;
 
+import io.isochron.core.schema.DataType;
 import io.isochron.executor.Query;
 import io.isochron.pgwire.ResultColumn;
 import io.isochron.sql.Planned;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A planned statement, ready to run. Thread-safe.
  *
  * @param namedKeys see {@link Planned.Change#namedKeys}
- * @param columns of a query's result; none for a change
+ * @param columns of a query's result; for a change, those of its RETURNING
  */
 public record CompiledPlan(
     Planned planned, Query query, @Nullable Query namedKeys, List<ResultColumn> columns) {
@@ -21,20 +22,22 @@ public record CompiledPlan(
     Query query = Query.prepare(planned.plan());
     return switch (planned) {
       case Planned.Select select ->
-          new CompiledPlan(
-              planned,
-              query,
-              null,
-              IntStream.range(0, select.names().size())
-                  .mapToObj(i -> new ResultColumn(select.names().get(i), query.types().get(i)))
-                  .toList());
+          new CompiledPlan(planned, query, null, columns(select.names(), query.types()));
       case Planned.Change change ->
           new CompiledPlan(
               planned,
               query,
               change.namedKeys() == null ? null : Query.prepare(change.namedKeys()),
-              List.of());
+              columns(change.returning(), query.types()));
     };
+  }
+
+  /** The last few of a plan's columns, with their names. */
+  private static List<ResultColumn> columns(List<String> names, List<DataType> types) {
+    int first = types.size() - names.size();
+    return IntStream.range(0, names.size())
+        .mapToObj(i -> new ResultColumn(names.get(i), types.get(first + i)))
+        .toList();
   }
 
   public @Nullable PointRead pointRead() {

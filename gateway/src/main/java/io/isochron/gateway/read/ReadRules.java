@@ -28,6 +28,9 @@ public final class ReadRules {
 
   /** The table that has a name now. */
   public static Table latest(CatalogState state, TableName name) {
+    if (state.views().containsKey(name.toString()) || BuiltIns.find(name) != null) {
+      throw isView(name);
+    }
     return table(state, storedName(name), state.lastDelta());
   }
 
@@ -36,9 +39,12 @@ public final class ReadRules {
     if (name.schema() == null) {
       return name.name();
     }
-    throw SysView.find(name).isPresent()
-        ? SqlState.WRONG_OBJECT_TYPE.error("\"" + name + "\" is a view, which can only be queried")
-        : undefined(name.toString());
+    throw BuiltIns.find(name) != null ? isView(name) : undefined(name.toString());
+  }
+
+  private static IsochronException isView(TableName name) {
+    return SqlState.WRONG_OBJECT_TYPE.error(
+        "\"" + name + "\" is a view, which can only be queried");
   }
 
   static long oldestDelta(Table table) {

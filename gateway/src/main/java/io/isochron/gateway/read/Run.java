@@ -11,7 +11,6 @@ import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Settings;
-import io.isochron.sql.SessionFunction;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
@@ -84,12 +83,14 @@ public final class Run implements QueryContext {
 
   @Override
   public RowCursor systemView(String name, Map<Integer, Vector> wanted) {
-    return SysView.find(name).orElseThrow().rows(session, snapshot.state(), wanted);
+    return CatalogTable.find(name)
+        .map(table -> table.rows(calls::objects, settings))
+        .orElseGet(() -> SysView.find(name).orElseThrow().rows(session, snapshot.state(), wanted));
   }
 
   @Override
   public Vector call(Expr.SessionCall function, Rows arguments) {
-    return calls.answer(SessionFunction.of(function), arguments);
+    return calls.answer(function, arguments);
   }
 
   @Override

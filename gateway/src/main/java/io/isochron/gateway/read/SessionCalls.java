@@ -8,12 +8,15 @@ import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.run.Futures;
+import io.isochron.executor.plan.Expr;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Setting;
 import io.isochron.gateway.settings.Settings;
+import io.isochron.sql.CatalogFunction;
 import io.isochron.sql.SessionFunction;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that ask about the session or act on the cluster, for one statement. */
@@ -21,6 +24,7 @@ final class SessionCalls {
   private final SessionState session;
   private final Snapshot snapshot;
   private final @Nullable Long previousReadDelta;
+  private @Nullable CatalogObjects objects;
 
   SessionCalls(SessionState session, Snapshot snapshot) {
     this.session = session;
@@ -28,11 +32,24 @@ final class SessionCalls {
     previousReadDelta = session.lastReadDelta();
   }
 
-  Vector answer(SessionFunction function, Rows arguments) {
-    Vector values = function.type().newVector(arguments.count());
+  /** Made once, so that all of a statement sees the same. */
+  CatalogObjects objects() {
+    if (objects == null) {
+      objects = new CatalogObjects(snapshot.state());
+    }
+    return objects;
+  }
+
+  Vector answer(Expr.SessionCall call, Rows arguments) {
+    CatalogFunction ofCatalog = CatalogFunction.named(call.name()).orElse(null);
+    IntFunction<@Nullable Object> function =
+        ofCatalog == null
+            ? row -> answer(SessionFunction.of(call), arguments, row)
+            : row -> new CatalogCalls(session, this::objects).answer(ofCatalog, arguments, row);
+    Vector values = call.type().newVector(arguments.count());
     for (int row = 0; row < arguments.count(); row++) {
       boolean nullIn = arguments.width() > 0 && arguments.column(0).isNull(row);
-      Cells.append(values, nullIn ? null : answer(function, arguments, row));
+      Cells.append(values, nullIn ? null : function.apply(row));
     }
     return values;
   }

@@ -5,19 +5,22 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.View;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.sql.Tables;
+import io.isochron.sql.logical.Relation;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -114,12 +117,41 @@ public final class Snapshot implements Tables {
 
   @Override
   public Relation resolve(Reference reference) {
-    Optional<SysView> view = SysView.find(reference.name());
-    if (view.isPresent()) {
-      return view.get().relation();
+    Relation builtIn = BuiltIns.find(reference.name());
+    if (builtIn != null) {
+      return builtIn;
+    }
+    String name = ReadRules.storedName(reference.name());
+    var view = state().views().get(name);
+    // A view yields to a table that had its name at the delta that is read.
+    if (view != null
+        && (reference.isLatest()
+            ? state().table(name, delta()).isEmpty()
+            : !state().tableIds().containsKey(name))) {
+      return new View(name, view.query(), view.columns(), seenBy(view));
     }
     Span span = span(reference);
     return new Stored(span.table.id(), span.table.name(), span.table.schemaAt(span.last));
+  }
+
+  private Map<String, Relation> seenBy(io.isochron.catalog.state.View view) {
+    Map<String, Relation> seen = new HashMap<>();
+    view.tables()
+        .forEach(
+            (name, id) ->
+                seen.put(
+                    name,
+                    new Stored(
+                        id,
+                        name,
+                        requireNonNull(state().tables().get(id)).schemaAt(view.madeAt()))));
+    view.views()
+        .forEach(
+            (name, width) -> {
+              List<Column> columns = requireNonNull(state().views().get(name)).columns();
+              seen.put(name, new View(name, "", columns.stream().limit(width).toList(), Map.of()));
+            });
+    return seen;
   }
 
   Span span(Reference reference) {

@@ -21,9 +21,7 @@ import io.isochron.catalog.state.Tag;
 import io.isochron.coordinator.read.Progress;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
-import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.Vector;
-import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
@@ -32,7 +30,6 @@ import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.pgwire.ResultColumn;
 import io.isochron.sql.Tables;
-import io.isochron.sql.statement.TableName;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -40,7 +37,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,24 +98,8 @@ enum SysView {
   private final Tables.SystemView relation;
 
   SysView(String names, DataType... types) {
-    String[] name = names.split(" ", -1);
-    columns =
-        IntStream.range(0, types.length)
-            .mapToObj(i -> new ResultColumn(name[i], types[i]))
-            .toList();
-    relation =
-        new Tables.SystemView(
-            "sys." + name().toLowerCase(Locale.ROOT),
-            IntStream.range(0, types.length)
-                .mapToObj(
-                    i ->
-                        new Column(
-                            ColumnIds.of(i, types[i].holdsBytes()), name[i], types[i], false, null))
-                .toList());
-  }
-
-  static Optional<SysView> find(TableName name) {
-    return name.schema() == null ? Optional.empty() : find(name.toString());
+    relation = Tables.SystemView.of("sys." + name().toLowerCase(Locale.ROOT), names, types);
+    columns = Cells.columns(relation);
   }
 
   static Optional<SysView> find(String name) {

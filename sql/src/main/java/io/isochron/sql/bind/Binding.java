@@ -5,7 +5,6 @@ import io.isochron.core.schema.DataType;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Plan;
-import io.isochron.executor.plan.Types;
 import io.isochron.sql.Tables;
 import io.isochron.sql.logical.Nodes;
 import io.isochron.sql.logical.Relation;
@@ -37,7 +36,7 @@ public final class Binding {
     this.tables = tables;
     this.declared = new ArrayList<>();
     for (DataType type : declared) {
-      this.declared.add(type == null ? null : Types.unlimited(type.kind()));
+      this.declared.add(type == null ? null : type.unlimited());
     }
     inferred = new ArrayList<>(this.declared);
   }

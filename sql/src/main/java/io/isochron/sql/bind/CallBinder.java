@@ -6,6 +6,7 @@ import io.isochron.executor.function.Functions;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Types;
+import io.isochron.sql.CatalogFunction;
 import io.isochron.sql.SessionFunction;
 import io.isochron.sql.lex.TypeNames;
 import io.isochron.sql.syntax.Syntax;
@@ -58,6 +59,9 @@ final class CallBinder {
         && id.isStar()
         && id.names.size() == 1) {
       arguments = List.of();
+    }
+    if (name.equals(Syntax.ARRAY_OF_QUERY) && arguments.size() == 1) {
+      return new ArrayBinder(binder).ofQuery(arguments.getFirst());
     }
     if (over != null) {
       if (binder.windows == null) {
@@ -112,13 +116,32 @@ final class CallBinder {
       case "localtimestamp" -> Exprs.cast(scalar("now", arguments), DataType.TIMESTAMP);
       case "user", "session_user", "current_role" -> scalar("current_user", arguments);
       case "current_catalog" -> scalar("current_database", arguments);
-      case "generate_series", "changes" ->
+      case "current_schemas" -> schemas(arguments);
+      case ArrayBinder.EXPAND -> new ArrayBinder(binder).expanded(arguments);
+      case "generate_series", "changes", "unnest" ->
           throw SqlState.NOT_SUPPORTED.error("function " + name + " is supported only in FROM");
       default ->
           SessionFunction.named(name)
               .map(function -> session(function, arguments))
+              .or(
+                  () ->
+                      CatalogFunction.named(name)
+                          .map(
+                              it ->
+                                  ofGateway(
+                                      name, arguments, it.arguments(arguments.size()), it.type())))
               .orElseGet(() -> Functions.call(name, arguments));
     };
+  }
+
+  private static Expr schemas(List<Expr> withImplicit) {
+    if (withImplicit.size() != 1) {
+      return Functions.call("current_schemas", withImplicit);
+    }
+    Expr names =
+        Exprs.when(
+            withImplicit, List.of(Exprs.untyped("{pg_catalog,public}")), Exprs.untyped("{public}"));
+    return Exprs.cast(names, DataType.arrayOf(DataType.TEXT));
   }
 
   private static Expr session(SessionFunction function, List<Expr> given) {
@@ -126,7 +149,12 @@ final class CallBinder {
     if (function == SessionFunction.CURRENT_SETTING && arguments.size() == 1) {
       arguments.add(Expr.Literal.FALSE);
     }
-    List<DataType> types = function.arguments();
+    return ofGateway(function.sqlName(), arguments, function.arguments(), function.type());
+  }
+
+  private static Expr ofGateway(
+      String name, List<Expr> given, List<DataType> types, DataType result) {
+    List<Expr> arguments = new ArrayList<>(given);
     boolean fits = arguments.size() == types.size();
     for (int i = 0; fits && i < types.size(); i++) {
       Expr argument = arguments.get(i);
@@ -134,15 +162,16 @@ final class CallBinder {
       fits =
           argument instanceof Expr.Untyped
               || Types.convertsImplicitly(argument.type().kind(), types.get(i).kind())
-              || (function == SessionFunction.CANCEL_WRITE && Types.isText(argument.type().kind()));
+              || (name.equals(SessionFunction.CANCEL_WRITE.sqlName())
+                  && Types.isText(argument.type().kind()));
       arguments.set(i, Exprs.coerce(argument, types.get(i)));
     }
     if (!fits) {
       String shown =
           given.stream().map(it -> it.type().toString()).collect(Collectors.joining(", "));
       throw SqlState.UNDEFINED_FUNCTION.error(
-          "function " + function.sqlName() + "(" + shown + ") does not exist");
+          "function " + name + "(" + shown + ") does not exist");
     }
-    return new Expr.SessionCall(function.sqlName(), List.copyOf(arguments), function.type());
+    return new Expr.SessionCall(name, List.copyOf(arguments), result);
   }
 }

@@ -38,6 +38,10 @@ public final class Changes {
   private final Statement.Change change;
   private final Binding binding;
   private final Tables.Stored table;
+  private final ChangeText text;
+  private String alias;
+  private Planned.Conflict conflict = Planned.Conflict.REFUSE;
+  private List<String> returning = List.of();
 
   private Changes(Statement.Change change, Binding binding) {
     this.change = change;
@@ -47,6 +51,11 @@ public final class Changes {
       throw SqlState.WRONG_OBJECT_TYPE.error("cannot change view \"" + change.table() + '"');
     }
     table = stored;
+    alias = change.table().name();
+    text = ChangeText.of(change.source());
+    if (text.hasConflict() && change.verb() != Statement.Verb.INSERT) {
+      throw text.conflict().syntaxError();
+    }
   }
 
   public static Planned.Change plan(Statement.Change change, Binding binding) {
@@ -64,13 +73,15 @@ public final class Changes {
         table,
         columns,
         plan,
+        conflict,
+        returning,
         namedKeys,
         binding.reads(),
         binding.parameterTypes(),
         binding.resolved());
   }
 
-  private Column column(String name) {
+  private static Column column(Tables.Stored table, String name) {
     return table
         .schema()
         .column(name)
@@ -85,14 +96,14 @@ public final class Changes {
   private List<Column> readHead(Tokens tokens) {
     Statements.target(change.verb(), tokens);
     if (tokens.accept("as")) {
-      tokens.name();
+      alias = tokens.name();
     }
     if (!tokens.at("(") || !tokens.peek(1).isName() || tokens.at("(", "values", "(")) {
       return List.of();
     }
     List<String> names = tokens.enclosedList(tokens::name);
     TableStatements.requireDistinct(names);
-    return names.stream().map(this::column).toList();
+    return names.stream().map(name -> column(table, name)).toList();
   }
 
   /** The columns for rows of some width. Without a list, those left over take their defaults. */
@@ -110,7 +121,7 @@ public final class Changes {
   }
 
   private Planned.Change insert() {
-    Tokens tokens = change.source().tokens();
+    Tokens tokens = text.head();
     List<Column> named = readHead(tokens);
     List<Column> all = named.isEmpty() ? table.schema().columns() : named;
     List<List<Expr>> rows =
@@ -119,12 +130,15 @@ public final class Changes {
             : new PlainRows(tokens, all, binding).read();
     if (rows != null) {
       List<Column> columns = targets(named, rows.getFirst().size());
+      if (text.hasConflict() || text.hasReturning()) {
+        return inserting(columns, QueryBinder.values(binding.workspace(), rows));
+      }
       if (!binding.typesAreDeclared()) {
         rows.forEach(row -> row.forEach(binding::inferTypes));
       }
       return planned(columns, new Plan.Values(ExprTrees.types(rows.getFirst()), rows), null);
     }
-    tokens = change.source().tokens();
+    tokens = text.head();
     readHead(tokens);
     return insertQuery(new QueryBinder(binding, new Syntax(tokens)), named);
   }
@@ -139,12 +153,55 @@ public final class Changes {
           cells.stream()
               .map(row -> zip(row, columns, (cell, column) -> assign(binder, cell, column)))
               .toList();
-      return planned(columns, binding.plan(queries.values(rows)), null);
+      return inserting(columns, QueryBinder.values(queries.workspace, rows));
     }
     Relation query = queries.bind(source, Scope.EMPTY);
     List<Column> columns = targets(named, query.values().size());
     List<Expr> values = zip(query.values(), columns, Constants::assign);
-    return planned(columns, binding.plan(query.withValues(values)), null);
+    return inserting(columns, query.withValues(values));
+  }
+
+  /** ON CONFLICT and RETURNING see whole rows, so for them the plan fills in the defaults. */
+  private Planned.Change inserting(List<Column> named, Relation given) {
+    if (!text.hasConflict() && !text.hasReturning()) {
+      return planned(named, binding.plan(given), null);
+    }
+    List<Column> columns = table.schema().columns();
+    if (change.verb() == Statement.Verb.UPSERT && named.size() < columns.size()) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "RETURNING in an UPSERT of only some columns is not supported; use INSERT with ON CONFLICT");
+    }
+    List<Expr> whole =
+        columns.stream()
+            .map(
+                it ->
+                    named.contains(it)
+                        ? given.values().get(named.indexOf(it))
+                        : Constants.defaultOf(it))
+            .toList();
+    Relation rows = new Relation(given.node(), columns.stream().map(Column::name).toList(), whole);
+    if (text.hasConflict()) {
+      OnConflict clause = new OnConflict(text.conflict(), table);
+      conflict = clause.doesNothing() ? Planned.Conflict.SKIP : Planned.Conflict.UPDATE;
+      rows = conflict == Planned.Conflict.SKIP ? rows : clause.update(rows, alias, binding);
+    }
+    return planned(columns, plan(rows, columns), null);
+  }
+
+  /** The plan of some columns of whole rows, and then of the list of RETURNING. */
+  private Plan plan(Relation whole, List<Column> columns) {
+    Relation rows =
+        binding.workspace().materialize(whole, it -> text.hasReturning() || Nodes.hasSubquery(it));
+    List<Expr> values = new ArrayList<>();
+    columns.forEach(it -> values.add(rows.values().get(table.schema().columns().indexOf(it))));
+    if (text.hasReturning()) {
+      Relation list =
+          SelectBinder.returning(
+              new QueryBinder(binding, new Syntax(text.returning())), FromBinder.of(alias, rows));
+      returning = list.names();
+      values.addAll(list.values());
+    }
+    return binding.plan(rows.withValues(values));
   }
 
   private static <T> List<Expr> zip(
@@ -169,29 +226,36 @@ public final class Changes {
   /** The table's rows that pass a WHERE clause, and the scope in which they have names. */
   private record Target(Relation rows, Scope scope) {}
 
-  private Target target(
-      QueryBinder queries, @Nullable SqlIdentifier alias, @Nullable SqlNode where) {
+  private Target target(QueryBinder queries, @Nullable SqlIdentifier as, @Nullable SqlNode where) {
+    alias = as == null ? alias : as.getSimple();
     FromBinder.From from =
         new TableBinder(queries)
-            .stored(
-                alias == null ? change.table().name() : alias.getSimple(),
-                TableRef.current(table.id(), table.name(), table.schema()));
+            .stored(alias, TableRef.current(table.id(), table.name(), table.schema()));
     Scope scope = Scope.EMPTY.inner(from.ranges(), from.columns());
     List<Expr> conditions = new ExprBinder(queries, scope, "WHERE").conjuncts(where);
     return new Target(from.everything().withNode(Node.filter(from.node(), conditions)), scope);
   }
 
   private Planned.Change update() {
-    QueryBinder queries = new QueryBinder(binding, new Syntax(change.source().tokens()));
+    QueryBinder queries = new QueryBinder(binding, new Syntax(text.head()));
     SqlUpdate update = (SqlUpdate) queries.syntax.root();
     Target target = target(queries, update.getAlias(), update.getCondition());
     ExprBinder binder = new ExprBinder(queries, target.scope(), "UPDATE");
     List<Column> columns = table.schema().columns();
-    List<Expr> values = new ArrayList<>(target.rows().values());
+    List<Expr> values = assigned(update, target.rows().values(), table, binder);
+    return planned(columns, plan(target.rows().withValues(values), columns), null);
+  }
+
+  /** A row after the assignments of a SET. */
+  static List<Expr> assigned(
+      SqlUpdate update, List<Expr> before, Tables.Stored table, ExprBinder binder) {
+    QueryBinder queries = binder.queries;
+    List<Column> columns = table.schema().columns();
+    List<Expr> values = new ArrayList<>(before);
     Set<Column> assigned = new HashSet<>();
     for (int i = 0; i < update.getTargetColumnList().size(); i++) {
       SqlIdentifier name = (SqlIdentifier) update.getTargetColumnList().get(i);
-      Column column = column(String.join(".", name.names));
+      Column column = column(table, String.join(".", name.names));
       if (!assigned.add(column)) {
         throw queries.syntax.error(
             SqlState.SYNTAX_ERROR,
@@ -208,23 +272,19 @@ public final class Changes {
       }
       values.set(position, value);
     }
-    Relation rows =
-        queries.workspace.materialize(target.rows().withValues(values), Nodes::hasSubquery);
-    return planned(columns, binding.plan(rows), null);
+    return values;
   }
 
   private Planned.Change delete() {
-    QueryBinder queries = new QueryBinder(binding, new Syntax(change.source().tokens()));
+    QueryBinder queries = new QueryBinder(binding, new Syntax(text.head()));
     SqlDelete delete = (SqlDelete) queries.syntax.root();
     Relation rows = target(queries, delete.getAlias(), delete.getCondition()).rows();
     Schema schema = table.schema();
-    List<Expr> key =
-        schema.keyColumns().stream()
-            .map(it -> rows.values().get(schema.columns().indexOf(it)))
-            .toList();
-    Plan plan = binding.plan(rows.withValues(key));
+    Plan plan = plan(rows, schema.keyColumns());
     List<List<Expr>> named =
-        KeyValues.of(plan instanceof Plan.Project project ? project.input() : plan);
+        text.hasReturning()
+            ? null
+            : KeyValues.of(plan instanceof Plan.Project project ? project.input() : plan);
     return planned(schema.keyColumns(), plan, named == null ? null : KeyValues.plan(named, schema));
   }
 }

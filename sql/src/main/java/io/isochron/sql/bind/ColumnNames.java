@@ -3,6 +3,7 @@ package io.isochron.sql.bind;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.function.ArrayFunctions;
 import io.isochron.sql.syntax.Syntax;
 import java.util.Locale;
 import org.apache.calcite.sql.SqlCall;
@@ -24,9 +25,12 @@ final class ColumnNames {
     if (name != null) {
       return name;
     }
-    return item instanceof SqlCase
-        ? "case"
-        : ExprBinder.isCast(item) ? of(syntax.type(((SqlCall) item).operand(1))) : "?column?";
+    String objectId = ObjectIds.castOf(item, syntax);
+    return objectId != null
+        ? objectId
+        : item instanceof SqlCase
+            ? "case"
+            : ExprBinder.isCast(item) ? of(syntax.type(((SqlCall) item).operand(1))) : "?column?";
   }
 
   /** The name that an expression passes on through a cast or an ELSE. */
@@ -42,7 +46,10 @@ final class ColumnNames {
           Syntax.items(select).stream().findFirst().map(ColumnNames::own).orElse(null);
       case SqlOrderBy ending -> own(ending.query);
       case SqlWith with -> own(with.body);
-      case SqlCall call when call.getOperator() instanceof SqlFunction -> CallBinder.name(call);
+      case SqlCall call when call.getOperator() instanceof SqlFunction ->
+          CallBinder.name(call).replace(Syntax.ARRAY_OF_QUERY, "array");
+      case SqlCall call when call.getOperator().getName().equals(ArrayFunctions.SUBSCRIPT) ->
+          own(call.operand(0));
       case SqlCall call ->
           switch (call.getKind()) {
             case AS -> own(call.operand(1));
@@ -62,6 +69,7 @@ final class ColumnNames {
       case BIGINT -> "int8";
       case DECIMAL -> "numeric";
       case DOUBLE -> "float8";
+      case ARRAY -> of(type.element());
       default -> type.kind().name().toLowerCase(Locale.ROOT);
     };
   }

@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.DataType;
+import io.isochron.executor.function.ArrayFunctions;
 import io.isochron.executor.function.Functions;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Exprs;
+import io.isochron.executor.plan.Types;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.logical.Relation;
 import io.isochron.sql.logical.Workspace;
@@ -85,14 +88,15 @@ final class ExprBinder {
   private Expr finish(SqlNode node, Supplier<Expr> binder) {
     try {
       queries.workspace.spend(Workspace.EXPRESSION_STEPS);
-      Expr expr = Constants.foldOperands(queries.binding.nested(binder));
+      Expr expr = ArrayBinder.comparable(Constants.foldOperands(queries.binding.nested(binder)));
       return grouping == null ? expr : grouping.asKey(expr);
     } catch (IsochronException e) {
       throw syntax.locate(e, node);
     }
   }
 
-  private Expr value(SqlNode node) {
+  /** A node as it is, with nothing folded or matched with a group's keys. */
+  Expr value(SqlNode node) {
     Syntax.Slot slot = syntax.slot(node);
     if (slot != null && slot.type() == null) {
       return Constants.of(slot.token(), queries.binding);
@@ -105,7 +109,7 @@ final class ExprBinder {
               bindAll(choice.getWhenOperands()),
               bindAll(choice.getThenOperands()),
               bind(requireNonNull(choice.getElseOperand())));
-      case SqlCall call when call.isA(SqlKind.QUERY) -> scalar(call);
+      case SqlCall call when call.isA(SqlKind.QUERY) -> queries.workspace.scalar(column(call));
       case SqlCall call when CallBinder.isCall(call) -> new CallBinder(this).bind(call);
       case SqlCall call -> operator(call);
       default -> throw syntax.unsupported("this expression", node);
@@ -129,7 +133,13 @@ final class ExprBinder {
       case PLUS, MINUS, TIMES, DIVIDE, PLUS_PREFIX -> Functions.call(name, bindAll(operands));
       case OTHER ->
           switch (name) {
-            case "::" -> Exprs.cast(bind(operands.getFirst()), syntax.type(operands.getLast()));
+            case "::" -> cast(call);
+            case ArrayFunctions.SUBSCRIPT ->
+                ArrayFunctions.subscript(bind(operands.getFirst()), bind(operands.getLast()));
+            case "~~", "~~*", "!~~", "!~~*" -> {
+              Expr like = Functions.call(name.endsWith("*") ? "ilike" : "like", bindAll(operands));
+              yield name.startsWith("!") ? Exprs.not(like) : like;
+            }
             case "at time zone" -> Functions.call("timezone", bindAll(operands).reversed());
             case "is distinct from", "is not distinct from" -> new Predicates(this).bind(call);
             case "from" -> throw syntax.syntaxError(call);
@@ -137,6 +147,21 @@ final class ExprBinder {
           };
       default -> new Predicates(this).bind(call);
     };
+  }
+
+  private Expr cast(SqlCall call) {
+    DataType type = syntax.type(call.operand(1));
+    if (type.isArray()) {
+      return new ArrayBinder(this).cast(call);
+    }
+    Expr operand = bind(call.operand(0));
+    String objectId = ObjectIds.castOf(call, syntax);
+    if (objectId != null) {
+      return ObjectIds.cast(operand, objectId);
+    }
+    return Exprs.cast(
+        Types.isText(type.kind()) ? ObjectIds.shown(operand, call.operand(0), syntax) : operand,
+        type);
   }
 
   /** A sign is part of a number, so that the least INTEGER is one. */
@@ -162,11 +187,12 @@ final class ExprBinder {
     return operands;
   }
 
-  private Expr scalar(SqlNode query) {
+  /** A subquery that must have one column. */
+  Relation column(SqlNode query) {
     Relation relation = queries.bindTyped(query, scope);
     if (relation.values().size() != 1) {
       throw SqlState.SYNTAX_ERROR.error("subquery must return only one column");
     }
-    return queries.workspace.scalar(relation);
+    return relation;
   }
 }

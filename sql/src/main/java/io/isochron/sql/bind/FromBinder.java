@@ -5,7 +5,6 @@ import io.isochron.core.error.SqlState;
 import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Exprs;
-import io.isochron.executor.plan.Plan;
 import io.isochron.executor.plan.Plan.JoinKind;
 import io.isochron.sql.bind.Scope.Field;
 import io.isochron.sql.bind.Scope.Range;
@@ -92,10 +91,7 @@ final class FromBinder {
     Range range = from.ranges().getFirst();
     List<String> names = from.everything().names();
     // A function that gives one column lends it its alias.
-    boolean series =
-        from.node() instanceof Node.Leaf leaf
-            && leaf.plan() instanceof Plan.Series
-            && parts.getFirst().getKind() == SqlKind.COLLECTION_TABLE;
+    boolean series = names.size() == 1 && parts.getFirst().getKind() == SqlKind.COLLECTION_TABLE;
     names = queries.rename(series ? List.of(alias) : names, parts.subList(2, parts.size()));
     List<Field> columns = fields(names, from.columns().stream().map(Field::column).toList());
     return From.of(from.node(), new Range(alias, columns, range.hidden(), range.key()));
@@ -177,7 +173,7 @@ final class FromBinder {
     return join(kind, left, right, new ExprBinder(queries, scope, "JOIN/ON").conjuncts(condition));
   }
 
-  private From join(JoinKind kind, From left, From right, List<Expr> conditions) {
+  From join(JoinKind kind, From left, From right, List<Expr> conditions) {
     List<Range> ranges = new ArrayList<>(left.ranges());
     for (Range range : right.ranges()) {
       String name = range.name();

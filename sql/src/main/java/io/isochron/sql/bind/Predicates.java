@@ -2,6 +2,7 @@ package io.isochron.sql.bind;
 
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.function.ArrayFunctions;
 import io.isochron.executor.function.Functions;
 import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
@@ -87,7 +88,7 @@ final class Predicates {
       case IS_FALSE -> truth(call, Comparison.NOT_DISTINCT, Expr.Literal.FALSE);
       case IS_NOT_FALSE -> truth(call, Comparison.DISTINCT, Expr.Literal.FALSE);
       case EXISTS -> workspace.exists(binder.queries.bind(call.operand(0), binder.scope).node());
-      case SOME, ALL -> throw syntax.unsupported("ANY or ALL over an array", call);
+      case SOME, ALL -> overArray(call);
       case ROW -> throw syntax.unsupported("a row outside a comparison", call);
       default -> throw syntax.unsupported("this expression", call);
     };
@@ -99,6 +100,26 @@ final class Predicates {
     return test.negated
         ? Exprs.and(List.of(Exprs.not(test.someTrue()), Exprs.not(test.someUnknown())))
         : test.someTrue();
+  }
+
+  private Expr overArray(SqlCall call) {
+    SqlNodeList enclosed = call.operand(1);
+    if (enclosed.size() != 1) {
+      throw syntax.syntaxError(enclosed.getLast());
+    }
+    Expr any =
+        ArrayFunctions.any(
+            comparisonForAny(call),
+            binder.bind(call.operand(0)),
+            new ArrayBinder(binder).operand(enclosed.getFirst()));
+    return call.getKind() == SqlKind.ALL ? Exprs.not(any) : any;
+  }
+
+  /** ALL holds if the opposite comparison does not hold for ANY. */
+  private static Comparison comparisonForAny(SqlCall call) {
+    SqlKind kind =
+        call.getOperator() instanceof SqlQuantifyOperator it ? it.comparisonKind : SqlKind.EQUALS;
+    return comparison(call.getKind() == SqlKind.ALL ? kind.negateNullSafe() : kind);
   }
 
   private List<Expr> values(SqlCall call, int operand) {
@@ -206,13 +227,7 @@ final class Predicates {
                 + (left.size() < query.values().size() ? "many" : "few")
                 + " columns");
       }
-      SqlKind kind =
-          call.getOperator() instanceof SqlQuantifyOperator it ? it.comparisonKind : SqlKind.EQUALS;
-      test =
-          compare(
-              comparison(call.getKind() == SqlKind.ALL ? kind.negateNullSafe() : kind),
-              left,
-              query.values());
+      test = compare(comparisonForAny(call), left, query.values());
     }
 
     Expr someTrue() {

@@ -6,6 +6,7 @@ import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Plan;
+import io.isochron.sql.Tables;
 import io.isochron.sql.logical.Node;
 import io.isochron.sql.logical.Relation;
 import io.isochron.sql.logical.Workspace;
@@ -51,7 +52,15 @@ final class QueryBinder {
   final Workspace workspace;
   final Syntax syntax;
 
+  /** In a view's query, {@link Tables.View#seen}. */
+  final Map<String, Tables.Relation> seen;
+
   QueryBinder(Binding binding, Syntax syntax) {
+    this(binding, syntax, Map.of());
+  }
+
+  QueryBinder(Binding binding, Syntax syntax, Map<String, Tables.Relation> seen) {
+    this.seen = seen;
     this.binding = binding;
     this.syntax = syntax;
     workspace = binding.workspace();
@@ -100,7 +109,7 @@ final class QueryBinder {
   private Relation unordered(SqlNode query, Scope outer) {
     return switch (query.getKind()) {
       case UNION, INTERSECT, EXCEPT -> combine((SqlCall) query, outer);
-      case VALUES -> values(rows((SqlCall) query, outer));
+      case VALUES -> values(workspace, rows((SqlCall) query, outer));
       case EXPLICIT_TABLE -> {
         FromBinder.From from = new FromBinder(this, outer).bind(((SqlCall) query).operand(0));
         yield from.everything();
@@ -117,7 +126,7 @@ final class QueryBinder {
     Expr value =
         inner == null
             ? new ExprBinder(this, outer, clause).bind(count)
-            : new ExprBinder(new QueryBinder(binding, inner), outer, clause)
+            : new ExprBinder(new QueryBinder(binding, inner, seen), outer, clause)
                 .bind(((SqlSelect) inner.root()).getSelectList().getFirst());
     return Constants.fold(Exprs.assign(value, DataType.BIGINT, "argument of " + clause));
   }
@@ -210,9 +219,9 @@ final class QueryBinder {
   }
 
   /** A relation of rows whose values have the same types in each. */
-  Relation values(List<List<Expr>> rows) {
+  static Relation values(Workspace workspace, List<List<Expr>> rows) {
     List<DataType> types = ExprTrees.types(rows.getFirst());
-    List<Expr.Input> columns = newColumns(types);
+    List<Expr.Input> columns = types.stream().map(workspace::newColumn).toList();
     return new Relation(
         new Node.Leaf(new Plan.Values(types, rows), columns),
         IntStream.rangeClosed(1, types.size()).mapToObj(i -> "column" + i).toList(),

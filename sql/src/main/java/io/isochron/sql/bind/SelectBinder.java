@@ -23,6 +23,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -44,13 +45,38 @@ final class SelectBinder {
   private final List<Item> items = new ArrayList<>();
 
   SelectBinder(QueryBinder queries, SqlSelect select, Scope outer) {
+    this(
+        queries,
+        select,
+        outer,
+        select.getFrom() == null
+            ? From.NOTHING
+            : new FromBinder(queries, outer).bind(select.getFrom()));
+  }
+
+  private SelectBinder(QueryBinder queries, SqlSelect select, Scope outer, From named) {
     this.queries = queries;
     this.select = select;
     syntax = queries.syntax;
-    SqlNode clause = select.getFrom();
-    from = clause == null ? From.NOTHING : new FromBinder(queries, outer).bind(clause);
+    from = ArrayBinder.expand(named, Syntax.items(select), queries, outer);
     scope = outer.inner(from.ranges(), from.columns());
     Syntax.items(select).forEach(this::addItems);
+  }
+
+  /** The list of a RETURNING, which was parsed as a SELECT, over the rows that are written. */
+  static Relation returning(QueryBinder queries, From rows) {
+    if (!(queries.syntax.root() instanceof SqlSelect select)
+        || select.isDistinct()
+        || Stream.of(select.getFrom(), select.getWhere(), select.getGroup(), select.getHaving())
+            .anyMatch(Objects::nonNull)) {
+      throw queries.syntax.syntaxError(queries.syntax.root());
+    }
+    SelectBinder list = new SelectBinder(queries, select, Scope.EMPTY, rows);
+    ExprBinder binder = new ExprBinder(queries, list.scope, "RETURNING");
+    return new Relation(
+        rows.node(),
+        list.items.stream().map(Item::name).toList(),
+        list.items.stream().map(it -> Constants.typed(it.binder().apply(binder))).toList());
   }
 
   Relation bind(SqlNodeList order) {
@@ -102,7 +128,10 @@ final class SelectBinder {
       }
     } else {
       SqlNode value = item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item;
-      items.add(new Item(ColumnNames.of(item, syntax), binder -> binder.bind(value)));
+      items.add(
+          new Item(
+              ColumnNames.of(item, syntax),
+              binder -> ObjectIds.shown(binder.bind(value), value, syntax)));
     }
   }
 

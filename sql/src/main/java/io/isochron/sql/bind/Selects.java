@@ -12,6 +12,7 @@ import io.isochron.executor.plan.Types;
 import io.isochron.sql.Planned;
 import io.isochron.sql.PointRead;
 import io.isochron.sql.SessionFunction;
+import io.isochron.sql.Tables;
 import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.logical.Relation;
 import io.isochron.sql.syntax.Syntax;
@@ -27,8 +28,14 @@ public final class Selects {
     Syntax syntax = new Syntax(tokens);
     Relation query = new QueryBinder(binding, syntax).bindTyped(syntax.root(), Scope.EMPTY);
     Plan plan = binding.plan(query);
+    // A point read checks only its table, and so would miss a change to a view.
+    boolean viaView = binding.resolved().values().stream().anyMatch(Tables.View.class::isInstance);
     return new Planned.Select(
-        plan, query.names(), pointRead(plan), binding.parameterTypes(), binding.resolved());
+        plan,
+        query.names(),
+        viaView ? null : pointRead(plan),
+        binding.parameterTypes(),
+        binding.resolved());
   }
 
   private static @Nullable PointRead pointRead(Plan plan) {
@@ -96,7 +103,7 @@ public final class Selects {
 
   private static PointRead.@Nullable Output output(Expr column, Plan.TableScan scan) {
     if (column instanceof Expr.SessionCall call) {
-      return SessionFunction.of(call) == SessionFunction.READ_DELTA
+      return call.name().equals(SessionFunction.READ_DELTA.sqlName())
           ? PointRead.Delta.READ_DELTA
           : null;
     }

@@ -72,6 +72,14 @@ final class TableBinder {
     if (function.equals("generate_series") && arguments.size() >= 2 && arguments.size() <= 3) {
       return series(new ExprBinder(queries, outer, "functions in FROM").bindAll(arguments), source);
     }
+    if (function.equals("unnest") && !arguments.isEmpty()) {
+      Relation rows =
+          new ArrayBinder(new ExprBinder(queries, outer, "functions in FROM")).unnest(arguments);
+      return FromBinder.of(function, queries.workspace.materialize(rows));
+    }
+    if (function.equals("pg_get_keywords") && arguments.isEmpty()) {
+      return table(new TableName("pg_catalog", function), Period.CURRENT, List.of());
+    }
     throw syntax.unsupported("function " + function + " with these arguments in FROM", source);
   }
 
@@ -99,18 +107,31 @@ final class TableBinder {
         ExprTrees.map(
             binder.bindAll(arguments),
             it -> Constants.fold(Exprs.assign(it, type, "argument of FOR SYSTEM_TIME")));
-    return switch (queries.binding.resolve(new Tables.Reference(name, period, operands))) {
-      case Tables.Stored table ->
-          stored(
-              name.name(), new TableRef(table.id(), table.name(), table.schema(), period, values));
-      case Tables.SystemView view when period == Period.CURRENT -> {
-        List<DataType> types = view.columns().stream().map(Column::type).toList();
-        List<String> names = view.columns().stream().map(Column::name).toList();
-        yield leaf(name.name(), new Plan.SystemView(view.name(), types), names);
-      }
-      case Tables.SystemView _ ->
-          throw SqlState.NOT_SUPPORTED.error("view " + name + " has no history");
-    };
+    Tables.Reference reference = new Tables.Reference(name, period, operands);
+    Tables.Relation relation = queries.binding.resolve(reference);
+    From from =
+        switch (relation) {
+          case Tables.Stored table ->
+              stored(
+                  name.name(),
+                  new TableRef(table.id(), table.name(), table.schema(), period, values));
+          case Tables.SystemView view when period == Period.CURRENT -> {
+            List<DataType> types = view.columns().stream().map(Column::type).toList();
+            List<String> names = view.columns().stream().map(Column::name).toList();
+            yield leaf(name.name(), new Plan.SystemView(view.name(), types), names);
+          }
+          case Tables.View view when period == Period.CURRENT ->
+              FromBinder.of(
+                  name.name(), queries.workspace.materialize(Views.bind(view, queries.binding)));
+          case Tables.SystemView _, Tables.View _ ->
+              throw SqlState.NOT_SUPPORTED.error(
+                  "view "
+                      + name
+                      + " has no history of its own; SET delta reads a view's tables at an older one");
+        };
+    return reference.isLatest()
+        ? Views.asSeen(from, relation, queries.seen.get(name.toString()))
+        : from;
   }
 
   /** Columns are resolved at this delta, so it must be known without running anything. */

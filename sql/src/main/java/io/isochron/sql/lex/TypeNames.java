@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the name of a type, in any of PostgreSQL's spellings. */
 public final class TypeNames {
+  /** The types that only a cast can name, whose values stand for things in the catalog. */
+  public static final Set<String> OBJECT_IDS = Keywords.of("regclass regnamespace regproc regtype");
+
   private static final int MAX_VARCHAR = 10_485_760;
 
   private static final Map<String, DataType> PLAIN = new HashMap<>();
@@ -70,8 +73,11 @@ public final class TypeNames {
     if (type.equals(DataType.TIMESTAMP) && !tokens.accept("without", "time", "zone")) {
       type = tokens.accept("with", "time", "zone") ? DataType.TIMESTAMPTZ : type;
     }
-    if (tokens.at("[") || tokens.at("array")) {
-      throw tokens.unsupported("an array type");
+    if (tokens.accept("[", "]") || tokens.accept("array")) {
+      if (type.precision() != 0 || tokens.at("[")) {
+        throw tokens.unsupported("an array type with a size or with several dimensions");
+      }
+      return DataType.arrayOf(type);
     }
     return type;
   }

@@ -65,6 +65,12 @@ public sealed interface Statement {
   record AlterTable(TableName table, boolean ifExists, Alteration alteration)
       implements Statement {}
 
+  /** CREATE VIEW. The columns name the query's first few. */
+  record CreateView(TableName view, boolean replace, List<String> columns, Query query)
+      implements Statement {}
+
+  record DropView(List<TableName> views, boolean ifExists, boolean cascade) implements Statement {}
+
   record LockTables(List<TableName> tables) implements Statement {}
 
   /** CHECK TABLE, at the session's delta if none is named. */

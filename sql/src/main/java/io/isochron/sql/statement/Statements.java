@@ -94,6 +94,9 @@ public final class Statements {
     if (statement == null) {
       statement = UserStatements.read(tokens);
     }
+    if (statement == null) {
+      statement = ViewStatements.read(tokens, this::query);
+    }
     if (statement != null) {
       return statement;
     }

@@ -83,6 +83,15 @@ public final class TableStatements {
     return tokens.accept("revert") ? new Statement.Revert(delta("delta")) : null;
   }
 
+  /** Reads the name of a table or a view that is being made. */
+  static TableName newName(Tokens tokens) {
+    TableName name = Statements.tableName(tokens);
+    if (name.schema() == null && name.name().startsWith("pg_")) {
+      throw SqlState.DUPLICATE_TABLE.error("names that begin with pg_ are the system's");
+    }
+    return name;
+  }
+
   private TableName table() {
     tokens.accept("only");
     return Statements.tableName(tokens);
@@ -121,7 +130,7 @@ public final class TableStatements {
 
   private Statement create() {
     boolean ifNotExists = tokens.accept("if", "not", "exists");
-    TableName table = table();
+    TableName table = newName(tokens);
     if (tokens.at("as")) {
       throw tokens.unsupported("CREATE TABLE AS");
     }
@@ -191,6 +200,9 @@ public final class TableStatements {
           type.equals(DataType.NUMERIC)
               ? "a numeric column without a precision"
               : "an interval column");
+    }
+    if (type.isArray()) {
+      throw tokens.unsupported("an array column");
     }
     boolean notNull = false;
     String defaultValue = null;

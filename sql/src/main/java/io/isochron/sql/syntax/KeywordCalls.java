@@ -4,7 +4,6 @@ import io.isochron.sql.lex.Keywords;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Token.Kind;
 import io.isochron.sql.lex.Tokens;
-import io.isochron.sql.lex.TypeNames;
 import java.util.Set;
 
 /** Writes CAST, EXTRACT, TRIM and the other calls that have syntax of their own as plain ones. */
@@ -15,6 +14,8 @@ final class KeywordCalls {
           current_catalog current_date current_role current_schema current_timestamp current_user
           localtimestamp session_user user\
           """);
+
+  private static final Set<String> SET_RETURNING = Keywords.of("generate_series unnest");
 
   private final Tokens tokens;
   private final QueryText out;
@@ -30,6 +31,28 @@ final class KeywordCalls {
       out.name(tokens.next());
       out.write(token, "(");
       out.write(token, ")");
+      return true;
+    }
+    int schema = tokens.at("pg_catalog", ".") ? 2 : 0;
+    if (out.awaitsTable()
+        && tokens.peek(schema).isAny(SET_RETURNING)
+        && tokens.peek(schema + 1).is("(")) {
+      // Without TABLE, Calcite takes arguments that begin with a name for a list of columns.
+      tokens.accept("pg_catalog", ".");
+      out.write(token, "table (");
+      out.name(tokens.next());
+      out.open(QueryText.DOUBLED);
+      return true;
+    }
+    if (tokens.at("array", "[")) {
+      out.name(tokens.next());
+      out.openBracket();
+      return true;
+    }
+    if (tokens.at("array", "(")) {
+      out.name(new Token(Kind.WORD, Syntax.ARRAY_OF_QUERY, tokens.next().start(), token.end()));
+      out.write(token, "(");
+      out.open(QueryText.DOUBLED);
       return true;
     }
     if (!tokens.peek(1).is("(")) {
@@ -65,7 +88,7 @@ final class KeywordCalls {
     switch (opener + " " + token.text()) {
       case "cast as" -> {
         out.write(tokens.next(), ")");
-        out.castTo(token, TypeNames.read(tokens));
+        out.readCast(token);
         if (!tokens.at(")")) {
           throw tokens.syntaxError();
         }

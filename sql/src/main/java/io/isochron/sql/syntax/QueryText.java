@@ -2,6 +2,7 @@ package io.isochron.sql.syntax;
 
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.function.ArrayFunctions;
 import io.isochron.sql.lex.Keywords;
 import io.isochron.sql.lex.Lexer;
 import io.isochron.sql.lex.Token;
@@ -29,6 +30,9 @@ final class QueryText {
   /** Calcite takes time with the square of the length of an expression. */
   static final int MAX_EXPRESSION_TOKENS = 20_000;
 
+  /** The opener of a parenthesis that was written as two. */
+  static final String DOUBLED = "((";
+
   private static final Set<String> KEYWORDS =
       Keywords.of(
           """
@@ -38,12 +42,14 @@ final class QueryText {
           with\
           """);
   private static final Set<String> SIGNS = Keywords.of("( ) , . + - * / = < > <= >= <>");
-  private static final Set<String> OPERATORS = Keywords.of("% ^ || & | # << >> ~ ~* !~ !~*");
+  private static final Set<String> OPERATORS =
+      Keywords.of("% ^ || & | # << >> ~ ~* !~ !~* ~~ ~~* !~~ !~~*");
   private static final Set<String> VALUES = Keywords.of("null true false default");
   private static final Set<String> FRAME_WORDS =
       Keywords.of("rows range unbounded preceding following current row");
   private static final Set<String> FRAME_STARTS = Keywords.of("between unbounded current");
 
+  private static final Set<String> AFTER_FROM = Keywords.of("where group having window");
   private static final Set<String> AFTER_COUNT =
       Keywords.of(
           """
@@ -60,6 +66,8 @@ final class QueryText {
     boolean inWindowClause;
     boolean inFrame;
     boolean pastKeyword;
+    boolean inSelectList;
+    boolean inFrom;
 
     Level(String opener) {
       this.opener = opener;
@@ -157,20 +165,34 @@ final class QueryText {
 
   private void symbol(Token token) {
     if (tokens.accept("::")) {
-      castTo(token, TypeNames.read(tokens));
+      readCast(token);
+    } else if (token.is("[") && followsOperand()) {
+      operator(token, ArrayFunctions.SUBSCRIPT);
+      openBracket();
+    } else if (token.is("]") && close().opener.equals("[")) {
+      write(tokens.next(), ")");
+    } else if (last.equals(")") && (tokens.at(".", "x") || tokens.at(".", "n"))) {
+      // The two fields of what _pg_expandarray gives, which is an array here.
+      operator(tokens.next(), ArrayFunctions.SUBSCRIPT);
+      value(new Token(Kind.NUMBER, tokens.next().is("x") ? "1" : "2", token.start(), token.end()));
     } else if (token.isAny(OPERATORS) && followsOperand()) {
       operator(tokens.next(), token.text());
     } else if (token.is("(")) {
       boolean window = last.equals("as") && levels.element().inWindowClause;
       open(window ? "over" : last.equals("name") ? "call" : last);
     } else if (token.isAny(SIGNS)) {
-      boolean endsItem = token.is(")") && close().opener.equals(Syntax.DISTINCT_ON);
-      keyword();
-      if (endsItem) {
-        write(token, ",");
+      String closed = token.is(")") ? close().opener : "";
+      if (closed.equals("[")) {
+        throw tokens.syntaxError();
       }
-    } else if (token.is("[") || Lexer.isOperator(token)) {
-      throw tokens.unsupported(token.is("[") ? "an array" : "operator " + token.text());
+      keyword();
+      if (closed.equals(Syntax.DISTINCT_ON) || closed.equals(DOUBLED)) {
+        write(token, closed.equals(Syntax.DISTINCT_ON) ? "," : ")");
+      }
+    } else if (token.is(":") && level().opener.equals("[")) {
+      throw tokens.unsupported("a slice of an array");
+    } else if (Lexer.isOperator(token)) {
+      throw tokens.unsupported("operator " + token.text());
     } else {
       throw tokens.syntaxError();
     }
@@ -183,6 +205,11 @@ final class QueryText {
   void open(String opener) {
     levels.push(new Level(opener));
     keyword();
+  }
+
+  void openBracket() {
+    levels.push(new Level("["));
+    write(tokens.next(), "(");
   }
 
   private Level close() {
@@ -210,12 +237,31 @@ final class QueryText {
         close();
       }
       levels.element().inWindowClause |= token.is("window");
+      supplyFrom(token);
       keyword();
     } else if (token.isName()) {
       name(tokens.next());
     } else {
       throw tokens.syntaxError();
     }
+  }
+
+  /** Calcite takes these clauses only after a FROM, so where there is none, one row stands in. */
+  private void supplyFrom(Token keyword) {
+    Level level = levels.element();
+    boolean needsFrom = keyword.isAny(AFTER_FROM);
+    if (level.inSelectList && needsFrom) {
+      write(keyword, "from (select null)");
+    }
+    level.inFrom =
+        keyword.is("from")
+            || level.inFrom && !needsFrom && !keyword.is("select") && !keyword.is("order");
+    level.inSelectList =
+        keyword.is("select") || level.inSelectList && !needsFrom && !keyword.is("from");
+  }
+
+  boolean awaitsTable() {
+    return level().inFrom && Set.of("from", "join", ",").contains(last);
   }
 
   private boolean atMaterialized() {
@@ -342,7 +388,17 @@ final class QueryText {
     return levels.element();
   }
 
-  void castTo(Token token, DataType type) {
+  /** Reads the type of a cast. */
+  void readCast(Token cast) {
+    tokens.accept("pg_catalog", ".");
+    if (tokens.peek().isAny(TypeNames.OBJECT_IDS)) {
+      castTo(tokens.next(), DataType.BIGINT);
+    } else {
+      castTo(cast, TypeNames.read(tokens));
+    }
+  }
+
+  private void castTo(Token token, DataType type) {
     operator(token, "::");
     slots.add(new Syntax.Slot(token, type));
     write(token, "?");

@@ -40,6 +40,11 @@ public final class Syntax {
   /** Calcite lacks DISTINCT ON, so it comes as a call of this name before the select list. */
   static final String DISTINCT_ON = "distinct on";
 
+  /**
+   * {@code ARRAY(query)} comes as a call of this name, and {@code ARRAY[...]} as one of "array".
+   */
+  public static final String ARRAY_OF_QUERY = "array of query";
+
   private static final SqlParser.Config CONFIG =
       SqlParser.config()
           .withQuoting(Quoting.DOUBLE_QUOTE)

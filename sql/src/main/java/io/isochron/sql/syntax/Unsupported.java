@@ -25,7 +25,7 @@ final class Unsupported {
     Token next = tokens.peek(1);
     boolean afterParenthesis = last.equals("(") || last.equals(")");
     return switch (word) {
-      case "array", "lateral", "overlaps", "returning", "tablesample", "variadic" -> upper(word);
+      case "lateral", "overlaps", "tablesample", "variadic" -> upper(word);
       case "current_time", "localtime" -> "type time";
       case "(" -> when(last.equals("set"), "SET with a list of columns");
       case "from" ->
@@ -40,7 +40,7 @@ final class Unsupported {
       case "into" -> "SELECT INTO";
 
       case "recursive" -> when(last.equals("with"), "WITH RECURSIVE");
-      case "on" -> when(next.is("conflict"), "ON CONFLICT, which UPSERT replaces,");
+
       case "for" -> when(next.isAny(Keywords.of("update share no key")), "locking rows");
       case "with" -> when(next.is("ties") || next.is("ordinality"), "WITH " + upper(next.text()));
       case "within" -> when(next.is("group"), "WITHIN GROUP");

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Finds programs, installing them from conda-forge if the machine has none, and runs them. */
 public final class Tools {
@@ -19,17 +20,24 @@ public final class Tools {
    */
   public static synchronized Path find(String program, String condaPackage, Path... others)
       throws IOException {
-    Path tools = checkout().resolve(".tools").resolve(condaPackage);
     List<Path> folders = new ArrayList<>();
     for (String entry : System.getenv().getOrDefault("PATH", "").split(File.pathSeparator, -1)) {
       folders.add(Path.of(entry));
     }
     folders.addAll(List.of(others));
-    folders.add(tools.resolve("bin"));
     for (Path folder : folders) {
       if (Files.isExecutable(folder.resolve(program))) {
         return folder.resolve(program).toRealPath();
       }
+    }
+    return install(program, condaPackage);
+  }
+
+  /** A program from its package under {@code .tools}, whatever else of that name there is. */
+  public static synchronized Path install(String program, String condaPackage) throws IOException {
+    Path tools = checkout().resolve(".tools").resolve(condaPackage);
+    if (Files.isExecutable(tools.resolve("bin").resolve(program))) {
+      return tools.resolve("bin").resolve(program).toRealPath();
     }
     try {
       run(
@@ -62,10 +70,18 @@ public final class Tools {
 
   /** Runs a command to its end and returns its output, or throws with that if it fails. */
   public static String run(Path folder, List<String> command) throws IOException {
+    return run(folder, command, Map.of());
+  }
+
+  /** As {@link #run(Path, List)}, with some more environment variables. */
+  public static String run(Path folder, List<String> command, Map<String, String> variables)
+      throws IOException {
     Path log = Files.createTempFile("isochron-tool", ".log");
     try {
+      ProcessBuilder builder = new ProcessBuilder(command);
+      builder.environment().putAll(variables);
       Process process =
-          new ProcessBuilder(command)
+          builder
               .directory(folder.toFile())
               .redirectErrorStream(true)
               .redirectOutput(log.toFile())

@@ -1,0 +1,126 @@
+package io.isochron.catalog.machine;
+
+import io.isochron.catalog.ColumnChange;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.View;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Views, and what they forbid. They take no delta and no lock. */
+final class Views {
+  private static final int MAX_BYTES = 16 << 20;
+
+  /** Roughly what a view, or a name in it, takes beyond the text of its query. */
+  private static final int NAME_BYTES = 100;
+
+  private Views() {}
+
+  static void create(Draft draft, Command.CreateView create) {
+    View view = create.view();
+    View old = draft.views.get(view.name());
+    if (draft.before.table(view.name(), draft.before.lastDelta()).isPresent()
+        || old != null && !create.replace()) {
+      throw taken(view.name());
+    }
+    if (view.views().containsKey(view.name())) {
+      throw SqlState.INVALID_TABLE_DEFINITION.error(
+          "view \"%s\" would read itself".formatted(view.name()));
+    }
+    if (old != null
+        && !view.columns().stream().limit(old.columns().size()).toList().equals(old.columns())) {
+      throw SqlState.INVALID_TABLE_DEFINITION.error(
+          "a view's columns must keep their names, types and order, and can only be added to; drop \"%s\" first"
+              .formatted(view.name()));
+    }
+    boolean overtaken =
+        !draft.views.keySet().containsAll(view.views().keySet())
+            || view.tables().values().stream()
+                .map(draft::livingTable)
+                .anyMatch(table -> table.schemas().getLast().since() > view.madeAt());
+    if (overtaken) {
+      throw SqlState.ROLLED_BACK.error("what the view reads has changed meanwhile; try again");
+    }
+    int id =
+        old != null
+            ? old.id()
+            : 1 + draft.views.values().stream().mapToInt(View::id).max().orElse(0);
+    draft.views =
+        draft.views.plus(
+            view.name(),
+            new View(
+                id,
+                view.name(),
+                view.query(),
+                view.columns(),
+                view.madeAt(),
+                view.tables(),
+                view.views()));
+    if (draft.views.values().stream().mapToLong(Views::bytes).sum() > MAX_BYTES) {
+      throw SqlState.LIMIT_EXCEEDED.error(
+          "all views together can take at most %d MB; drop some first".formatted(MAX_BYTES >> 20));
+    }
+  }
+
+  private static long bytes(View view) {
+    long names = 1L + view.columns().size() + view.tables().size() + view.views().size();
+    return view.query().length() + NAME_BYTES * names;
+  }
+
+  static void drop(Draft draft, Command.DropViews drop) {
+    Set<String> gone = new TreeSet<>(drop.names());
+    for (int before = 0; before < gone.size(); ) {
+      before = gone.size();
+      for (View view : draft.views.values()) {
+        Optional<String> read =
+            view.views().keySet().stream().filter(gone::contains).sorted().findFirst();
+        if (read.isPresent() && gone.add(view.name()) && !drop.cascade()) {
+          throw dependedOn("view \"" + read.get() + '"', view);
+        }
+      }
+    }
+    draft.views = draft.views.minusAll(gone);
+  }
+
+  /** Refuses a command on a table that would clash with a view or break one. */
+  static void requireUnharmed(Draft draft, Command command) {
+    if (command instanceof Command.CreateTable create && draft.views.containsKey(create.name())) {
+      throw taken(create.name());
+    }
+    if (command instanceof Command.DropTable drop) {
+      for (View view : readers(draft, drop.table())) {
+        throw dependedOn("table \"" + draft.table(drop.table()).name() + '"', view);
+      }
+    }
+    if (command instanceof Command.ChangeColumns change
+        && change.change() instanceof ColumnChange.Drop(String name)) {
+      for (View view : readers(draft, change.table())) {
+        Table table = draft.table(change.table());
+        int id = table.column(name).id();
+        if (table.schemaAt(view.madeAt()).columns().stream().anyMatch(it -> it.id() == id)) {
+          throw dependedOn("column \"" + name + '"', view);
+        }
+      }
+    }
+  }
+
+  private static List<View> readers(Draft draft, int table) {
+    return draft.views.values().stream()
+        .filter(view -> view.tables().containsValue(table))
+        .toList();
+  }
+
+  private static IsochronException taken(String name) {
+    return SqlState.DUPLICATE_TABLE.error("relation \"%s\" already exists".formatted(name));
+  }
+
+  private static IsochronException dependedOn(String what, View view) {
+    return SqlState.DEPENDED_ON.error(
+        "cannot drop %s because view \"%s\" depends on it; drop that view first"
+            .formatted(what, view.name()));
+  }
+}

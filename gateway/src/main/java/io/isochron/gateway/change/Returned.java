@@ -1,0 +1,55 @@
+package io.isochron.gateway.change;
+
+import io.isochron.core.error.SqlState;
+import io.isochron.executor.rows.Rows;
+import io.isochron.pgwire.RowSource;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a RETURNING, which wait in memory until their statement has succeeded. */
+final class Returned {
+  private final Deque<Rows> batches = new ArrayDeque<>();
+  private long bytesLeft;
+
+  Returned(long maxBytes) {
+    bytesLeft = maxBytes;
+  }
+
+  void add(Rows rows) {
+    if (rows.width() == 0) {
+      return;
+    }
+    bytesLeft -= rows.byteSize();
+    if (bytesLeft < 0) {
+      throw SqlState.OUT_OF_MEMORY.error(
+          "the rows of RETURNING do not fit in a query's memory; return fewer, or read changes() afterwards");
+    }
+    batches.add(rows);
+  }
+
+  RowSource source(String tag) {
+    return new RowSource() {
+      @Override
+      public @Nullable Block next() {
+        Rows rows = batches.poll();
+        return rows == null ? null : new Block(rows.count(), rows.columns());
+      }
+
+      @Override
+      public boolean blocks() {
+        return true; // There may be more than a client takes at once.
+      }
+
+      @Override
+      public String tag(long rows) {
+        return tag;
+      }
+
+      @Override
+      public void close() {
+        batches.clear();
+      }
+    };
+  }
+}

@@ -1,0 +1,97 @@
+package io.isochron.gateway.change;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.View;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Column;
+import io.isochron.gateway.read.Parameters;
+import io.isochron.gateway.read.ReadRules;
+import io.isochron.gateway.read.Snapshot;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.pgwire.Result;
+import io.isochron.sql.Planned;
+import io.isochron.sql.Planner;
+import io.isochron.sql.Tables;
+import io.isochron.sql.statement.Statement;
+import io.isochron.sql.statement.TableName;
+import io.isochron.sql.statement.TableStatements;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** CREATE VIEW and DROP VIEW, which take no delta. They block. */
+public final class ViewDefinitions {
+  private ViewDefinitions() {}
+
+  public static Result create(SessionState session, Statement.CreateView statement) {
+    String what = "CREATE VIEW";
+    Definitions.requireOwnWrite(session, what);
+    if (statement.view().schema() != null) {
+      throw SqlState.NOT_SUPPORTED.error("views can be created only in the schema public");
+    }
+    session.transaction().forgetSnapshot();
+    Snapshot snapshot = new Snapshot(session, Parameters.NONE);
+    Planned.Select query = (Planned.Select) Planner.plan(statement.query(), List.of(), snapshot);
+    if (!query.parameterTypes().isEmpty()) {
+      throw SqlState.UNDEFINED_PARAMETER.error("a view cannot have parameters");
+    }
+    Map<String, Integer> tables = new TreeMap<>();
+    Map<String, Integer> views = new TreeMap<>();
+    query
+        .resolved()
+        .forEach(
+            (reference, relation) -> {
+              if (relation instanceof Tables.Stored table && reference.isLatest()) {
+                tables.put(table.name(), table.id());
+              } else if (relation instanceof Tables.View view
+                  && snapshot.state().views().containsKey(view.name())) {
+                views.put(view.name(), view.columns().size());
+              }
+            });
+    View view =
+        new View(
+            0,
+            statement.view().name(),
+            statement.query().source().text().strip(),
+            columns(statement.columns(), query),
+            snapshot.state().lastDelta(),
+            tables,
+            views);
+    Definitions.submit(session, what, new Command.CreateView(view, statement.replace()));
+    return new Result.Completed(what);
+  }
+
+  private static List<Column> columns(List<String> given, Planned.Select query) {
+    if (given.size() > query.names().size()) {
+      throw SqlState.SYNTAX_ERROR.error("CREATE VIEW specifies more column names than columns");
+    }
+    List<String> names =
+        Stream.concat(given.stream(), query.names().stream().skip(given.size())).toList();
+    TableStatements.requireDistinct(names);
+    return new Planned.Select(query.plan(), names, null, List.of(), Map.of()).columns();
+  }
+
+  public static Result drop(SessionState session, Statement.DropView statement) {
+    String what = "DROP VIEW";
+    Definitions.requireOwnWrite(session, what);
+    CatalogState state = session.fresh();
+    List<String> names = new ArrayList<>();
+    for (TableName view : statement.views()) {
+      String name = ReadRules.storedName(view);
+      if (state.views().containsKey(name)) {
+        names.add(name);
+      } else if (state.table(name, state.lastDelta()).isPresent()) {
+        throw SqlState.WRONG_OBJECT_TYPE.error("\"" + name + "\" is not a view; use DROP TABLE");
+      } else if (!statement.ifExists()) {
+        throw SqlState.UNDEFINED_TABLE.error("view \"" + name + "\" does not exist");
+      }
+    }
+    if (!names.isEmpty()) {
+      Definitions.submit(session, what, new Command.DropViews(names, statement.cascade()));
+    }
+    return new Result.Completed(what);
+  }
+}

@@ -1,0 +1,115 @@
+package io.isochron.gateway.read;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.View;
+import io.isochron.core.schema.Column;
+import io.isochron.sql.statement.TableName;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The schemas and relations of one state of the catalog, with the oids that clients know them by.
+ */
+final class CatalogObjects {
+  static final Map<String, Long> SCHEMAS =
+      new TreeMap<>(
+          Map.of("pg_catalog", 11L, "public", 2200L, "information_schema", 2201L, "sys", 2202L));
+
+  private static final long FIRST_BUILT_IN = 12_000;
+
+  /** From here on come, for each id, a table, its key's index and a view. */
+  private static final long FIRST_OWN = 16_384;
+
+  /**
+   * A table, an index or a view.
+   *
+   * @param kind as in {@code pg_class}: r, i or v
+   * @param key of a table, the places of its key's columns, from 1
+   * @param definition an index's table, or a view's query
+   */
+  record Entry(
+      long oid,
+      String schema,
+      String name,
+      String kind,
+      List<Column> columns,
+      List<Integer> key,
+      @Nullable String definition) {
+    /** Whether its name needs no schema. */
+    boolean isVisible() {
+      return schema.equals("public") || schema.equals("pg_catalog") && name.startsWith("pg_");
+    }
+  }
+
+  private final Map<Long, Entry> byOid = new TreeMap<>();
+  private final Map<TableName, Entry> byName = new HashMap<>();
+
+  CatalogObjects(CatalogState state) {
+    BuiltIns.columns()
+        .forEach(
+            (name, columns) -> {
+              String[] parts = name.split("\\.", -1);
+              add(
+                  new Entry(
+                      FIRST_BUILT_IN + byOid.size(),
+                      parts[0],
+                      parts[1],
+                      "v",
+                      columns,
+                      List.of(),
+                      null));
+            });
+    state.tables().values().stream().filter(it -> it.droppedAt() == 0).forEach(this::add);
+    for (View view : state.views().values()) {
+      add(
+          new Entry(
+              oid(view.id()) + 2,
+              "public",
+              view.name(),
+              "v",
+              view.columns(),
+              List.of(),
+              view.query()));
+    }
+  }
+
+  private void add(Table table) {
+    long oid = oid(table.id());
+    List<Column> columns = table.schema().columns();
+    List<Column> key = table.schema().keyColumns();
+    List<Integer> places = key.stream().map(it -> columns.indexOf(it) + 1).toList();
+    add(new Entry(oid, "public", table.name(), "r", columns, places, null));
+    add(new Entry(oid + 1, "public", table.name() + "_pkey", "i", key, List.of(), table.name()));
+  }
+
+  private static long oid(int id) {
+    return FIRST_OWN + 3L * id;
+  }
+
+  private void add(Entry entry) {
+    byOid.put(entry.oid, entry);
+    byName.merge(
+        new TableName(entry.isVisible() ? null : entry.schema, entry.name),
+        entry,
+        (one, other) -> other.kind.equals("i") ? one : other);
+  }
+
+  Stream<Entry> all() {
+    return byOid.values().stream();
+  }
+
+  Optional<Entry> find(long oid) {
+    return Optional.ofNullable(byOid.get(oid));
+  }
+
+  Optional<Entry> find(TableName name) {
+    boolean bare = "pg_catalog".equals(name.schema()) && name.name().startsWith("pg_");
+    return Optional.ofNullable(byName.get(bare ? new TableName(null, name.name()) : name));
+  }
+}

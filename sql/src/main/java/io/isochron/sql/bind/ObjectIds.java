@@ -1,0 +1,52 @@
+package io.isochron.sql.bind;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.isochron.core.schema.DataType;
+import io.isochron.executor.function.Functions;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.Exprs;
+import io.isochron.executor.plan.Types;
+import io.isochron.sql.lex.TypeNames;
+import io.isochron.sql.syntax.Syntax;
+import java.util.List;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The types {@code regclass}, {@code regtype} and {@code regnamespace}. Such a value is an oid in
+ * an expression, and becomes its name when it is selected or cast to text.
+ */
+final class ObjectIds {
+  private ObjectIds() {}
+
+  /** A cast to one of those types, or to {@code regproc}, whose values are just names here. */
+  static Expr cast(Expr operand, String type) {
+    if (type.equals("regproc")) {
+      return Functions.call("replace", operand, Exprs.untyped("pg_catalog."), Exprs.untyped(""));
+    }
+    boolean isNumber =
+        operand instanceof Expr.Untyped(Expr.Literal literal) && literal.value() != null
+            ? new String(literal.value(), UTF_8).matches("\\d+")
+            : !Types.isText(operand.type().kind());
+    return isNumber
+        ? Exprs.cast(operand, DataType.BIGINT)
+        : new Expr.SessionCall(
+            type + "in", List.of(Exprs.coerce(operand, DataType.TEXT)), DataType.BIGINT);
+  }
+
+  /** The type's name, if a node is a cast to one of those types. */
+  static @Nullable String castOf(SqlNode node, Syntax syntax) {
+    Syntax.Slot slot = ExprBinder.isCast(node) ? syntax.slot(((SqlCall) node).operand(1)) : null;
+    return slot != null && slot.token().isAny(TypeNames.OBJECT_IDS) ? slot.token().text() : null;
+  }
+
+  /** The value of a node as it is shown. */
+  static Expr shown(Expr value, SqlNode node, Syntax syntax) {
+    String type = castOf(node, syntax);
+    return type == null || type.equals("regproc")
+        ? value
+        : new Expr.SessionCall(type + "out", List.of(value), DataType.TEXT);
+  }
+}

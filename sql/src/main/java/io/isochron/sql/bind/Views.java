@@ -1,0 +1,61 @@
+package io.isochron.sql.bind;
+
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Column;
+import io.isochron.executor.plan.ExprTrees;
+import io.isochron.sql.Tables;
+import io.isochron.sql.bind.FromBinder.From;
+import io.isochron.sql.logical.Relation;
+import io.isochron.sql.statement.Source;
+import io.isochron.sql.syntax.Syntax;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Binds a view's query in place of its name. */
+final class Views {
+  private Views() {}
+
+  static Relation bind(Tables.View view, Binding binding) {
+    QueryBinder queries =
+        new QueryBinder(binding, new Syntax(new Source(view.query(), 0).tokens()), view.seen());
+    Relation query = queries.bindTyped(queries.syntax.root(), Scope.EMPTY);
+    if (view.columns().isEmpty()) {
+      return query;
+    }
+    if (!ExprTrees.types(query.values())
+        .equals(view.columns().stream().map(Column::type).toList())) {
+      throw SqlState.UNDEFINED_COLUMN.error(
+          "view \"%s\" needs columns that its tables did not have at this delta"
+              .formatted(view.name()));
+    }
+    return new Relation(
+        query.node(), view.columns().stream().map(Column::name).toList(), query.values());
+  }
+
+  /**
+   * A table or a view with the columns that it had when the view over it was made, under the names
+   * that they had then.
+   */
+  static From asSeen(From from, Tables.Relation now, Tables.@Nullable Relation then) {
+    Scope.Range range = from.ranges().getFirst();
+    List<Scope.Field> fields = new ArrayList<>();
+    if (now instanceof Tables.Stored table
+        && then instanceof Tables.Stored old
+        && old.id() == table.id()) {
+      List<Integer> ids = table.schema().columns().stream().map(Column::id).toList();
+      for (Column column : old.schema().columns()) {
+        if (ids.contains(column.id())) {
+          fields.add(
+              new Scope.Field(
+                  column.name(), range.columns().get(ids.indexOf(column.id())).column()));
+        }
+      }
+    } else if (now instanceof Tables.View && then instanceof Tables.View old) {
+      range.columns().stream().limit(old.columns().size()).forEach(fields::add);
+    } else {
+      return from;
+    }
+    return From.of(from.node(), new Scope.Range(range.name(), fields, range.hidden(), range.key()));
+  }
+}
