@@ -67,6 +67,9 @@ public final class StageFetcher {
                 more = fetchSome(source, stage, write, id);
               }
             } catch (IsochronException e) {
+              if (e.state() == SqlState.DISK_FULL) {
+                throw e; // It is this node's disk, so no other peer can help.
+              }
               failures.add(source.name() + ": " + e.getMessage());
             }
           }

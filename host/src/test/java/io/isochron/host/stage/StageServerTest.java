@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 class StageServerTest {
@@ -83,10 +84,7 @@ class StageServerTest {
           store(stages, 0);
           for (int retry = 0; retry < 20; retry++) {
             disk.capacity(disk.usedBytes() + CHUNK_BYTES / 2);
-            assertThatThrownBy(() -> store(stages, 1))
-                .isInstanceOfSatisfying(
-                    IsochronException.class,
-                    e -> assertThat(e.state()).isEqualTo(SqlState.DISK_FULL));
+            assertDiskFull(() -> store(stages, 1));
           }
           assertThat(disk.files()).hasSize(1);
 
@@ -96,6 +94,34 @@ class StageServerTest {
           disk.powerLoss();
           assertThat(here.start(disk).obtain(WRITE).shard(SHARD).entries()).hasSize(2);
         });
+  }
+
+  @Test
+  void aFetchThatHasNoRoomBlamesThisDiskAndNotThePeers() {
+    simulate(
+        here -> {
+          here.network.serve(
+              StageCalls.FETCH,
+              _ ->
+                  CompletableFuture.completedFuture(
+                      new StageCalls.Chunks(WRITE, List.of(chunk(0)))));
+          Stages stages = here.start(disk);
+          StageFetcher fetcher =
+              new StageFetcher(new Peers(here.catalog, here.network, here.clock), stages);
+          disk.capacity(0);
+
+          assertDiskFull(
+              () ->
+                  fetcher.complete(
+                      stages.obtain(WRITE), WRITE, SHARD, chunk(0).manifest(), List.of()));
+          assertThat(disk.files()).isEmpty();
+        });
+  }
+
+  private static void assertDiskFull(ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            IsochronException.class, e -> assertThat(e.state()).isEqualTo(SqlState.DISK_FULL));
   }
 
   private static void simulate(Consumer<Here> body) {
@@ -109,7 +135,8 @@ class StageServerTest {
               network,
               clock,
               new SimDisk(0).mount(),
-              List.of(Node.of("row", "row", "here", "here")));
+              List.of(
+                  Node.of("row", "row", "here", "here"), Node.of("peer", "row", "peer", "peer")));
           Catalog catalog = CatalogClient.join(network, clock, List.of("here"), "row", null);
           body.accept(new Here(clock, network, catalog));
         });
