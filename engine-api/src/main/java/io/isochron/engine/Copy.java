@@ -62,7 +62,10 @@ public interface Copy extends AutoCloseable {
   /** Makes everything durable that was applied before the call. */
   void checkpoint();
 
-  /** Does one step of background work, such as a merge. Returns false if there was none to do. */
+  /**
+   * Does one step of background work, such as a merge. Returns false if there was none to do. A
+   * busy host calls it only once for each checkpoint, and files must not pile up even then.
+   */
   boolean maintain();
 
   /** Raises the history floor. The space comes back through {@link #maintain} and a checkpoint. */

@@ -27,12 +27,16 @@ public record MergePolicy(int width, int slack) {
   }
 
   /** Some neighbours among these runs of history, or none. */
-  List<Run> ofHistory(List<Run> runs, long floor) {
+  static List<Run> alikeHistory(List<Run> runs) {
+    return tier(runs, HISTORY_WIDTH);
+  }
+
+  /** A run of history that is largely below the floor, or none. */
+  static List<Run> expiredHistory(List<Run> runs, long floor) {
     return runs.stream()
         .filter(run -> run.footer().meanTo() <= floor || run.footer().maxTo() <= floor)
-        .findFirst()
-        .map(List::of)
-        .orElseGet(() -> tier(runs, HISTORY_WIDTH));
+        .limit(1)
+        .toList();
   }
 
   /** The longest tail whose first run is no larger than the rest, so that each merge doubles it. */

@@ -240,8 +240,19 @@ public final class RunCopy implements Copy {
     }
   }
 
+  /**
+   * Gives each kind of merge a turn. A busy copy has current runs to merge at every step, and each
+   * such merge adds a file of history.
+   */
   @Override
   public boolean maintain() {
+    boolean current = tidyCurrent();
+    boolean alike = mergeHistory(MergePolicy.alikeHistory(runs.history()));
+    boolean expired = mergeHistory(MergePolicy.expiredHistory(runs.history(), floor));
+    return current || alike || expired;
+  }
+
+  private boolean tidyCurrent() {
     Runs seen = runs;
     long heapBytes = seen.current().stream().mapToLong(Run::heapBytes).sum();
     if (heapBytes > HEAP_BYTES || heapBytes > 0 && memory.isCrowded()) {
@@ -253,13 +264,15 @@ public final class RunCopy implements Copy {
     List<Run> current = policy.ofCurrent(settled.reversed(), floor);
     if (!current.isEmpty()) {
       mergeCurrent(current);
-      return true;
     }
-    List<Run> history = policy.ofHistory(seen.history(), floor);
-    if (!history.isEmpty()) {
-      merge(history, (_, kept) -> Merges.history(history, floor, kept));
+    return !current.isEmpty();
+  }
+
+  private boolean mergeHistory(List<Run> inputs) {
+    if (!inputs.isEmpty()) {
+      merge(inputs, (_, kept) -> Merges.history(inputs, floor, kept));
     }
-    return !history.isEmpty();
+    return !inputs.isEmpty();
   }
 
   private void mergeCurrent(List<Run> inputs) {

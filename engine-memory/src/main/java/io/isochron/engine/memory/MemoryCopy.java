@@ -110,16 +110,15 @@ final class MemoryCopy implements Copy {
 
   @Override
   public boolean maintain() {
+    boolean cleared = false;
     if (writing.tryLock()) {
       try {
-        if (clearGarbage(GARBAGE_IN_UPKEEP)) {
-          return true;
-        }
+        cleared = clearGarbage(GARBAGE_IN_UPKEEP);
       } finally {
         writing.unlock();
       }
     }
-    return runs.maintain();
+    return runs.maintain() || cleared;
   }
 
   @Override

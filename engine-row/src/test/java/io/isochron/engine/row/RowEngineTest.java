@@ -22,6 +22,8 @@ import io.isochron.testkit.sim.SimDisk;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the row engine's work costs, counted in bytes and files. */
 class RowEngineTest {
@@ -63,6 +65,19 @@ class RowEngineTest {
     copy.close();
     engine.drop(new CopyId(1, 0));
     assertThat(disk.mount().list()).isEqualTo(strays);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filesStayFewWhenEveryStepOfUpkeepMeetsANewDelta(boolean truncating) {
+    for (int delta = 1; delta <= 200; delta++) {
+      apply(copy, upserts(range(0, 3)));
+      copy.dropHistory(truncating ? delta / 2 : 0);
+      copy.checkpoint();
+      copy.maintain();
+      assertThat(disk.openFiles()).isLessThan(10);
+    }
+    assertThat(writers(copy, 100, 0, 1, 2)).containsOnly(100L);
   }
 
   @Test
