@@ -36,7 +36,7 @@ class StageServerTest {
   private static final Duration ANY_TIME = Duration.ofMinutes(1);
 
   /** An engine node's surroundings. */
-  private record Here(Scheduler clock, Network network, Catalog catalog) {
+  private record Here(Scheduler clock, Network network, Catalog catalog, Network peer) {
     Stages start(SimDisk disk) {
       return new Stages(catalog, clock, disk.mount(), new StageLimits(0, 0, 1 << 20, 0));
     }
@@ -100,7 +100,7 @@ class StageServerTest {
   void aFetchThatHasNoRoomBlamesThisDiskAndNotThePeers() {
     simulate(
         here -> {
-          here.network.serve(
+          here.peer.serve(
               StageCalls.FETCH,
               _ ->
                   CompletableFuture.completedFuture(
@@ -129,7 +129,8 @@ class StageServerTest {
     world.run(
         ANY_TIME,
         clock -> {
-          Network network = new SimNetwork(world).attach((SimProcess) clock, "here");
+          SimNetwork wires = new SimNetwork(world);
+          Network network = wires.attach((SimProcess) clock, "here");
           MemoryLog.serve(
               "catalog",
               network,
@@ -138,7 +139,7 @@ class StageServerTest {
               List.of(
                   Node.of("row", "row", "here", "here"), Node.of("peer", "row", "peer", "peer")));
           Catalog catalog = CatalogClient.join(network, clock, List.of("here"), "row", null);
-          body.accept(new Here(clock, network, catalog));
+          body.accept(new Here(clock, network, catalog, wires.attach((SimProcess) clock, "peer")));
         });
   }
 
