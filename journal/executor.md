@@ -59,7 +59,7 @@ same time. Making comparisons free of branches changed nothing measurable while 
 it, and was not measured alone afterwards.
 
 One fused loop written for exactly two key columns was no faster (49 to 50 against 42 to 48, run side
-by side), so it was dropped. The aim for the first query is 25 ns. It has not been measured on an idle machine.
+by side), so it was dropped. [Reports and joins](reports.md) goes on from here.
 
 ## Functions against PostgreSQL
 

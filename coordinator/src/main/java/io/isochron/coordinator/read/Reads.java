@@ -15,7 +15,6 @@ import io.isochron.core.run.Scheduler;
 import io.isochron.core.schema.Backfill;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
-import io.isochron.engine.fragment.PageCursor;
 import io.isochron.protocol.Peers;
 import io.isochron.protocol.Program;
 import io.isochron.protocol.Route;
@@ -82,14 +81,14 @@ public final class Reads {
   }
 
   /** Starts one shard's part of a scan, with the executor's program run beside the data. */
-  public PageCursor scan(Table table, int shard, Scan scan, byte[] program, ReadOptions options) {
+  public ShardScan scan(Table table, int shard, Scan scan, byte[] program, ReadOptions options) {
     Route route = route(table, shard, scan.last(), preference(scan.keys()), options);
     return new ShardScan(
         peers, route, scan, new Program.Fragment(program, table.backfillsAt(scan.last())));
   }
 
   /** Starts fetching one shard's rows as they are; see {@link Program.Versions}. */
-  public PageCursor versions(Table table, int shard, Scan scan, ReadOptions options) {
+  public ShardScan versions(Table table, int shard, Scan scan, ReadOptions options) {
     Route route = route(table, shard, scan.last(), preference(scan.keys()), options);
     return new ShardScan(peers, route, scan, new Program.Versions(table.backfillsAt(scan.last())));
   }

@@ -67,7 +67,7 @@ final class LikePattern {
           return true;
         }
       } else if (afterRun >= 0) {
-        runEnd = Characters.skip(data, runEnd, to, 1);
+        runEnd = nextTry(steps[afterRun], data, runEnd, to);
         at = runEnd;
         step = afterRun;
       } else {
@@ -78,5 +78,20 @@ final class LikePattern {
       step++;
     }
     return step == steps.length;
+  }
+
+  /**
+   * Where a run may end next, given the step after it. A character's first byte is no other's later
+   * one.
+   */
+  private static int nextTry(int wanted, byte[] data, int runEnd, int to) {
+    if (wanted == ANY_ONE) {
+      return Characters.skip(data, runEnd, to, 1);
+    }
+    int at = runEnd + 1;
+    while (at < to && data[at] != wanted) {
+      at++;
+    }
+    return at;
   }
 }

@@ -61,8 +61,7 @@ public record TableAccess(
         cancellable(session.cluster().reads().versions(table, shard, scan, options)));
   }
 
-  private PageCursor cancellable(PageCursor cursor) {
-    ShardScan pages = (ShardScan) cursor;
+  private PageCursor cancellable(ShardScan pages) {
     return new PageCursor() {
       private CompletableFuture<Optional<Page>> reading = completedFuture(Optional.empty());
 
