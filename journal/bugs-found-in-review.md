@@ -19,3 +19,8 @@ shards too (`ReleasesTest`).
 That removes the likeliest cause, not the limit. A live but slow copy still has two minutes' grace,
 and cold files, dropped tables and old schemas add to the state as well. The cure is to send it in
 pages.
+
+## A stray file stopped a node's start
+
+Every name in `stage`, and among an engine's copies, was parsed as numbers, so a `.DS_Store` was a broken
+invariant. Other names are now left alone. Tests: `StageServerTest`, `RowEngineTest`.

@@ -25,3 +25,16 @@ leader and no answer was wrong, but the fault test's clients, which wait a few s
 nothing. A patient `CREATE TABLE` took 41 s, and a one-row write was still waiting when the cap was
 lifted 28 s later. Commits resumed within 5 s of that. Our guess, not measured, is that the checkpoints of
 hundreds of copies share the disk's queue with the syncs that a commit needs; nothing puts those first.
+In a later run, 40 s at that cap saw 11 deltas, where about 700 were usual.
+
+## A full disk left files behind, and blamed the peers
+
+A node that had no room for a fetched chunk began a new stage file at each retry, and kept the torn ones until
+the write was released. It also fetched the chunk from every other peer, and then logged "no peer has the rest
+of write". A log that fails in its first append is now deleted, and the fetch ends with 53100.
+Test: `StageServerTest`.
+
+## A test needed three cores
+
+On two cores the JDK's common pool has one thread. `DriverTest` blocked it with a client while its fake backend
+waited for it, and timed out. The client now has its own thread. The product was not at fault.

@@ -21,4 +21,18 @@
 - **Fix.** A failure now records whether it was a read of history. Such a read may get 72000 only if the
   floor could have risen while it ran. The rule for every other read is unchanged.
 - **Found on the way.** A point read that guesses an older delta could have its guess refused by such a
-  truncation, though its own delta was retained. It now looks again (`KeyLookup`). No test forces that race.
+  truncation, though its own delta was retained. It now looks again (`KeyLookup`). `OvertakenGuessTest`
+  forces the race, and fails without the second look.
+
+## A busy row engine never merged its history, and ran out of descriptors
+
+- **Symptom.** `torture --seconds 1800` at 9f02ede, seed 362770694, alone on eight cores: after 1,030 s and 106
+  faults, `row-3` stopped with "Too many open files". The limit was 20,000, and its 320 copies had 20,463 files,
+  up to 227 in one. The same commit passed 1,800 s with seed 962348074 on four crowded cores, at 6,654 commits.
+- **Cause.** A step of upkeep did one merge, and current runs came first. With every core busy, a copy had a new
+  delta and a checkpoint before each step. So every step merged current runs, which adds a file of history,
+  and no step merged history. The tests had always let upkeep finish before they counted files.
+- **Fix.** Each kind of merge gets a turn in every step (`RunCopy.maintain`). The memory engine had the same
+  order between its garbage and its runs, and now does both. Test: `RowEngineTest`, which failed before the fix.
+- **Left.** The column engines already merge in the apply once a copy has 24 runs of a kind, but one such node
+  had 9,367 files. Nothing bounds a node's open files as a whole: they grow with its copies.

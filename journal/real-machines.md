@@ -8,29 +8,35 @@ rename, so these runs cannot show a missing sync of a folder; the simulation can
 
 ## The fault test
 
-| | First run | Second run |
-| --- | --- | --- |
-| Commit | c018dea | f1c6af6 with the fix for the bucket's clock |
-| Cores a machine | 2 | 8, shared with the simulation at first |
-| Seed, and length | 495380258, 610 s | 831867306, 400 s |
-| Power loss of all, under load | 5 | 4 |
-| Power loss of one | 3 | 1 |
-| Partitions | 1 both ways, 2 one way | The same |
-| Every disk at 12 operations a second | 60 s | 80 s |
-| Clocks | An hour ahead or behind, then the other way, then right | The same |
-| Full disk | Two machines in turn | One |
-| Lost disk, with a catalog member and a memory engine | The machine was destroyed and replaced | Both folders were emptied |
-| Writes committed, and of unknown outcome | 5,311 and 511 | 4,813 and 519 |
-| Reads of the latest delta, and of a named one | 124,065 and 9,842 | 113,432 and 10,765 |
-| Archivals and truncations | 168 and 166 | 144 and 110 |
-| Nodes that stopped by themselves | 0 | 0 |
-| Result | **Failed**: 41 reads got 58030 while clocks were wrong. No other rule was broken | Passed |
+| | First run | Second run | Third run | Fourth run |
+| --- | --- | --- | --- | --- |
+| Commit | c018dea | f1c6af6 with the fix for the bucket's clock | 9f02ede | 754b8ed |
+| Cores a machine | 2 | 8, shared with the simulation at first | 2 | 2 |
+| Seed, and length | 495380258, 610 s | 831867306, 400 s | 836366011, 660 s | 764108239, 640 s |
+| Power loss of all, under load | 5 | 4 | 5 | 5 |
+| Power loss of one | 3 | 1 | 4 | 4 |
+| Partitions | 1 both ways, 2 one way | The same | The same | The same |
+| Every disk at 12 operations a second | 60 s | 80 s | 45 s | 30 s |
+| Clocks | An hour ahead or behind, then the other way, then right | The same | The same | The same |
+| Full disk | Two machines in turn | One | One, with two engines | One, with a catalog member and an engine |
+| Lost disk, with a catalog member and an engine | The machine was destroyed and replaced | Both folders were emptied | The same | The same |
+| Writes committed, and of unknown outcome | 5,311 and 511 | 4,813 and 519 | 7,335 and 710 | 6,451 and 565 |
+| Reads of the latest delta, and of a named one | 124,065 and 9,842 | 113,432 and 10,765 | 149,403 and 12,508 | 110,195 and 9,964 |
+| Archivals and truncations | 168 and 166 | 144 and 110 | 185 and 175 | 185 and 156 |
+| Nodes that stopped by themselves | 0 | 0 | 0 | The member on the full disk, once |
+| Result | **Failed**: 41 reads got 58030 while clocks were wrong. No other rule was broken | Passed | Passed | Passed |
 
 [bugs-found-on-machines.md](bugs-found-on-machines.md) has the cause, and what slow disks cost. After
 a power loss of all, commits resumed within about 20 s on two cores and 10 s on eight.
 
-Not shown yet: ten minutes in one run that passes, and a catalog member that needs room on a full disk.
-The one whose disk was filled kept running, presumably inside its preallocated log segment.
+The member on the full disk stopped when Ratis could not begin a log segment. Restarted, it said that it
+waited for room, and it rejoined 5 s after it had some. Commits went on throughout.
+
+## Power loss just after an acknowledgement
+
+At 9f02ede, one psql committed single rows back to back and noted each acknowledgement, while all seven
+machines lost power four times. Each time, the last acknowledgement came within 0.1 s of the order to cut
+the power. Afterwards each of the four engines had all 839 acknowledged rows.
 
 ## A skipped sync
 
@@ -58,11 +64,8 @@ One JVM a core, on up to 128 cores.
 | f1c6af6 | 20,096 from 1,000,000, with 1,926,465 deltas and 6,320,992 reads | 2 |
 | e1833db | 3,600 from 1,100,000 | 2 |
 | 3927642, with the fix | 2,160 from 1,200,000 | 0 |
+| f8a5a8c | 2,560 between 1,000,000 and 1,002,879, on one machine | 0 |
+| 9f02ede | 20,096 from 1,000,000, with 1,827,555 deltas and 6,470,915 reads | 0 |
 
-All four failures were the half-written fence. It showed in about one seed in 6,000, so the last row is
-too short to prove the fix; it shows that the fix broke nothing common.
-
-At f8a5a8c, which has the fix, 2,560 seeds between 1,000,000 and 1,002,879 passed on one machine, with
-234,084 deltas and 830,537 reads. The other 320 of that range were in batches that a time limit cut off,
-and had printed no failure. That is also too short to prove the fix. No separate machines could be had,
-so 20,000 seeds and the ten-minute fault test have not been run on that commit.
+All four failures were the half-written fence, which showed in about one seed in 6,000. At that rate, the
+20,096 at 9f02ede would all have passed about one time in 30. They took under 16 minutes on 32 cores.

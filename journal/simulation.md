@@ -43,3 +43,9 @@ Two fences were also taken out of the source itself, one at a time, and seeds 1 
 The workload was too polite. A stream was open at a commit only if its gateway had just died, and a
 live gateway was hardly ever marked down with a write open. Now one joined stream in six runs on while
 its writer commits, and one write in fifty has its gateway marked down just before its commit.
+
+## The long run
+
+20,096 seeds from 1,000,000 found the half-written fence twice at f1c6af6, and all passed at 9f02ede.
+[real-machines.md](real-machines.md#the-seeded-simulation) has every batch. The simulation did not find the
+row engine's [pile of history files](bugs-found.md): its runs last 20 s, and its disk has no limit on open files.
