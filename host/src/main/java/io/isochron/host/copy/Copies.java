@@ -26,8 +26,11 @@ public final class Copies {
   /** Reading back files takes at most one part in this many of one thread's time. */
   private static final int VERIFY_DUTY = 20;
 
-  /** While the redo log has room, checkpoints for its sake are this many to a checkpoint delay. */
-  private static final int REDO_PACE = 20;
+  /** While the redo log has room, a round of checkpoints takes this many checkpoint delays... */
+  private static final int REDO_ROUND = 300;
+
+  /** ...but with few copies to visit, each gets no more than one part in this many of that. */
+  private static final int LEAST_REDO_TURNS = 120;
 
   private final CopyContext context;
   private final ConcurrentNavigableMap<CopyId, Follower> followers = new ConcurrentSkipListMap<>();
@@ -139,7 +142,9 @@ public final class Copies {
       if (oldest == null) {
         return;
       }
-      oldest.lastDeltas.forEach(this::checkpointThrough);
+      int turns = Math.max(LEAST_REDO_TURNS, oldest.lastDeltas.size());
+      Duration turn = context.checkpointDelay().multipliedBy(REDO_ROUND).dividedBy(turns);
+      oldest.lastDeltas.forEach((id, delta) -> checkpointThrough(id, delta, turn));
       if (oldest.lastDeltas.entrySet().stream().anyMatch(it -> lacks(it.getKey(), it.getValue()))) {
         throw SqlState.UNAVAILABLE.error("some copies have yet to apply what it holds");
       }
@@ -147,13 +152,12 @@ public final class Copies {
     } while (redo.fullness() > 0.5);
   }
 
-  private void checkpointThrough(CopyId id, long delta) {
+  private void checkpointThrough(CopyId id, long delta, Duration turn) {
     Follower follower = followers.get(id);
     if (follower != null && lacks(id, delta)) {
       follower.upkeep.tidy();
       double room = Math.max(0, 1 - context.redo().fullness());
-      long pause = (long) (room * context.checkpointDelay().toNanos() / REDO_PACE);
-      context.scheduler().sleep(Duration.ofNanos(pause));
+      context.scheduler().sleep(Duration.ofNanos((long) (room * room * turn.toNanos())));
     }
   }
 
