@@ -123,6 +123,10 @@ class AgreementTest extends GatewayTest {
       two.run("SET delta = " + loaded);
       assertThat(Sql.text(select.executeQuery())).isEqualTo("A");
     }
+    one.run("CREATE VIEW #_ages AS SELECT id, sys_from FROM #");
+    one.run("BEGIN; UPDATE # SET n = 0");
+    one.refuses(SqlState.NOT_SUPPORTED, "UPDATE # SET n = (SELECT count(a) FROM #_ages v (k, a))");
+    one.run("ROLLBACK");
     one.refuses(SqlState.WRONG_OBJECT_TYPE, "DELETE FROM #_names");
     one.refuses(SqlState.NOT_SUPPORTED, "SELECT * FROM #_names FOR SYSTEM_TIME ALL");
     one.refuses(

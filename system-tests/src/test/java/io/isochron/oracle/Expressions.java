@@ -86,7 +86,8 @@ record Expressions(Dice dice, List<Term> columns) {
             "[[=;<;<=;>;>=]] {#}",
             "[[<;<=;>;>=]] {#}",
             "between {#} and {#}",
-            "in ({#}, {#}, {#})");
+            "in ({#}, {#}, {#})",
+            "[[= any;= any;<> all;< any]] (array[{#}, {#}, {#} ])");
     return fill(column.sql() + " " + form.replace("#", other.name()), Family.BOOL, this::literal)
         .sql();
   }

@@ -28,8 +28,10 @@ import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** INSERT, UPSERT, UPDATE, DELETE, TRUNCATE and LOCK TABLE. They block. */
 public final class Changes {
@@ -75,7 +77,9 @@ public final class Changes {
               session.settings(),
               snapshot,
               parameters,
-              it -> new LockingScans(overlaid(it, overlay, statement), transaction));
+              it ->
+                  new LockingScans(
+                      overlaid(it, overlay, () -> mayReadSysFrom(statement, plan)), transaction));
       Returned returned = new Returned(session.cluster().queryMemoryBytes());
       write(plan, run, writer, returned);
       long rows = writer.finish();
@@ -99,11 +103,19 @@ public final class Changes {
     }
   }
 
+  private static boolean mayReadSysFrom(Statement.Change statement, CompiledPlan plan) {
+    Stream<String> views =
+        plan.planned().resolved().values().stream()
+            .flatMap(
+                it -> it instanceof Tables.View view ? Stream.of(view.query()) : Stream.empty());
+    return Stream.concat(Stream.of(statement.source().text()), views)
+        .anyMatch(text -> text.toLowerCase(Locale.ROOT).contains("sys_from"));
+  }
+
   private static OpenTable overlaid(
-      TableAccess table, Overlay overlay, Statement.Change statement) {
+      TableAccess table, Overlay overlay, BooleanSupplier mayReadSysFrom) {
     OverlaidTable overlaid = OverlaidTable.of(table, overlay);
-    if (!overlaid.staged().isEmpty()
-        && statement.source().text().toLowerCase(Locale.ROOT).contains("sys_from")) {
+    if (!overlaid.staged().isEmpty() && mayReadSysFrom.getAsBoolean()) {
       throw SqlState.NOT_SUPPORTED.error(
           "the staged rows of \"" + table.table().name() + "\" have no sys_from until they commit");
     }

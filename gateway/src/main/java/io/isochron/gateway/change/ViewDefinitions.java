@@ -24,6 +24,9 @@ import java.util.stream.Stream;
 
 /** CREATE VIEW and DROP VIEW, which take no delta. They block. */
 public final class ViewDefinitions {
+  /** A view is one entry in the catalog's log. */
+  private static final int MAX_CHARACTERS = 1_000_000;
+
   private ViewDefinitions() {}
 
   public static Result create(SessionState session, Statement.CreateView statement) {
@@ -31,6 +34,10 @@ public final class ViewDefinitions {
     Definitions.requireOwnWrite(session, what);
     if (statement.view().schema() != null) {
       throw SqlState.NOT_SUPPORTED.error("views can be created only in the schema public");
+    }
+    if (statement.query().source().text().length() > MAX_CHARACTERS) {
+      throw SqlState.LIMIT_EXCEEDED.error(
+          "a view's query can have at most " + MAX_CHARACTERS + " characters; split it up");
     }
     session.transaction().forgetSnapshot();
     Snapshot snapshot = new Snapshot(session, Parameters.NONE);

@@ -150,7 +150,8 @@ final class ArrayBinder {
       return null;
     }
     if (call.getKind() == SqlKind.AS
-        || call.getOperator().getName().equals(ArrayFunctions.SUBSCRIPT)) {
+        || call.getKind() == SqlKind.OTHER
+            && call.getOperator().getName().equals(ArrayFunctions.SUBSCRIPT)) {
       return expansion(call.operand(0));
     }
     return isCall(call, EXPAND) ? call : null;
