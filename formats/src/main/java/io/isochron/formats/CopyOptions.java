@@ -59,7 +59,17 @@ public record CopyOptions(
           "force_not_null",
           "force_null");
   private static final Set<String> OTHERS =
-      Set.of("format", "delimiter", "null", "header", "encoding", "freeze");
+      Set.of(
+          "format",
+          "delimiter",
+          "null",
+          "header",
+          "encoding",
+          "freeze",
+          "on_error",
+          "log_verbosity",
+          "default",
+          "reject_limit");
 
   /** Reads options by their lower-case names. One given without a value has {@code ["true"]}. */
   public static CopyOptions of(Map<String, List<String>> given) {
@@ -82,11 +92,22 @@ public record CopyOptions(
       refuse(given.containsKey("null"), SqlState.SYNTAX_ERROR, notInBinary("NULL"));
       refuse(header != Header.ABSENT, SqlState.NOT_SUPPORTED, notInBinary("HEADER"));
     }
+    refuse(
+        !single(given, "on_error", "stop").equalsIgnoreCase("stop")
+            || given.containsKey("reject_limit"),
+        SqlState.NOT_SUPPORTED,
+        "COPY cannot skip bad rows, since a write is saved whole or not at all; correct them");
+    refuse(
+        given.containsKey("default"),
+        SqlState.NOT_SUPPORTED,
+        "COPY DEFAULT is not supported; leave the column out for new rows to get its default");
     String encoding = single(given, "encoding", "utf8");
     refuse(
         !encoding.matches("(?i)utf[-_]?8|unicode"),
         SqlState.NOT_SUPPORTED,
-        "COPY encoding \"" + encoding + "\" is not supported; convert the data to UTF-8");
+        "COPY encoding \""
+            + encoding
+            + "\" is not supported; convert the data to UTF-8, or use isochron load --encoding");
     byte quote = character(given, "quote", '"');
     CopyOptions options =
         new CopyOptions(

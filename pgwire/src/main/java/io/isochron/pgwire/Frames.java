@@ -2,10 +2,12 @@ package io.isochron.pgwire;
 
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.SqlState;
+import io.isochron.rpc.Lobby;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts the client's bytes into {@link Message}s. The contents of CopyData pass on as plain buffers
@@ -15,6 +17,9 @@ final class Frames extends ByteToMessageDecoder {
   /** PostgreSQL's limit on a startup packet. It also holds for the rest of the login. */
   private static final int MAX_LOGIN_BYTES = 10_000;
 
+  /** Any session may be midway through a message of this size. Larger ones share a budget. */
+  private static final int SMALL_BYTES = 16 << 10;
+
   private enum Phase {
     STARTUP,
     AUTHENTICATION,
@@ -22,8 +27,14 @@ final class Frames extends ByteToMessageDecoder {
     BROKEN
   }
 
+  private final Lobby arriving;
+  private Lobby.@Nullable Place place;
   private Phase phase = Phase.STARTUP;
   private int copyBytesLeft;
+
+  Frames(Lobby arriving) {
+    this.arriving = arriving;
+  }
 
   void beginAuthentication() {
     phase = Phase.AUTHENTICATION;
@@ -69,6 +80,27 @@ final class Frames extends ByteToMessageDecoder {
       byte[] body = length == 0 ? Bytes.EMPTY : new byte[(int) length];
       in.skipBytes(header).readBytes(body);
       out.add(new Message(type, body));
+      leave();
+    } else if (length > SMALL_BYTES && place == null) {
+      place =
+          arriving.enter(
+              length,
+              () ->
+                  context.fireExceptionCaught(
+                      SqlState.OUT_OF_MEMORY.error(
+                          "too many large messages are arriving at once, and this one has taken longest; retry, or use COPY")));
     }
+  }
+
+  private void leave() {
+    if (place != null) {
+      place.leave();
+      place = null;
+    }
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    leave();
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.ongres.scram.common.util.TlsServerEndpoint;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Scheduler;
+import io.isochron.rpc.Lobby;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -40,9 +41,11 @@ final class Login extends SimpleChannelInboundHandler<Message> {
   private final Roster roster;
   private final Scheduler scheduler;
   private final Frames frames;
+  private final Lobby logins;
   private final Replies replies = new Replies();
   private final Set<Integer> requests = new HashSet<>();
   private @Nullable Future<?> timeout;
+  private Lobby.@Nullable Place place;
   private @Nullable Startup startup;
   private @Nullable ScramExchange scram;
 
@@ -51,7 +54,9 @@ final class Login extends SimpleChannelInboundHandler<Message> {
       Backend backend,
       Roster roster,
       Scheduler scheduler,
-      Frames frames) {
+      Frames frames,
+      Lobby logins) {
+    this.logins = logins;
     this.settings = settings;
     this.backend = backend;
     this.roster = roster;
@@ -61,7 +66,8 @@ final class Login extends SimpleChannelInboundHandler<Message> {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    Runnable close = () -> context.close().addListener(_ -> LOG.debug("a login timed out"));
+    Runnable close = () -> context.close().addListener(_ -> LOG.debug("a login took too long"));
+    place = logins.enter(1, close);
     timeout =
         context.executor().schedule(close, settings.loginTimeout().toNanos(), TimeUnit.NANOSECONDS);
   }
@@ -69,6 +75,7 @@ final class Login extends SimpleChannelInboundHandler<Message> {
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     requireNonNull(timeout).cancel(false);
+    requireNonNull(place).leave();
   }
 
   @Override

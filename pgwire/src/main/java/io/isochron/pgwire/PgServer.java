@@ -2,6 +2,7 @@ package io.isochron.pgwire;
 
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Scheduler;
+import io.isochron.rpc.Lobby;
 import io.isochron.rpc.Transport;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -22,7 +23,7 @@ public final class PgServer implements AutoCloseable {
   public static final int MAX_MESSAGE_BYTES = 64 << 20;
 
   /** Connections beyond the sessions: those that are logging in, or have come to cancel. */
-  private static final int MAX_LOGINS = 1024;
+  static final int MAX_LOGINS = 1024;
 
   /**
    * Where and how to listen.
@@ -49,6 +50,8 @@ public final class PgServer implements AutoCloseable {
   public static PgServer start(
       Settings settings, Backend backend, Scheduler scheduler, EventLoopGroup loops) {
     Roster roster = new Roster(settings.maxConnections());
+    Lobby logins = new Lobby(MAX_LOGINS);
+    Lobby arriving = new Lobby(Math.max(MAX_MESSAGE_BYTES, Runtime.getRuntime().maxMemory() / 8));
     ChannelGroup connections = new DefaultChannelGroup(loops.next(), true);
     ChannelFuture bound =
         Transport.server(loops)
@@ -60,13 +63,9 @@ public final class PgServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    if (connections.size() >= settings.maxConnections() + MAX_LOGINS) {
-                      var _ = channel.close();
-                      return;
-                    }
                     connections.add(channel);
-                    Frames frames = new Frames();
-                    Login login = new Login(settings, backend, roster, scheduler, frames);
+                    Frames frames = new Frames(arriving);
+                    Login login = new Login(settings, backend, roster, scheduler, frames, logins);
                     channel.pipeline().addLast(frames, login);
                   }
                 })

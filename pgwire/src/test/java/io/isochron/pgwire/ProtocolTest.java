@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.core.run.Done;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -47,6 +50,72 @@ class ProtocolTest extends ServerTest {
     restart(null, 10, Duration.ofMillis(50));
     try (RawClient client = new RawClient(server)) {
       assertThat(client.receive()).isEqualTo(".");
+    }
+  }
+
+  @Test
+  void silentConnectionsCannotKeepAClientOut() throws IOException {
+    List<RawClient> silent = new ArrayList<>();
+    try (RawClient earlier = loggedIn()) {
+      for (int i = 0; i < PgServer.MAX_LOGINS + 20; i++) {
+        silent.add(new RawClient(server));
+      }
+      assertThat(silent.getFirst().receive()).isEqualTo(".");
+      loggedIn().close();
+      assertThat(earlier.send('Q', "count 1").untilReady()).endsWith("Z(I)");
+    } finally {
+      for (RawClient client : silent) {
+        client.close();
+      }
+    }
+  }
+
+  @Test
+  void largeMessagesThatNeverEndCannotFillTheMemory() throws IOException {
+    int fitting =
+        (int) Math.max(1, Runtime.getRuntime().maxMemory() / 8 / PgServer.MAX_MESSAGE_BYTES);
+    restart(null, fitting + 2, Duration.ofMinutes(1));
+    byte[] header =
+        ByteBuffer.allocate(5).put((byte) 'Q').putInt(PgServer.MAX_MESSAGE_BYTES).array();
+    List<RawClient> slow = new ArrayList<>();
+    try {
+      for (int i = 0; i <= fitting; i++) {
+        slow.add(loggedIn().write(header));
+      }
+      assertThat(slow.getFirst().untilReady()).isEqualTo("E(53200) .");
+      slow.add(loggedIn().send('Q', "count 1" + " ".repeat(1 << 20)));
+      assertThat(slow.getLast().untilReady()).endsWith("Z(I)");
+    } finally {
+      for (RawClient client : slow) {
+        client.close();
+      }
+    }
+  }
+
+  @Test
+  void damagedLoginsNeverStopTheServer() throws IOException {
+    long seed = System.nanoTime();
+    System.out.println("seed " + seed);
+    Random random = new Random(seed);
+    for (int i = 0; i < 500; i++) {
+      byte[][] parts = {
+        "\0\3\0\0user\0ada\0options\0-c a=b --c=d\\ e\0_pq_.x\0y\0\0".getBytes(UTF_8),
+        "SCRAM-SHA-256\0\0\0\0\13n,,n=,r=abc".getBytes(UTF_8),
+        ("c=biws,r=abc,p=" + "A".repeat(43) + "=").getBytes(UTF_8)
+      };
+      int damaged = random.nextInt(parts.length);
+      for (int edit = random.nextInt(3); edit >= 0; edit--) {
+        parts[damaged][random.nextInt(parts[damaged].length)] =
+            (byte) (random.nextBoolean() ? random.nextInt() : 0);
+      }
+      try (RawClient client = new RawClient(server)) {
+        String answer = "R";
+        for (int part = 0; part < parts.length && answer.equals("R"); part++) {
+          answer = client.send(part == 0 ? Message.UNTYPED : 'p', parts[part]).receive();
+          answer = answer.equals("v") ? client.receive() : answer;
+        }
+        assertThat(answer).startsWith("E(");
+      }
     }
   }
 

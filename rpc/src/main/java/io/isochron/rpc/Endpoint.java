@@ -4,7 +4,6 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +18,7 @@ final class Endpoint {
   final Map<String, Served<?, ?>> served = new ConcurrentHashMap<>();
 
   /** Accepted connections whose callers have yet to prove themselves. */
-  final AtomicInteger strangers = new AtomicInteger();
+  final Lobby strangers = new Lobby(Inbound.MOST_STRANGERS);
 
   /** Null until the node has learned it. */
   volatile @Nullable UUID cluster;

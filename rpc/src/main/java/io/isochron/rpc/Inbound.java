@@ -1,5 +1,7 @@
 package io.isochron.rpc;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.error.Failure;
@@ -20,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /** A connection that this node accepted: it checks the caller, then answers its requests. */
 final class Inbound extends Connection {
   private static final Logger LOG = LoggerFactory.getLogger(Inbound.class);
-  private static final int MOST_STRANGERS = 1024;
+  static final int MOST_STRANGERS = 1024;
   private static final int HANDSHAKE_SECONDS = 10;
   private static final int MOST_UNANSWERED = 4 * Link.MOST_CALLS;
   private static final long HEARTBEAT_NANOS = Link.TICK.toNanos() / 2;
@@ -29,6 +31,7 @@ final class Inbound extends Connection {
   private final Endpoint endpoint;
   private final EventLoopGroup bulkLoops;
   private @Nullable Future<?> handshakeTimer;
+  private Lobby.@Nullable Place stranger;
   private @Nullable Handshake handshake;
   private @Nullable UUID callerCluster;
   private int unanswered;
@@ -44,16 +47,19 @@ final class Inbound extends Connection {
   public void handlerAdded(ChannelHandlerContext context) {
     handshakeTimer =
         context.executor().schedule(() -> end("no handshake"), HANDSHAKE_SECONDS, TimeUnit.SECONDS);
-    if (endpoint.strangers.incrementAndGet() > MOST_STRANGERS) {
-      end("too many handshakes at once");
-    }
+    stranger =
+        endpoint.strangers.enter(
+            1,
+            () -> {
+              var _ = context.close();
+            });
   }
 
   private void leaveStrangers() {
     if (handshakeTimer != null) {
       handshakeTimer.cancel(false);
       handshakeTimer = null;
-      endpoint.strangers.decrementAndGet();
+      requireNonNull(stranger).leave();
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -230,6 +231,29 @@ class NettyNetworkTest {
     assertThat(answerTo(new Frame(Frame.Kind.REQUEST).finish().bytes().toArray()))
         .contains("out of turn");
     assertThat(halted).isNotDone();
+  }
+
+  @Test
+  void damagedFramesWithGoodChecksumsNeverStopANode() throws IOException {
+    long seed = System.nanoTime();
+    System.out.println("seed " + seed);
+    Random random = new Random(seed);
+    for (int i = 0; i < 1000; i++) {
+      Frame frame =
+          new Handshake.Hello("a", Lane.BULK, UUID.randomUUID(), Handshake.nonce()).toFrame();
+      ByteSink bytes = frame.bytes();
+      bytes.truncate(
+          random.nextBoolean() ? bytes.size() : random.nextInt(Frame.HEADER_BYTES, bytes.size()));
+      for (int edit = random.nextInt(4); edit > 0 && bytes.size() > Frame.HEADER_BYTES; edit--) {
+        bytes.array()[random.nextInt(Frame.HEADER_BYTES, bytes.size())] = (byte) random.nextInt();
+      }
+      try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        socket.getOutputStream().write(frame.finish().bytes().toArray());
+        socket.shutdownOutput();
+        socket.getInputStream().readAllBytes();
+      }
+      assertThat(halted).isNotDone();
+    }
   }
 
   private String answerTo(byte[] bytes) throws IOException {
