@@ -51,28 +51,35 @@ final class Moves {
       freight.awaitApplied();
       try (Readers readers = freight.readers("auto");
           var _ = freight.keepLoading()) {
-        Latencies reads = readers.beginWindow();
+        readers.beginWindow();
         for (String engine : ENGINES) {
           awaitCopies(rig.add(engine), Shards.COUNT / 2);
           if (engine.equals("memory")) {
             doubleAndHalve();
           }
           rig.remove(engine + "-1");
+          noteReads(readers);
         }
         rig.add(Rig.GATEWAY);
         rig.remove("gateway-2");
+        noteReads(readers);
         for (String member : rig.nodes(Rig.CATALOG)) {
           rig.add(Rig.CATALOG);
           rig.remove(member);
+          noteReads(readers);
         }
-        readers.endWindow();
-        run.note(
-            "the longest of %,d reads took %.0f ms".formatted(reads.reads(), reads.millisAt(100)));
         Broken.unless(readers.firstFailure() == null, "a read failed: " + readers.firstFailure());
       }
       freight.verify();
       freight.table.purge();
     }
+  }
+
+  /** Reports the reads since the last step, so that a stall shows which step it was in. */
+  private void noteReads(Readers readers) {
+    Latencies reads = readers.endWindow();
+    readers.beginWindow();
+    run.note("the longest of %,d reads took %.0f ms".formatted(reads.reads(), reads.millisAt(100)));
   }
 
   private void doubleAndHalve() throws SQLException {
