@@ -6,11 +6,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Spares;
 import io.isochron.core.schema.DataType;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * COPY FROM, in two steps so that one stream can be parsed on many cores: a {@link #splitter} cuts
@@ -26,6 +28,7 @@ public final class CopyReader {
   private final ValueFormat[] formats;
   private final boolean[] forceNotNull;
   private final byte[] nullText;
+  private final Spares<byte[]> spares = new Spares<>(16L * CopySplitter.SEGMENT_BYTES);
 
   /**
    * A reader of one or more columns, in the order of the stream.
@@ -59,16 +62,28 @@ public final class CopyReader {
         options.isBinary()
             ? new TupleCutter(names.size(), context)
             : new LineCutter(options, this::checkHeader);
-    return new CopySplitter(cutter, context, segmentBytes, sink);
+    return new CopySplitter(cutter, context, segmentBytes, spares, sink);
   }
 
-  /** Parses a segment, or throws the error of its first bad row, with the line and the column. */
+  /**
+   * Parses a segment, or throws the error of its first bad row, with the line and the column. The
+   * segment cannot be used again.
+   */
   public CopyRows parse(Segment segment) {
+    return parse(segment, null);
+  }
+
+  /** As {@link #parse(Segment)}, but into the vectors of rows that are no longer needed, if any. */
+  public CopyRows parse(Segment segment, @Nullable CopyRows spent) {
     int width = names.size();
     // Every field takes a byte, which bounds what a segment of empty lines makes us allocate.
     int capacity = Math.min(segment.lines, segment.byteSize() / width);
     Vector[] columns = new Vector[width];
-    Arrays.setAll(columns, column -> types.get(column).newVector(capacity));
+    for (int column = 0; column < width; column++) {
+      columns[column] =
+          spent == null ? types.get(column).newVector(capacity) : spent.columns()[column];
+      columns[column].truncate(0);
+    }
     int[] lines = new int[capacity];
     Fields fields =
         options.isBinary() ? new TupleFields(segment, width) : new LineFields(segment, this);
@@ -83,6 +98,7 @@ public final class CopyReader {
       System.arraycopy(fields.lines, 0, lines, done, rows);
       done += rows;
     }
+    spares.give(segment.bytes, segment.bytes.length);
     return new CopyRows(columns, segment.firstLine(), lines, context);
   }
 

@@ -2,6 +2,7 @@ package io.isochron.formats;
 
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Spares;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
@@ -26,10 +27,17 @@ public final class CopySplitter {
   private final Consumer<Segment> sink;
   private final int segmentBytes;
 
+  private final Spares<byte[]> spares;
   private byte[] buffer;
   private int size;
 
-  CopySplitter(RowCutter cutter, CopyContext context, int segmentBytes, Consumer<Segment> sink) {
+  CopySplitter(
+      RowCutter cutter,
+      CopyContext context,
+      int segmentBytes,
+      Spares<byte[]> spares,
+      Consumer<Segment> sink) {
+    this.spares = spares;
     this.cutter = cutter;
     this.context = context;
     this.sink = sink;
@@ -74,7 +82,9 @@ public final class CopySplitter {
     }
     // Doubling keeps a small COPY small, and the rescans of a long row linear in its length.
     int wanted = Math.max(2 * rest, used == 0 ? 0 : segmentBytes);
-    byte[] next = new byte[Math.min(wanted, MAX_ROW_BYTES) + SLACK];
+    int length = Math.min(wanted, MAX_ROW_BYTES) + SLACK;
+    byte[] spare = spares.take();
+    byte[] next = spare != null && spare.length == length ? spare : new byte[length];
     System.arraycopy(buffer, used, next, 0, rest);
     buffer = next;
     size = rest;

@@ -17,6 +17,7 @@ import io.isochron.host.copy.CopyContext;
 import io.isochron.host.copy.LostDeltas;
 import io.isochron.host.copy.Rebuilds;
 import io.isochron.host.copy.RedoLog;
+import io.isochron.host.copy.Rush;
 import io.isochron.host.copy.ServerWatch;
 import io.isochron.host.copy.Throttle;
 import io.isochron.host.read.LookupServer;
@@ -67,6 +68,7 @@ public final class Host {
             fetcher,
             merge,
             throttle,
+            new Rush(scheduler, stages),
             rebuilds,
             redo,
             settings.checkpointDelay());

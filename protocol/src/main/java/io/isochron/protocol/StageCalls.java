@@ -15,7 +15,7 @@ import java.util.Set;
 /** Requests that move a write's rows onto engine nodes' disks. All may be repeated. */
 public final class StageCalls {
   /** A message of chunks ends once it holds this much. */
-  public static final int MESSAGE_BYTES = 4 << 20;
+  public static final int MESSAGE_BYTES = 1 << 20;
 
   /** Stores chunks, not yet durably. */
   public static final Method<Chunks, Done> STAGE =

@@ -6,9 +6,8 @@ import io.isochron.core.bytes.Bytes;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Spares;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.zip.CRC32C;
 
 /** One message on its way out: its length, its checksum, its kind, then what the kind calls for. */
@@ -47,7 +46,8 @@ final class Frame {
   private static final int LARGEST_SPARE_BYTES = 4 << 20;
 
   /** Buffers that have already grown, so that rows are not copied again while one grows. */
-  private static final Queue<ByteSink> SPARE = new ArrayBlockingQueue<>(16);
+  private static final Spares<ByteSink> SPARE =
+      new Spares<>(Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32));
 
   private final ByteSink bytes;
   private final boolean bulk;
@@ -59,7 +59,7 @@ final class Frame {
   @SuppressWarnings("EnumOrdinal") // The order of the kinds is part of the format.
   Frame(Kind kind, Lane lane) {
     bulk = lane == Lane.BULK;
-    ByteSink spare = bulk ? SPARE.poll() : null;
+    ByteSink spare = bulk ? SPARE.take() : null;
     bytes = spare != null ? spare : new ByteSink(256);
     bytes.truncate(0);
     bytes.extend(HEADER_BYTES);
@@ -92,7 +92,7 @@ final class Frame {
   /** The frame must not be used after this. */
   void recycle() {
     if (bulk && bytes.array().length <= LARGEST_SPARE_BYTES) {
-      var _ = SPARE.offer(bytes);
+      SPARE.give(bytes, bytes.array().length);
     }
   }
 

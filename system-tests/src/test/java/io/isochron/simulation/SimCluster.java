@@ -12,6 +12,7 @@ import io.isochron.coordinator.supervise.Supervisor;
 import io.isochron.coordinator.supervise.SupervisorSettings;
 import io.isochron.coordinator.write.Writes;
 import io.isochron.core.disk.Disk;
+import io.isochron.core.disk.WriteBackDisk;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.engine.Engine;
@@ -35,6 +36,9 @@ import java.util.function.Predicate;
  * The real catalog rules, coordinator, supervisor, host and engines, wired into a simulated world.
  */
 final class SimCluster {
+  /** So little that some files are held and others overflow. */
+  private static final long WRITE_BACK_BYTES = 16 << 10;
+
   static final List<String> ENGINES = List.of("row", "column", "memory", "analytic");
 
   final SimWorld world;
@@ -153,7 +157,10 @@ final class SimCluster {
     SplittableRandom random = world.random();
     Catalog catalog = join(node, process, endpoint);
     Disk disk = node.disk.mount();
-    Engine engine = plant.in(node.engine().open(disk.folder("engine"), 256 << 20));
+    Engine engine =
+        plant.in(
+            node.engine()
+                .open(WriteBackDisk.over(disk.folder("engine"), WRITE_BACK_BYTES), 256 << 20));
     HostSettings settings =
         new HostSettings(
             random.nextInt(4) == 0 ? 150 : 0,

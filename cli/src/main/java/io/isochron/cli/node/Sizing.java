@@ -13,10 +13,17 @@ import java.util.List;
  * How much of the machine a node takes. All of a node's JVM options come from here.
  *
  * @param engineBytes what its engine may keep, on and off the heap
+ * @param writeBackBytes what may hold its engine's new files until a checkpoint
  * @param writeCores its share of the cores while the nodes of its kind all work on one write
  * @param neighbours the nodes on its machine, itself included
  */
-public record Sizing(long heapBytes, long engineBytes, int cores, int writeCores, int neighbours) {
+public record Sizing(
+    long heapBytes,
+    long engineBytes,
+    long writeBackBytes,
+    int cores,
+    int writeCores,
+    int neighbours) {
   private static final long MIB = 1 << 20;
   private static final long LEAST_HEAP_BYTES = 192 * MIB;
   private static final long MOST_CATALOG_BYTES = 1024 * MIB;
@@ -25,6 +32,8 @@ public record Sizing(long heapBytes, long engineBytes, int cores, int writeCores
   private static final long MOST_HEAP_BYTES = 3072 * MIB;
 
   private static final long MOST_MACHINE_HEAP_BYTES = 24_576 * MIB;
+
+  private static final long MOST_WRITE_BACK_BYTES = 4096 * MIB;
 
   /** The rest is left to the JVMs themselves and to the page cache. */
   private static final int USABLE_PERCENT = 70;
@@ -65,15 +74,19 @@ public record Sizing(long heapBytes, long engineBytes, int cores, int writeCores
                   ? MOST_CATALOG_BYTES
                   : Math.max(MOST_HEAP_BYTES, MOST_MACHINE_HEAP_BYTES / here.size()));
     }
-    // Some engines finish sooner than others, so together they get twice the cores there are.
+    // Some engines finish sooner than others, so together they get over twice the cores there are.
     boolean isEngine = node.toNode().isEngine();
     long rivals =
         here.stream()
             .filter(
                 other -> isEngine ? other.toNode().isEngine() : other.role().equals(node.role()))
             .count();
-    int writeCores = Math.clamp((isEngine ? 2L : 1L) * cores / rivals, 1, cores);
-    return new Sizing(heap, inMemory ? share * 5 / 8 : heap / 3, cores, writeCores, here.size());
+    long portions = inMemory ? 3 : isEngine ? 2 : 1;
+    int writeCores = Math.clamp(portions * cores / rivals, 1, cores);
+    long engine = inMemory ? share * 5 / 8 : heap / 3;
+    long unused = share - heap - (inMemory ? engine : 0);
+    long writeBack = unused < LEAST_HEAP_BYTES ? 0 : Math.min(unused, MOST_WRITE_BACK_BYTES);
+    return new Sizing(heap, engine, writeBack, cores, writeCores, here.size());
   }
 
   private static int coresInACrowd(NodeConfig node, int machineCores) {

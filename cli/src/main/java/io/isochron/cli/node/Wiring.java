@@ -15,6 +15,7 @@ import io.isochron.cold.store.ColdStore;
 import io.isochron.coordinator.supervise.Supervisor;
 import io.isochron.coordinator.supervise.SupervisorSettings;
 import io.isochron.core.disk.Disk;
+import io.isochron.core.disk.WriteBackDisk;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
@@ -154,8 +155,12 @@ public final class Wiring {
   private void startHost(Catalog catalog, Disk disk) {
     Engine engine =
         Servers.areBehind(node.role())
-            ? new Servers(file.secrets()).open(node, disk.folder("engine"))
-            : Roles.engine(node.role()).open(disk.folder("engine"), size.engineBytes());
+            ? new Servers(file.secrets())
+                .open(node, WriteBackDisk.over(disk.folder("engine"), size.writeBackBytes()))
+            : Roles.engine(node.role())
+                .open(
+                    WriteBackDisk.over(disk.folder("engine"), size.writeBackBytes()),
+                    size.engineBytes());
     HostSettings settings =
         HostSettings.standard(node.applyRowsPerSecond(), writeThreads(), size.heapBytes());
     Host.start(

@@ -1,7 +1,6 @@
 package io.isochron.coordinator.write;
 
 import io.isochron.catalog.Command;
-import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.error.SqlState;
 import io.isochron.protocol.StageCalls.Fate;
@@ -44,7 +43,7 @@ public final class BriefWrite {
       private boolean finished;
 
       @Override
-      public void add(int table, Batch changes) {
+      public void add(int table, ShardedBatch changes) {
         if (opened != null || !pocket.offer(table, changes)) {
           open().add(table, changes);
         }

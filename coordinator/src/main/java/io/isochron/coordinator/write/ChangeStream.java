@@ -13,7 +13,12 @@ public interface ChangeStream {
    *
    * @param changes KEY, OP and whole rows, in any order; keys and rows within their limits
    */
-  void add(int table, Batch changes);
+  default void add(int table, Batch changes) {
+    add(table, ShardedBatch.of(changes));
+  }
+
+  /** As {@link #add(int, Batch)}, for changes that it takes over. */
+  void add(int table, ShardedBatch changes);
 
   /**
    * What the write's statements that had finished when this one began did last to each key. It may

@@ -1,7 +1,9 @@
 package io.isochron.coordinator.write;
 
 import io.isochron.catalog.state.Node;
+import io.isochron.core.batch.Batch;
 import io.isochron.core.run.Done;
+import io.isochron.core.run.Spares;
 import io.isochron.protocol.Chunk;
 import io.isochron.protocol.Peers;
 import io.isochron.protocol.StageCalls;
@@ -17,6 +19,8 @@ final class Couriers {
   private static final long LARGEST_FLUSH = 32 << 20;
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
+  final Spares<Batch> batches;
+  final Spares<Packer> packers;
   private final Peers peers;
   private final long bufferBytes;
   private final AtomicInteger streams = new AtomicInteger();
@@ -25,6 +29,8 @@ final class Couriers {
   Couriers(Peers peers, long bufferBytes) {
     this.peers = peers;
     this.bufferBytes = bufferBytes;
+    batches = new Spares<>(bufferBytes / 2);
+    packers = new Spares<>(bufferBytes / 16);
   }
 
   void streamOpened() {

@@ -4,7 +4,6 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Staged;
-import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.protocol.StageCalls.Fate;
 import java.time.Duration;
@@ -34,7 +33,7 @@ final class JoinedStream implements ChangeStream {
   }
 
   @Override
-  public void add(int table, Batch changes) {
+  public void add(int table, ShardedBatch changes) {
     stager.add(table, changes);
   }
 

@@ -3,17 +3,11 @@ package io.isochron.coordinator.write;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
-import io.isochron.core.batch.Batch;
-import io.isochron.core.batch.ByShard;
-import io.isochron.core.batch.ColumnIds;
-import io.isochron.core.batch.KeySort;
-import io.isochron.core.batch.Shards;
-import io.isochron.core.batch.Vector;
-import io.isochron.core.packed.PackedBatch;
+import io.isochron.engine.CopyId;
+import io.isochron.protocol.Chunk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +27,7 @@ final class Pocket {
   /** Roughly what the catalog's state spends on a change, beyond its rows. */
   private static final int CHANGE_BYTES = 256;
 
-  private record Held(int table, Batch changes) {}
+  private record Held(int table, ShardedBatch changes) {}
 
   private final long mostBytes;
   private final List<Held> held = new ArrayList<>();
@@ -46,21 +40,18 @@ final class Pocket {
   }
 
   /** Keeps some changes if they fit, as long as nothing has been staged. */
-  boolean offer(int table, Batch changes) {
-    rows += changes.rows();
-    bytes += changes.byteSize();
+  boolean offer(int table, ShardedBatch changes) {
+    rows += changes.batch().rows();
+    bytes += changes.batch().byteSize();
     boolean fits = !spilled && rows <= MOST_ROWS && bytes <= mostBytes;
-    if (fits && changes.rows() > 0) {
-      held.add(
-          new Held(
-              table,
-              changes.select(IntStream.range(0, changes.rows()).toArray(), 0, changes.rows())));
+    if (fits && changes.batch().rows() > 0) {
+      held.add(new Held(table, changes));
     }
     return fits;
   }
 
   /** Hands over what it holds, in order, and takes nothing from then on. */
-  void spill(BiConsumer<Integer, Batch> stage) {
+  void spill(BiConsumer<Integer, ShardedBatch> stage) {
     spilled = true;
     held.forEach(it -> stage.accept(it.table, it.changes));
     held.clear();
@@ -84,21 +75,14 @@ final class Pocket {
   }
 
   private void pack(Table table, List<Command.Rows> packed) {
-    Batch all =
-        Batch.concat(
-            held.stream().filter(it -> it.table == table.id()).map(Held::changes).toList());
-    int[] ids = ColumnIds.union(table.schema().valueIds(), ColumnIds.KEY, ColumnIds.OP);
-    Batch whole =
-        new Batch(all.rows(), ids, IntStream.of(ids).mapToObj(all::column).toArray(Vector[]::new));
-    ByShard byShard = ByShard.of(whole.keys());
-    for (int shard = 0; shard < Shards.COUNT; shard++) {
-      if (byShard.end(shard) > byShard.start(shard)) {
-        Batch changes = whole.select(byShard.rows(), byShard.start(shard), byShard.end(shard));
-        int[] order = KeySort.order(changes.keys());
-        Batch sorted =
-            changes.select(order, 0, KeySort.keepLast(changes.keys(), order, 0, order.length));
-        packed.add(new Command.Rows(table.id(), shard, changes.rows(), PackedBatch.pack(sorted)));
-      }
+    List<ShardedBatch> batches =
+        held.stream().filter(it -> it.table == table.id()).map(Held::changes).toList();
+    Packer packer = new Packer();
+    for (int shard : ShardedBatch.shardsOf(batches)) {
+      Chunk chunk =
+          packer.pack(
+              batches, Packer.ids(table), new CopyId(table.id(), shard), new Chunk.Place(0, 0));
+      packed.add(new Command.Rows(table.id(), shard, chunk.changes(), chunk.packed()));
     }
   }
 }

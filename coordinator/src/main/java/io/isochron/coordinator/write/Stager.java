@@ -1,15 +1,12 @@
 package io.isochron.coordinator.write;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.Staged;
 import io.isochron.core.batch.Batch;
-import io.isochron.core.batch.ColumnIds;
-import io.isochron.core.batch.KeySort;
-import io.isochron.core.batch.Shards;
-import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import io.isochron.engine.CopyId;
@@ -23,19 +20,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
 
 /**
- * Turns one stream's changes into chunks. It splits rows by shard as they come; when enough have
- * gathered, it sorts, packs and ships them in the background. One thread at a time.
+ * Turns one stream's changes into chunks. When enough rows have gathered, it sorts, packs and ships
+ * them in the background. One thread at a time.
  */
 final class Stager {
   /** How many flushes may be on their way while the next one gathers. */
   static final int FLUSHES_IN_FLIGHT = 2;
-
-  /** A batch this small is split sooner than another thread could be woken to do it. */
-  private static final int FEW_ROWS = 16;
 
   /** Roughly what a vector costs beyond its values. */
   private static final long VECTOR_BYTES = 128;
@@ -49,7 +44,10 @@ final class Stager {
   private final Deque<CompletableFuture<Map<CopyId, Manifest>>> inFlight = new ArrayDeque<>();
 
   /** For each table, the batches since the last flush, in the order of their arrival. */
-  private Map<Integer, List<CompletableFuture<ShardedBatch>>> gathered = new TreeMap<>();
+  private Map<Integer, List<ShardedBatch>> gathered = new TreeMap<>();
+
+  /** The columns that each table's chunks have. */
+  private final Map<Integer, int[]> columns = new ConcurrentHashMap<>();
 
   private long gatheredBytes;
   private int sequence;
@@ -64,22 +62,13 @@ final class Stager {
     couriers.streamOpened();
   }
 
-  void add(int table, Batch changes) {
+  void add(int table, ShardedBatch sharded) {
     CatalogState state = peers.catalog().state();
     Write.requireOpen(state, write);
-
     int[] ids =
-        ColumnIds.union(
-            requireNonNull(state.tables().get(table)).schema().valueIds(),
-            ColumnIds.KEY,
-            ColumnIds.OP);
-    Supplier<ShardedBatch> split = () -> ShardedBatch.of(changes, ids);
-    gathered
-        .computeIfAbsent(table, _ -> new ArrayList<>())
-        .add(
-            changes.rows() < FEW_ROWS
-                ? CompletableFuture.completedFuture(split.get())
-                : peers.scheduler().compute(Scheduler.Pool.WRITE, split));
+        columns.computeIfAbsent(table, _ -> Packer.ids(requireNonNull(state.tables().get(table))));
+    gathered.computeIfAbsent(table, _ -> new ArrayList<>()).add(sharded);
+    Batch changes = sharded.batch();
     gatheredBytes +=
         Math.max(changes.byteSize(), (long) Integer.BYTES * ids.length * changes.rows())
             + VECTOR_BYTES * ids.length;
@@ -124,41 +113,34 @@ final class Stager {
         .forEach((shard, manifest) -> manifests.merge(shard, manifest, Manifest::plus));
   }
 
-  private Map<CopyId, Manifest> ship(
-      Map<Integer, List<CompletableFuture<ShardedBatch>>> full, Chunk.Place place) {
+  private Map<CopyId, Manifest> ship(Map<Integer, List<ShardedBatch>> full, Chunk.Place place) {
     Map<CopyId, Manifest> shipped = new ConcurrentSkipListMap<>();
     List<CompletableFuture<Chunk>> packing = new ArrayList<>();
     full.forEach(
-        (table, splitting) -> {
-          List<ShardedBatch> batches = splitting.stream().map(Futures::join).toList();
-          for (int number = 0; number < Shards.COUNT; number++) {
-            CopyId shard = new CopyId(table, number);
-            if (batches.stream().anyMatch(batch -> batch.rowsOf(shard.shard()) > 0)) {
-              packing.add(
-                  peers
-                      .scheduler()
-                      .compute(
-                          Scheduler.Pool.WRITE,
-                          () -> {
-                            Chunk chunk =
-                                pack(shard, place, ShardedBatch.collect(batches, shard.shard()));
-                            shipped.put(shard, chunk.manifest());
-                            return chunk;
-                          }));
-            }
+        (table, batches) -> {
+          for (int shard : ShardedBatch.shardsOf(batches)) {
+            Supplier<Chunk> pack = () -> pack(batches, new CopyId(table, shard), place, shipped);
+            packing.add(peers.scheduler().compute(Scheduler.Pool.WRITE, pack));
           }
         });
-    full.clear();
-    new Shipment(peers, couriers, write, packing.stream().map(Futures::join).toList())
-        .deliver(maxWait);
+    List<Chunk> chunks = packing.stream().map(Futures::join).toList();
+    for (List<ShardedBatch> batches : full.values()) {
+      batches.forEach(ShardedBatch::release);
+      batches.clear();
+    }
+    new Shipment(peers, couriers, write, chunks).deliver(maxWait);
     return shipped;
   }
 
-  private static Chunk pack(CopyId shard, Chunk.Place place, Batch changes) {
-    int[] order = KeySort.order(changes.keys());
-    Batch sorted =
-        changes.select(order, 0, KeySort.keepLast(changes.keys(), order, 0, order.length));
-    return new Chunk(
-        shard, place, changes.rows(), (int) sorted.byteSize(), PackedBatch.pack(sorted));
+  private Chunk pack(
+      List<ShardedBatch> batches,
+      CopyId shard,
+      Chunk.Place place,
+      Map<CopyId, Manifest> manifests) {
+    Packer packer = requireNonNullElseGet(couriers.packers.take(), Packer::new);
+    Chunk chunk = packer.pack(batches, requireNonNull(columns.get(shard.table())), shard, place);
+    couriers.packers.give(packer, packer.byteSize());
+    manifests.put(shard, chunk.manifest());
+    return chunk;
   }
 }

@@ -8,7 +8,6 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Staged;
-import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -99,7 +98,7 @@ public final class Write {
       private boolean finished;
 
       @Override
-      public void add(int table, Batch changes) {
+      public void add(int table, ShardedBatch changes) {
         Write.this.add(table, changes);
       }
 
@@ -123,7 +122,7 @@ public final class Write {
     };
   }
 
-  void add(int table, Batch changes) {
+  void add(int table, ShardedBatch changes) {
     if (!pocket.offer(table, changes)) {
       staging().add(table, changes);
     }

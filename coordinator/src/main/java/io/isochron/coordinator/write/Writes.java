@@ -3,6 +3,7 @@ package io.isochron.coordinator.write;
 import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
+import io.isochron.core.batch.Batch;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Scheduler;
@@ -66,6 +67,11 @@ public final class Writes {
         write,
         leases.take(new Command.OpenStream(write, user, List.of(table), readDelta), maxWait),
         maxWait);
+  }
+
+  /** Readies changes for a stream, on the thread that made them. The caller may reuse its batch. */
+  public ShardedBatch shard(Batch changes) {
+    return ShardedBatch.of(changes, couriers.batches);
   }
 
   /** Rolls back any gateway's write. Returns false if it was not open. */

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some rows, as one vector for each column id. A column that is left out is NULL in every row.
@@ -95,6 +96,18 @@ public record Batch(int rows, int[] ids, Vector[] vectors) {
       selected[i].appendRows(vectors[i], selection, from, to);
     }
     return new Batch(to - from, ids, selected);
+  }
+
+  /** A copy of these rows, in the vectors of a spent batch if that has the same columns. */
+  public Batch select(int[] selection, @Nullable Batch spent) {
+    if (spent == null || !Arrays.equals(spent.ids, ids)) {
+      return select(selection, 0, selection.length);
+    }
+    for (int i = 0; i < ids.length; i++) {
+      spent.vectors[i].truncate(0);
+      spent.vectors[i].appendRows(vectors[i], selection, 0, selection.length);
+    }
+    return new Batch(selection.length, ids, spent.vectors);
   }
 
   /** The rows that pass a test. */

@@ -38,6 +38,9 @@ public interface Disk {
   /** Makes the creations, renames and deletions in this folder durable. */
   void sync();
 
+  /** A hint that what has been synced of a file will not be read soon. */
+  default void evict(String name) {}
+
   long freeBytes();
 
   /** The bytes in a file, or in a folder and all it holds. What is missing counts as empty. */

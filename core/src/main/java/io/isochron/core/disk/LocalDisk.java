@@ -1,6 +1,7 @@
 package io.isochron.core.disk;
 
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Linux;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -102,6 +103,13 @@ public final class LocalDisk implements Disk {
       syncFolder(folder);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot sync " + folder, e);
+    }
+  }
+
+  @Override
+  public void evict(String name) {
+    if (Linux.IS_RUNNING) {
+      Linux.dropCachedPages(folder.resolve(name));
     }
   }
 

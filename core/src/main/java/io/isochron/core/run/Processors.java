@@ -1,38 +1,32 @@
 package io.isochron.core.run;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.util.Objects.requireNonNull;
 
 import java.io.File;
-import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
-import java.util.Arrays;
 import java.util.BitSet;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps bulk work out of the way of lookups, which Java's own priorities do not do on Linux. A
  * lookup wakes five threads in turn, and each would wait out another's time slice on a busy core.
  *
- * <p>So bulk threads are nicer, and stay off the first third of the cores. Every node on a machine
- * picks the same third. Elsewhere than on Linux, and where the system refuses, nothing changes.
+ * <p>So bulk threads are nicer, or in the {@link IdleClass}, and stay off the first few cores.
+ * Every node on a machine spares the same ones. Elsewhere than on Linux, and where the system
+ * refuses, nothing changes.
  */
 public final class Processors {
-  private static final Logger LOG = LoggerFactory.getLogger(Processors.class);
-  private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
-
   /** With fewer cores than this, none can be spared. */
   private static final int FEWEST_TO_SPLIT = 8;
 
-  private static final int MASK_BYTES = 128;
-  private static final int CALLER = 0;
+  /** The cores that this process was given. */
+  private static final BitSet ALL = Linux.IS_RUNNING ? Linux.affinity() : new BitSet();
+
+  private static final BitSet BULK = (BitSet) ALL.clone();
+  private static final boolean IS_SPLIT = ALL.cardinality() >= FEWEST_TO_SPLIT;
+  private static final boolean USES_IDLE_CLASS = IS_SPLIT && IdleClass.canBeLeft();
+
+  static {
+    ALL.stream().limit(ALL.cardinality() / (USES_IDLE_CLASS ? 4 : 3)).forEach(BULK::clear);
+  }
 
   private Processors() {}
 
@@ -41,77 +35,35 @@ public final class Processors {
    * start.
    */
   public static void confineProcess() {
-    if (IS_LINUX) {
+    if (IS_SPLIT) {
       for (String thread : requireNonNull(new File("/proc/self/task").list())) {
-        Linux.setAffinity(Integer.parseInt(thread), Linux.BULK);
+        Linux.setAffinity(Integer.parseInt(thread), BULK);
       }
     }
   }
 
   /** Lets the calling thread, which a client waits for, run on any core. */
   public static void favourThisThread() {
-    if (IS_LINUX) {
-      Linux.setAffinity(CALLER, Linux.ALL);
+    if (IS_SPLIT) {
+      Linux.setAffinity(Linux.CALLER, ALL);
     }
   }
 
-  /** Confines the calling thread, and sets its niceness from 0 to 19. */
-  static void confineThisThread(int niceness) {
-    if (IS_LINUX) {
-      Linux.setAffinity(CALLER, Linux.BULK);
-      Linux.call(Linux.SET_PRIORITY, 0, CALLER, niceness);
+  /** Keeps the calling thread off the spared cores. */
+  static void confineThisThread() {
+    if (IS_SPLIT) {
+      Linux.setAffinity(Linux.CALLER, BULK);
     }
   }
 
-  private static final class Linux {
-    static final MethodHandle SET_PRIORITY =
-        function("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
-    static final FunctionDescriptor AFFINITY =
-        FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
-    static final MethodHandle SET_AFFINITY = function("sched_setaffinity", AFFINITY);
-
-    /** The cores that this process was given. */
-    static final BitSet ALL = affinity();
-
-    static final BitSet BULK = (BitSet) ALL.clone();
-
-    static {
-      if (ALL.cardinality() >= FEWEST_TO_SPLIT) {
-        ALL.stream().limit(ALL.cardinality() / 3).forEach(BULK::clear);
-      }
+  /** Confines the calling thread and has it give way. Its niceness is from 1 to 19. */
+  static void demoteThisThread(int niceness) {
+    confineThisThread();
+    if (Linux.IS_RUNNING) {
+      Linux.setNiceness(niceness);
     }
-
-    static BitSet affinity() {
-      try (Arena arena = Arena.ofConfined()) {
-        MemorySegment mask = arena.allocate(MASK_BYTES);
-        call(function("sched_getaffinity", AFFINITY), CALLER, (long) MASK_BYTES, mask);
-        return BitSet.valueOf(mask.toArray(JAVA_BYTE));
-      }
-    }
-
-    static void setAffinity(int thread, BitSet cores) {
-      try (Arena arena = Arena.ofConfined()) {
-        call(
-            SET_AFFINITY,
-            thread,
-            (long) MASK_BYTES,
-            arena.allocateFrom(JAVA_BYTE, Arrays.copyOf(cores.toByteArray(), MASK_BYTES)));
-      }
-    }
-
-    static MethodHandle function(String name, FunctionDescriptor signature) {
-      Linker linker = Linker.nativeLinker();
-      return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
-    }
-
-    static void call(MethodHandle function, Object... arguments) {
-      try {
-        if ((int) function.invokeWithArguments(arguments) != 0) {
-          LOG.debug("the system refused to change how a thread is scheduled");
-        }
-      } catch (Throwable e) {
-        throw new LinkageError("cannot call the C library", e);
-      }
+    if (USES_IDLE_CLASS) {
+      IdleClass.join();
     }
   }
 }

@@ -49,9 +49,9 @@ public final class SystemScheduler implements Scheduler {
       Runnable place =
           switch (pool) {
             case LOOKUP -> Processors::favourThisThread;
-            case SYNC -> () -> Processors.confineThisThread(0);
-            case QUERY, WRITE, COLD -> () -> Processors.confineThisThread(5);
-            case BACKGROUND -> () -> Processors.confineThisThread(12);
+            case SYNC -> Processors::confineThisThread;
+            case QUERY, WRITE, COLD -> () -> Processors.demoteThisThread(5);
+            case BACKGROUND -> () -> Processors.demoteThisThread(12);
           };
       pools.put(
           pool,

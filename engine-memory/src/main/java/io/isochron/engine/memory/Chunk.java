@@ -23,14 +23,14 @@ import java.nio.ByteOrder;
  *          the key, the values, and padding to a whole word
  * </pre>
  *
- * An address is a chunk's number (19 bits) and the word at which the record begins (17).
+ * An address is a chunk's number (18 bits) and the word at which the record begins (18).
  */
 final class Chunk {
   static final int ADDRESS_BITS = 36;
   static final int HEADER_BYTES = 3 * Long.BYTES;
   static final long LAST_DELTA = (1L << 48) - 1;
 
-  private static final int WORD_BITS = 17;
+  private static final int WORD_BITS = 18;
   static final int MOST_CHUNKS = 1 << ADDRESS_BITS - WORD_BITS;
 
   private static final int DELETION = 1 << 15;

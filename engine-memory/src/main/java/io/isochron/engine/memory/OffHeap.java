@@ -3,6 +3,7 @@ package io.isochron.engine.memory;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.NativeMemory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OffHeap {
   /** Regions up to this size come in powers of two, and are reused. */
-  static final int POOLED_BYTES = 1 << 20;
+  static final int POOLED_BYTES = NativeMemory.HUGE_PAGE_BYTES;
 
   /** Some native memory, which is released when the last of its users has done with it. */
   final class Region {
@@ -29,7 +30,7 @@ final class OffHeap {
     final MemorySegment bytes;
 
     private Region(long size) {
-      bytes = arena.allocate(size, Long.BYTES);
+      bytes = NativeMemory.allocate(size, arena);
     }
 
     /** Adds a user, while another is sure not to release it. */

@@ -19,6 +19,7 @@ public record CopyContext(
     StageFetcher fetcher,
     StageMerge merge,
     Throttle throttle,
+    Rush rush,
     Rebuilds rebuilds,
     RedoLog redo,
     Duration checkpointDelay) {

@@ -147,6 +147,7 @@ final class Follower {
       ShardStage stage = context.fetcher().complete(id, change);
       apply(table, change, () -> context.merge().open(stage, change.manifest()));
       stage.uncache();
+      context.rush().applied(change.manifest().bytes());
       upkeep.soon();
     } else {
       applyCarried(table, change);

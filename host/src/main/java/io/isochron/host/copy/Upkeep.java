@@ -9,6 +9,7 @@ import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.protocol.HealthCalls;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 
@@ -19,7 +20,9 @@ final class Upkeep {
   private final CopySlot slot;
   private final ReentrantLock lock = new ReentrantLock();
   private final Chore tidying;
-  private final AtomicBoolean due = new AtomicBoolean();
+
+  /** How often upkeep has been asked for since it last began. */
+  private final AtomicInteger requests = new AtomicInteger();
 
   Upkeep(CopyContext context, CopyId id, CopySlot slot) {
     this.context = context;
@@ -28,18 +31,27 @@ final class Upkeep {
     tidying = new Chore(context.scheduler(), "checkpointing copy " + id, this::tidy);
   }
 
-  /** Checkpoints after a delay, so that one checkpoint serves many small deltas. */
+  /** Checkpoints after a delay, so that one checkpoint serves many deltas. */
   void soon() {
-    if (due.compareAndSet(false, true)) {
-      context
-          .scheduler()
-          .after(
-              context.checkpointDelay(),
-              () -> {
-                due.set(false);
-                tidying.wake();
-              });
+    if (requests.getAndIncrement() == 0) {
+      tidyLater(context.scheduler().nanoTime());
     }
+  }
+
+  private void tidyLater(long owedSince) {
+    Scheduler scheduler = context.scheduler();
+    scheduler.after(
+        context.checkpointDelay(),
+        () -> {
+          if (context
+              .rush()
+              .holdsBack(id.shard(), requests.get(), scheduler.nanoTime() - owedSince)) {
+            tidyLater(owedSince);
+          } else {
+            requests.set(0);
+            tidying.wake();
+          }
+        });
   }
 
   /** Runs an action that replaces the copy's files, once the old instance has stopped writing. */

@@ -222,6 +222,10 @@ final class StageFiles {
     if (names) {
       disk.sync();
     }
+    if (bytes.get() >= SYNC_AHEAD_BYTES) {
+      // The next rows can then use the same pages. Fresh ones are slow in a virtual machine.
+      dirty.forEach(disk::evict);
+    }
   }
 
   private void requireKept() {

@@ -20,6 +20,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Answers {@link StageCalls}. */
 public final class StageServer {
+  /** A message of this size is part of a large write. */
+  private static final long BULK_BYTES = 256 << 10;
+
   private final Catalog catalog;
   private final Scheduler scheduler;
   private final Stages stages;
@@ -56,6 +59,9 @@ public final class StageServer {
     }
     long bytes = request.chunks().stream().mapToLong(chunk -> chunk.packed().length).sum();
     waitingBytes.addAndGet(bytes);
+    if (bytes >= BULK_BYTES) {
+      stages.noteBulk();
+    }
     return scheduler
         .compute(Scheduler.Pool.SYNC, () -> stage(request))
         .whenComplete((_, _) -> waitingBytes.addAndGet(-bytes));

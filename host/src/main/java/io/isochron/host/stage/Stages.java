@@ -7,6 +7,7 @@ import io.isochron.core.disk.Disk;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.run.Chore;
+import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
@@ -39,6 +40,8 @@ public final class Stages {
   private final AtomicLong lastFile = new AtomicLong();
   private final ConcurrentNavigableMap<Long, Stage> stages = new ConcurrentSkipListMap<>();
   private volatile long committedBytes;
+  private volatile long freeBytes;
+  private volatile @Nullable Deadline bulkUntil;
 
   /** Reads back the stages on a disk. */
   public Stages(Catalog catalog, Scheduler scheduler, Disk disk, StageLimits limits) {
@@ -64,6 +67,22 @@ public final class Stages {
 
   public boolean isCrowded() {
     return committedBytes > limits.budgetBytes();
+  }
+
+  /** Whether stages may be left to pile up for a while. */
+  public boolean hasRoomToSpare() {
+    return committedBytes < limits.budgetBytes() * 3 / 4
+        && freeBytes > 2 * committedBytes + limits.reserveBytes();
+  }
+
+  /** Whether a large write has been arriving just now. */
+  public boolean isReceivingBulk() {
+    Deadline until = bulkUntil;
+    return until != null && !until.hasPassed();
+  }
+
+  void noteBulk() {
+    bulkUntil = scheduler.deadline(Duration.ofSeconds(1));
   }
 
   /** A change's chunks, newest first, if they are all here and all in memory. Does not block. */
@@ -123,5 +142,6 @@ public final class Stages {
       }
     }
     committedBytes = committed;
+    freeBytes = committed == 0 ? Long.MAX_VALUE : disk.freeBytes();
   }
 }
