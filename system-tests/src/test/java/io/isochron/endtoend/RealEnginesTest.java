@@ -70,7 +70,7 @@ class RealEnginesTest extends OnCluster {
     first.run(
         """
         CREATE TABLE odd (k TEXT, "select" DECIMAL(38,10), xmin BOOLEAN, %s SMALLINT, %s INTEGER,
-          sys_key BIGINT, "Money" DECIMAL(18,18), f DOUBLE PRECISION, v VARCHAR(3), d DATE,
+          ctid BIGINT, "Money" DECIMAL(18,18), f DOUBLE PRECISION, v VARCHAR(3), d DATE,
           t TIMESTAMP, z TIMESTAMPTZ, u UUID, b BYTEA, PRIMARY KEY (k, "select"))
         """
                 .formatted(hostile, longName)
