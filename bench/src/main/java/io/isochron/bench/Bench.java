@@ -96,6 +96,13 @@ public final class Bench implements Callable<Integer> {
       description = "Adds two deltas, in which a memory node is paused, and killed.")
   boolean stalls;
 
+  @Option(
+      names = "--add-engine",
+      paramLabel = "ENGINE",
+      description =
+          "Times --deltas without this engine of the running cluster, and as many with it.")
+  @Nullable String added;
+
   @CommandLine.Mixin Commits.Options commits = new Commits.Options();
 
   @Option(names = "--seed", paramLabel = "N", description = "Decides the data and the reads.")
@@ -228,7 +235,13 @@ public final class Bench implements Callable<Integer> {
     if (throttled != null && !ShipmentsTable.ENGINES.contains(throttled)) {
       throw SqlState.INVALID_PARAMETER.error("--throttle takes one of " + ShipmentsTable.ENGINES);
     }
-    if (!usesRunningCluster()) {
+    if (added != null) {
+      if (folder == null) {
+        throw SqlState.INVALID_PARAMETER.error(
+            "--add-engine needs the --dir of a cluster that has that engine");
+      }
+      new AddedEngine(this, workload, ConnectionSettings.read(folder), scratch.folder()).run(added);
+    } else if (!usesRunningCluster()) {
       LocalCluster cluster = start(scratch);
       new MainJob(
               this, workload, cluster.connection(), new Mishaps(cluster, scratch), scratch.folder())
