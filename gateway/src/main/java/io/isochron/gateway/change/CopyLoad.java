@@ -3,6 +3,7 @@ package io.isochron.gateway.change;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.write.ShardedBatch;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
@@ -12,6 +13,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
+import io.isochron.core.run.Spares;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.formats.CopyOptions;
@@ -43,13 +45,12 @@ public final class CopyLoad {
   /** The segments that may be on their way at once, which bounds a stream's memory. */
   private static final int WINDOW = 8;
 
-  private record Parsed(Batch changes, CopyRows source) {}
-
   private final SessionState session;
   private final TableWriter writer;
   private final ChangeLayout layout;
   private final CopyReader reader;
   private final int width;
+  private final Spares<CopyRows> spares = new Spares<>(WINDOW * CopySplitter.SEGMENT_BYTES);
 
   /** The position of {@code sys_op} among the columns, or -1. */
   private final int opColumn;
@@ -141,29 +142,35 @@ public final class CopyLoad {
       Futures.join(inFlight.remove());
     }
     Scheduler scheduler = session.cluster().scheduler();
-    CompletableFuture<Parsed> parsing =
+    CompletableFuture<Runnable> parsing =
         scheduler.compute(Scheduler.Pool.WRITE, () -> parse(segment));
     CompletableFuture<Done> previous = newest;
     newest =
         scheduler.spawn(
             () -> {
               Futures.join(previous);
-              Parsed parsed = Futures.join(parsing);
-              writer.upsert(parsed.changes, layout, parsed.source::locate);
+              Futures.join(parsing).run();
               return Done.DONE;
             });
     inFlight.add(newest);
     Futures.onFailure(newest, _ -> input.abort(SqlState.CANCELLED.error("the COPY has failed")));
   }
 
-  private Parsed parse(Segment segment) {
-    CopyRows rows = reader.parse(segment);
+  /** Returns what passes the segment's rows on to the write. */
+  private Runnable parse(Segment segment) {
+    CopyRows rows = reader.parse(segment, spares.take());
     List<Vector> columns = new ArrayList<>(List.of(rows.columns()));
     LongVector ops =
         opColumn < 0
             ? LongVector.filled(ColumnIds.UPSERT, rows.rows())
             : ops((LongVector) columns.remove(opColumn), rows);
-    return new Parsed(layout.arrange(columns.toArray(Vector[]::new), ops, rows::locate), rows);
+    Batch changes = layout.arrange(columns.toArray(Vector[]::new), ops, rows::locate);
+    if (layout.isPartial()) {
+      return () -> writer.upsert(changes, layout, rows::locate);
+    }
+    ShardedBatch sharded = session.cluster().writes().shard(changes);
+    spares.give(rows, segment.byteSize());
+    return () -> writer.upsert(sharded);
   }
 
   private static LongVector ops(LongVector given, CopyRows rows) {

@@ -4,6 +4,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.coordinator.write.ChangeStream;
+import io.isochron.coordinator.write.ShardedBatch;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
@@ -134,6 +135,14 @@ final class TableWriter {
   void add(Batch changes) {
     rows += changes.rows();
     send(changes);
+  }
+
+  /** Sends whole rows and deletes. */
+  void upsert(ShardedBatch changes) {
+    rows += changes.batch().rows();
+    session.cancellation().check();
+    overlay.addCopy(table().id(), changes.batch());
+    stream.add(table().id(), changes);
   }
 
   /** The table's versions since a delta. Refuses if the write has changed it, as they lack that. */

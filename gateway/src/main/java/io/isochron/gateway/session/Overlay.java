@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +54,16 @@ public final class Overlay {
   private long bytes;
 
   /** Notes changes of the running statement, which sees them no more than in PostgreSQL. */
-  public synchronized void add(int table, Batch batch) {
+  public void add(int table, Batch batch) {
+    add(table, batch, () -> batch);
+  }
+
+  /** As {@link #add(int, Batch)}, for a batch whose memory will be used again. */
+  public void addCopy(int table, Batch batch) {
+    add(table, batch, () -> batch.select(IntStream.range(0, batch.rows()).toArray(), null));
+  }
+
+  private synchronized void add(int table, Batch batch, Supplier<Batch> kept) {
     if (allHidden != null || hidden.containsKey(table) || overflowing.contains(table)) {
       return;
     }
@@ -61,7 +72,7 @@ public final class Overlay {
     if (bytes + size > MAX_BYTES) {
       overflowing.add(table);
     } else {
-      changes.running.add(batch);
+      changes.running.add(kept.get());
       changes.bytes += size;
       bytes += size;
     }
