@@ -20,6 +20,9 @@ import java.util.random.RandomGenerator;
 
 /** Real threads and real clocks. All its threads are daemons, and none is ever interrupted. */
 public final class SystemScheduler implements Scheduler {
+  /** The heap that a running scan may need for its batches and groups, with their garbage. */
+  private static final long QUERY_THREAD_BYTES = 64 << 20;
+
   private final Consumer<Throwable> halt;
   private final Map<Pool, Executor> pools = new EnumMap<>(Pool.class);
   private final ScheduledThreadPoolExecutor timers =
@@ -40,7 +43,10 @@ public final class SystemScheduler implements Scheduler {
     for (Pool pool : Pool.values()) {
       int size =
           switch (pool) {
-            case LOOKUP, QUERY -> Math.max(2, cores);
+            case LOOKUP -> Math.max(2, cores);
+            case QUERY ->
+                Math.clamp(
+                    Runtime.getRuntime().maxMemory() / QUERY_THREAD_BYTES, 2, Math.max(2, cores));
             case WRITE -> Math.max(2, writeCores);
             case SYNC -> 16;
             case COLD -> Math.max(8, cores);

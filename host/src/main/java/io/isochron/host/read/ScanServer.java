@@ -22,7 +22,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Answers scans, from copies that have applied the change they need. */
 public final class ScanServer {
-  private static final int MOST_SCANS = 4096;
+  /** A scan that waits for its client holds a step of pages and a batch: about 2 MB of the heap. */
+  private static final int MOST_SCANS =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 21, 512, 4096);
 
   /** A scan whose client has been this quiet is closed. The client can resume it if it is alive. */
   private static final Duration IDLE = Duration.ofSeconds(30);
