@@ -27,3 +27,31 @@ The AOT cache was not taken: recording prints a line on standard output, whose l
 
 Fewer SCRAM rounds would be safe for a generated password, but RFC 7677 asks for at least 4,096, and
 clients may insist on it. That was not tried.
+
+## Second round: a client of our own
+
+Later the whole delta was to take 1.5 s, and 0.6 s of it still passed before the first COPY. The same eight
+files, into two gateways. The first two rows were measured at a load average of 10 and the rest at about 100,
+so only the CPU time compares.
+
+| Step | User CPU, s | Wall, s |
+| --- | --- | --- |
+| As above | 0.65 to 0.8 | 0.55 to 0.7 |
+| pgJDBC with an AOT cache | 0.8 to 0.85 | 0.57 to 0.63 |
+| Our own client, an AOT cache, the password stretched once for each salt | 0.85 to 1.1 | |
+| The same with only the first-tier compiler | 0.6 to 0.75 | |
+| The same without `javax.crypto.Mac`, record `equals`, type switches and provider searches | 0.26 to 0.31 | 0.46 to 0.52 |
+
+A better cache did nothing for pgJDBC, which stretches the password for each of nine connections and has no
+way to share the result. Our own client alone did little either, against our guess. A log of class
+initialisation showed why: `Mac.getInstance` loads every security provider (60 ms), `SocketChannel.open`
+searches every jar (35 ms), and each record's `equals` and each type switch spins classes that the cache does
+not hold. So `Hmac` is forty lines over the JDK's SHA-256, tested against the library. In the last row's log the
+first chunk was read 0.31 s after the JVM began, on the overloaded machine. It was not timed on an idle one.
+
+The cache is now recorded by `Rehearsal`, a load into a stand-in gateway, in the background after a build. That
+also ends the objection above, since the recording's output goes to a log.
+
+The streams used to begin one after another, each a catalog entry, so that a later file was a later COPY. A
+stated rank would have needed a new order key in the catalog and in every chunk. Instead they all begin at once,
+the gateway reports the order that each got, and the files are dealt out by it.

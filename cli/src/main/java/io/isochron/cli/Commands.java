@@ -16,7 +16,7 @@ import picocli.CommandLine.ScopeType;
     footer = "%nIn a checkout, ./isochron also has: demo, test, bench and torture.")
 final class Commands {
   private static final List<String> NAMES =
-      List.of("cluster", "node", LoadCommand.NAME, "sql", "status");
+      List.of("cluster", "node", LoadCommand.NAME, "export", "sql", "status");
 
   @Command(description = LoadCommand.PURPOSE)
   private static final class ListedLoad {}
@@ -46,6 +46,7 @@ final class Commands {
     return switch (name) {
       case "cluster" -> new ClusterCommand();
       case "node" -> new NodeCommand();
+      case "export" -> new ExportCommand();
       case "sql" -> new SqlCommand();
       case "status" -> new StatusCommand();
       default -> new ListedLoad();

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LoadCommand {
   static final String NAME = "load";
-  static final String PURPOSE = "Loads CSV files (plain, gzip or zstd) in parallel, as one write.";
+  static final String PURPOSE = "Loads CSV (plain, gzip or zstd) or Parquet files, as one write.";
 
   private static final String HELP =
       """
@@ -36,6 +36,9 @@ final class LoadCommand {
         --dir DIR          The cluster's folder. Without it, the PG variables count.
         --label L          A label commits at most once. The default is a new one.
         --wait TIME        How long to retry while the table is busy, such as 30s.
+        --replace          Makes the table equal to the files, storing only the differences.
+        --delta-size SIZE  Saves each SIZE of whole files, such as 20GB, as a delta of its own,
+                           labelled L/1, L/2 and so on. A second run resumes.
         --streams N        How many connections send at once.
 
       A file is refused, with the option to use, where it can be read in two ways:
@@ -61,6 +64,8 @@ final class LoadCommand {
   private final Target target = new Target();
   private @Nullable String label;
   private int streams;
+  private boolean replace;
+  private long deltaBytes;
   private boolean header = true;
   private List<String> columns = List.of();
   private int skip;
@@ -93,6 +98,7 @@ final class LoadCommand {
   private void option(String[] parts) {
     switch (String.join("=", parts)) {
       case "--no-header" -> header = false;
+      case "--replace" -> replace = true;
       case "--trim" -> trim = true;
       case "--no-trim" -> trim = false;
       case "-h", "--help" -> help = true;
@@ -107,6 +113,9 @@ final class LoadCommand {
       case "--wait" -> patience = TimeSpan.parse(value(parts));
       case "--streams" ->
           streams = Integer.parseInt(value(parts, "[1-9][0-9]{0,2}", "a number up to 999"));
+      case "--delta-size" ->
+          deltaBytes =
+              bytes(value(parts, "[1-9][0-9]{0,5}[kMGT]B", "a size such as 500MB or 20GB"));
       case "--columns" -> columns = List.of(value(parts).split(",", -1));
       case "--skip" -> skip = Integer.parseInt(value(parts, "[0-9]{1,9}", "a number"));
       case "--delimiter" ->
@@ -145,6 +154,12 @@ final class LoadCommand {
       throw misuse(option[0] + " takes " + wanted + ", not " + value);
     }
     return value;
+  }
+
+  private static long bytes(String size) {
+    int unit = size.length() - 2;
+    return Long.parseLong(size.substring(0, unit))
+        * Math.powExact(1000L, 1 + "kMGT".indexOf(size.charAt(unit)));
   }
 
   private static Charset encoding(String name) {
@@ -188,7 +203,9 @@ final class LoadCommand {
             zone),
         label,
         patience,
-        streams);
+        streams,
+        replace,
+        deltaBytes);
   }
 
   void run() throws SQLException {

@@ -25,6 +25,8 @@ class LoadCommandTest {
                 Dialect.of(false),
                 "a=b",
                 Duration.ofMinutes(2),
+                0,
+                false,
                 0));
   }
 

@@ -97,7 +97,11 @@ final class CsvRecords {
       }
     }
     if (value.indexOf(0) >= 0) {
-      throw undecoded(cells.line(), column);
+      throw SqlState.INVALID_UTF8.error(
+          source.at(
+              "line " + cells.line(),
+              column,
+              "there is a zero byte, which text cannot hold; if the file is in UTF-16, use --encoding utf-16 or --encoding utf-16le"));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.isochron.cli.input;
 
-import io.isochron.core.error.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,6 +15,16 @@ public final class Inputs {
   public Inputs(List<Source> sources, int wanted) {
     this.sources = sources;
     pieceBytes = Math.max(LEAST_PIECE_BYTES, bytes() / wanted);
+  }
+
+  private Inputs(List<Source> sources, long pieceBytes) {
+    this.sources = sources;
+    this.pieceBytes = pieceBytes;
+  }
+
+  /** The same files, each as one piece. */
+  public Inputs uncut() {
+    return new Inputs(sources, Long.MAX_VALUE / 2);
   }
 
   public List<Source> sources() {
@@ -57,8 +66,8 @@ public final class Inputs {
     List<List<Piece>> pieces = new ArrayList<>();
     for (Source source : sources) {
       if (source.kind() == Source.Kind.PARQUET) {
-        throw SqlState.NOT_SUPPORTED.error(
-            source.name() + " is a Parquet file, and only CSV can be loaded");
+        pieces.add(ParquetRows.pieces(source, table, dialect, share(source)));
+        continue;
       }
       CsvLayout layout = new CsvHead(source, table, dialect, notes).layout();
       pieces.add(

@@ -1,10 +1,12 @@
 package io.isochron.cli.input;
 
+import io.isochron.cli.client.Sql;
 import io.isochron.cli.wire.ServerError;
 import io.isochron.cli.wire.WireConnection.Sink;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.function.LongConsumer;
 
 /** The data of one COPY: a file, or part of one. */
@@ -14,6 +16,17 @@ public interface Piece {
     /** As {@code equals}, which for a record takes a new JVM some milliseconds to link. */
     public boolean isLike(Form other) {
       return columns.equals(other.columns) && options.equals(other.options);
+    }
+
+    public String statement(String table) {
+      StringJoiner listed = new StringJoiner(", ", " (", ")").setEmptyValue("");
+      options.forEach((name, value) -> listed.add(name + " " + Sql.literal(value)));
+      return "COPY "
+          + Sql.identifier(table)
+          + " ("
+          + Sql.identifiers(columns)
+          + ") FROM STDIN"
+          + listed;
     }
 
     /** COPY's text format. */

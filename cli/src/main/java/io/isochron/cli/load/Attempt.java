@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.cli.client.Sql;
 import io.isochron.cli.input.Inputs;
 import io.isochron.cli.input.Piece;
+import io.isochron.cli.input.Scratch;
 import io.isochron.cli.input.TableColumns;
 import io.isochron.cli.wire.Connections;
 import io.isochron.cli.wire.WireConnection;
@@ -12,6 +13,7 @@ import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -27,6 +29,7 @@ final class Attempt implements AutoCloseable {
   private final Progress progress;
   private final Watchdog watchdog;
   private final Streams streams;
+  private final Scratch scratch = new Scratch();
   private boolean connected;
   private boolean opened;
   private boolean commitSent;
@@ -43,7 +46,7 @@ final class Attempt implements AutoCloseable {
         new Streams(
             connections,
             turn,
-            Math.min(mostStreams, inputs.mostPieces()),
+            load.replace() ? mostStreams : Math.min(mostStreams, inputs.mostPieces()),
             load.tableName(),
             progress);
   }
@@ -69,30 +72,18 @@ final class Attempt implements AutoCloseable {
   long run(boolean tidy, Consumer<String> notes) throws SQLException {
     WireConnection owner = connections.open(turn, PATIENCE);
     connected = true;
-    String table = Sql.identifier(load.tableName());
-    owner.ask(
-        "BEGIN; SET LOCAL label = "
-            + Sql.literal(requireNonNull(load.label()))
-            + "; LOCK TABLE "
-            + table
-            + "; SELECT write_id()");
-    String write = owner.answer().getFirst();
-    opened = true;
-    watchdog.watch(write);
-    TableColumns columns =
-        new TableColumns(load.tableName(), owner.describe("SELECT * FROM " + table));
-
+    TableColumns columns = open(owner);
     List<List<Piece>> files = inputs.pieces(columns, load.dialect(), tidy, notes);
-    List<Piece> pieces = new ArrayList<>();
-    files.forEach(pieces::addAll);
-    String zone = load.dialect().zone().getId();
-    String setUp =
-        "SET write = "
-            + Sql.literal(write)
-            + "; SET TimeZone = "
-            + Sql.literal(zone.equals("Z") ? "UTC" : zone)
-            + "; ";
-    long[] shares = streams.send(setUp, pieces, columns);
+    long[] shares;
+    if (load.replace()) {
+      shares = replace(owner, columns, files);
+    } else if (leavesColumnsOut(joined(files), columns)) {
+      files = inputs.uncut().pieces(columns, load.dialect(), tidy || files.size() > 1, notes);
+      owner.run(setZone());
+      shares = new OwnCopies(owner, load.tableName(), joined(files)).send(progress);
+    } else {
+      shares = streams.send(share(owner), joined(files));
+    }
 
     long[] digests = new long[files.size()];
     for (int file = 0, piece = 0; file < digests.length; file++) {
@@ -102,6 +93,61 @@ final class Attempt implements AutoCloseable {
       }
     }
     return commit(owner, Loader.fingerprint(load, digests));
+  }
+
+  /** Takes the label and the table, whose columns then cannot change. */
+  private TableColumns open(WireConnection owner) throws SQLException {
+    String label = requireNonNull(load.label());
+    String table = Sql.identifier(load.tableName());
+    owner.run("BEGIN; SET LOCAL label = " + Sql.literal(label) + "; LOCK TABLE " + table);
+    opened = true;
+    watchdog.watch(label);
+    return new TableColumns(load.tableName(), owner.describe("SELECT * FROM " + table));
+  }
+
+  private static List<Piece> joined(List<List<Piece>> files) {
+    List<Piece> pieces = new ArrayList<>();
+    files.forEach(pieces::addAll);
+    return pieces;
+  }
+
+  private static boolean leavesColumnsOut(List<Piece> pieces, TableColumns table) {
+    List<String> all = TableColumns.names(table.fields());
+    return pieces.stream()
+        .anyMatch(piece -> !new HashSet<>(piece.form().columns()).containsAll(all));
+  }
+
+  /** Opens the write to other connections, and returns the statements by which they join it. */
+  private String share(WireConnection owner) throws SQLException {
+    return "SET write = "
+        + Sql.literal(owner.run("SELECT write_id()").getFirst())
+        + "; "
+        + setZone();
+  }
+
+  private String setZone() {
+    String zone = load.dialect().zone().getId();
+    return "SET TimeZone = " + Sql.literal(zone.equals("Z") ? "UTC" : zone) + "; ";
+  }
+
+  private long[] replace(WireConnection owner, TableColumns columns, List<List<Piece>> files)
+      throws SQLException {
+    int empty = files.indexOf(List.<Piece>of());
+    if (empty >= 0 && load.dialect().header()) {
+      throw SqlState.BAD_COPY_FORMAT.error(
+          inputs.sources().get(empty).name()
+              + " is empty, without even a header, so --replace does not trust it");
+    }
+    // Comparing takes as long as it takes. If this process dies, the connection closes.
+    owner.run("SET idle_in_transaction_session_timeout = 0");
+    List<String> key =
+        owner.run(
+            "SELECT column_name FROM information_schema.key_column_usage WHERE table_name = "
+                + Sql.literal(load.tableName()));
+    Differences differences = new Differences(connections, columns, key, scratch);
+    long[] digests = differences.read(joined(files), load.dialect().zone(), turn, progress);
+    streams.send(share(owner), differences.changes());
+    return digests;
   }
 
   private long commit(WireConnection owner, String fingerprint) throws SQLException {
@@ -124,5 +170,6 @@ final class Attempt implements AutoCloseable {
     watchdog.stop();
     connections.close();
     progress.close();
+    scratch.close();
   }
 }

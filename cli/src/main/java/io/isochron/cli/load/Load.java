@@ -2,6 +2,7 @@ package io.isochron.cli.load;
 
 import io.isochron.cli.client.Sql;
 import io.isochron.cli.input.Dialect;
+import io.isochron.core.error.SqlState;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param label null for a new one
  * @param patience how long to retry while another write holds the table
  * @param streams how many connections send at once; 0 to go by the number of gateways
+ * @param replace whether the table is to end up equal to the files
+ * @param deltaBytes how much of the files goes into each of several deltas; 0 for one delta
  */
 public record Load(
     String table,
@@ -22,15 +25,24 @@ public record Load(
     Dialect dialect,
     @Nullable String label,
     Duration patience,
-    int streams) {
+    int streams,
+    boolean replace,
+    long deltaBytes) {
+
+  public Load {
+    if (deltaBytes > 0 && (label == null || replace)) {
+      throw SqlState.INVALID_PARAMETER.error(
+          "--delta-size needs a --label to resume by, and cannot go with --replace");
+    }
+  }
 
   /** Files without a header, under a new label, into a table that should be free. */
   public static Load of(String table, List<Path> files) {
-    return new Load(table, files, Dialect.of(false), null, Duration.ZERO, 0);
+    return new Load(table, files, Dialect.of(false), null, Duration.ZERO, 0, false, 0);
   }
 
   public Load labelled(String label) {
-    return new Load(table, files, dialect, label, patience, streams);
+    return new Load(table, files, dialect, label, patience, streams, replace, deltaBytes);
   }
 
   String tableName() {

@@ -1,5 +1,7 @@
 package io.isochron.cli.load;
 
+import static io.isochron.cli.wire.ServerError.is;
+import static io.isochron.cli.wire.ServerError.isPassing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.cli.client.ConnectionSettings;
@@ -81,7 +83,7 @@ public final class Loader {
   }
 
   /**
-   * Returns the delta that holds the files.
+   * Returns the delta that holds the files, or the last of them.
    *
    * @param notes is told what was concluded about a file, and why the load tries again
    * @throws SQLException with SQLSTATE 40003 if the outcome is unknown, and any other if nothing
@@ -94,12 +96,41 @@ public final class Loader {
       for (Path file : load.files()) {
         sources.add(Source.of(file, scratch));
       }
-      return new Loader(
-              new Connections(new Gateways(settings), new Login(settings)), load, sources, notes)
-          .run();
+      Connections gateways = new Connections(new Gateways(settings), new Login(settings));
+      return load.deltaBytes() > 0
+          ? loadInParts(gateways, load, sources, notes)
+          : new Loader(gateways, load, sources, notes).run();
     } catch (IsochronException e) {
       throw asSql(e);
     }
+  }
+
+  /** Each part has a label of its own, so a second run passes over those that have committed. */
+  private static long loadInParts(
+      Connections gateways, Load load, List<Source> sources, Consumer<String> notes)
+      throws SQLException {
+    long delta = 0;
+    for (int from = 0, part = 1; from < sources.size(); part++) {
+      int to = from;
+      long bytes = 0;
+      do {
+        bytes += sources.get(to++).size();
+      } while (to < sources.size() && bytes + sources.get(to).size() <= load.deltaBytes());
+      String label = load.label() + "/" + part;
+      try {
+        delta = new Loader(gateways, load.labelled(label), sources.subList(from, to), notes).run();
+      } catch (SQLException e) {
+        String advice =
+            "\n  This was %s. The %d files before it are saved; the same command goes on from there."
+                .formatted(label, from);
+        throw new SQLException(e.getMessage() + advice, e.getSQLState(), e);
+      }
+      notes.accept(
+          "%s, files %d to %d of %d, is delta %d"
+              .formatted(label, from + 1, to, sources.size(), delta));
+      from = to;
+    }
+    return delta;
   }
 
   private long run() throws SQLException {
@@ -121,8 +152,8 @@ public final class Loader {
       return failure;
     }
     return new SQLException(
-        "the outcome is unknown; to learn it, run the load again with --label %s. The last error was: %s"
-            .formatted(label, Sql.message(failure)),
+        "the outcome is unknown; to learn it, run the load again%s. The last error was: %s"
+            .formatted(labelGiven ? "" : " with --label " + label, Sql.message(failure)),
         SqlState.OUTCOME_UNKNOWN.code(),
         failure);
   }
@@ -176,18 +207,6 @@ public final class Loader {
     }
   }
 
-  /** Whether another try may go better. */
-  static boolean isPassing(SQLException failure) {
-    return Gateways.isGatewayTrouble(failure)
-        || is(failure, SqlState.ROLLED_BACK)
-        || is(failure, SqlState.OUTCOME_UNKNOWN)
-        || is(failure, SqlState.TABLE_BUSY);
-  }
-
-  static boolean is(SQLException failure, SqlState state) {
-    return state.code().equals(failure.getSQLState());
-  }
-
   /** The delta at which the label has committed, provided that it was for the same input. */
   private long earlierDelta() throws SQLException {
     List<String> row;
@@ -213,7 +232,11 @@ public final class Loader {
   static String fingerprint(Load load, long[] fileDigests) {
     String input =
         String.join(
-            "\n", load.tableName(), load.dialect().signature(), Arrays.toString(fileDigests));
+            "\n",
+            load.tableName(),
+            load.dialect().signature(),
+            String.valueOf(load.replace()),
+            Arrays.toString(fileDigests));
     return HexFormat.of().formatHex(Hmac.sha256().digest(input.getBytes(UTF_8)), 0, 16);
   }
 }

@@ -1,20 +1,16 @@
 package io.isochron.cli.load;
 
-import io.isochron.cli.client.Sql;
 import io.isochron.cli.input.Piece;
-import io.isochron.cli.input.TableColumns;
 import io.isochron.cli.wire.Connections;
+import io.isochron.cli.wire.Crew;
 import io.isochron.cli.wire.ServerError;
 import io.isochron.cli.wire.WireConnection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.ReentrantLock;
@@ -27,8 +23,7 @@ import java.util.concurrent.locks.ReentrantLock;
  */
 final class Streams {
   /** What to send. The first {@code atOnce} pieces have one form. */
-  private record Job(
-      String setUp, List<Piece> pieces, int atOnce, int streams, AtomicLongArray digests) {}
+  private record Job(String setUp, List<Piece> pieces, int atOnce, AtomicLongArray digests) {}
 
   private final Connections connections;
   private final String table;
@@ -69,39 +64,19 @@ final class Streams {
    *
    * @param setUp statements that join the write, each with its semicolon
    */
-  long[] send(String setUp, List<Piece> pieces, TableColumns columns) throws SQLException {
-    int streams = mayOverlap(pieces, columns) ? count : 1;
+  long[] send(String setUp, List<Piece> pieces) throws SQLException {
     int atOnce = 0;
-    while (atOnce < Math.min(streams, pieces.size())
+    while (atOnce < Math.min(count, pieces.size())
         && pieces.get(atOnce).form().isLike(pieces.getFirst().form())) {
       atOnce++;
     }
     AtomicLongArray digests = new AtomicLongArray(pieces.size());
     job.complete(
-        pieces.isEmpty()
-            ? Optional.empty()
-            : Optional.of(new Job(setUp, pieces, atOnce, streams, digests)));
+        pieces.isEmpty() ? Optional.empty() : Optional.of(new Job(setUp, pieces, atOnce, digests)));
     crew.finish();
     long[] result = new long[pieces.size()];
     Arrays.setAll(result, digests::get);
     return result;
-  }
-
-  /**
-   * A piece that leaves columns out takes them from what has been staged before it began. So it has
-   * to wait for earlier pieces, unless none of them can change those columns.
-   */
-  private static boolean mayOverlap(List<Piece> pieces, TableColumns table) {
-    List<String> all = TableColumns.names(table.fields());
-    Set<Set<String>> named = new HashSet<>();
-    pieces.forEach(piece -> named.add(new HashSet<>(piece.form().columns())));
-    for (Set<String> columns : named) {
-      if (!columns.containsAll(all)
-          && (named.size() > 1 || columns.contains(TableColumns.OPERATION.name()))) {
-        return false;
-      }
-    }
-    return true;
   }
 
   void abandon() {
@@ -112,7 +87,7 @@ final class Streams {
     try {
       WireConnection connection = connections.open(turn, Attempt.PATIENCE);
       Job given = job.join().orElse(null);
-      if (given != null && stream < given.streams) {
+      if (given != null) {
         work(connection, given, stream < given.atOnce);
       }
     } catch (SQLException | RuntimeException | Error e) {
@@ -152,16 +127,7 @@ final class Streams {
   }
 
   private String statement(Job given, int index) {
-    Piece.Form form = given.pieces.get(index).form();
-    StringJoiner options = new StringJoiner(", ", " (", ")").setEmptyValue("");
-    form.options().forEach((name, value) -> options.add(name + " " + Sql.literal(value)));
-    return given.setUp
-        + "COPY "
-        + Sql.identifier(table)
-        + " ("
-        + Sql.identifiers(form.columns())
-        + ") FROM STDIN"
-        + options;
+    return given.setUp + given.pieces.get(index).form().statement(table);
   }
 
   private void copy(WireConnection connection, Job given, int index) throws SQLException {

@@ -31,7 +31,7 @@ final class Watchdog {
     stopped.countDown();
   }
 
-  void watch(String write) {
+  void watch(String label) {
     Thread.ofPlatform()
         .daemon()
         .start(
@@ -45,7 +45,7 @@ final class Watchdog {
                 } else if (ended) {
                   connections.close();
                 } else {
-                  ended = hasEnded(write);
+                  ended = hasEnded(label);
                 }
               }
             });
@@ -60,10 +60,9 @@ final class Watchdog {
     }
   }
 
-  private boolean hasEnded(String write) {
+  private boolean hasEnded(String label) {
     try (Connections own = connections.another()) {
-      boolean open =
-          own.open(++turn, PATIENCE).run("SELECT write_id FROM sys.writes").contains(write);
+      boolean open = own.open(++turn, PATIENCE).run("SELECT label FROM sys.writes").contains(label);
       unanswered = 0;
       return !open;
     } catch (SQLException e) {

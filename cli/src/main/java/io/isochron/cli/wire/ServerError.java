@@ -1,5 +1,8 @@
 package io.isochron.cli.wire;
 
+import io.isochron.cli.client.Gateways;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
 
 /** An error that a gateway sent, with the place in a COPY's data that it names, if any. */
@@ -14,6 +17,27 @@ public final class ServerError extends SQLException {
     super(message, state);
     this.context = context;
     this.column = column;
+  }
+
+  /** The error that a gateway would have sent for this failure. */
+  public ServerError(IsochronException failure) {
+    this(
+        failure.state().code(),
+        failure.getMessage(),
+        failure.fields().getOrDefault(IsochronException.Field.CONTEXT, ""),
+        failure.fields().getOrDefault(IsochronException.Field.COLUMN, ""));
+  }
+
+  /** Whether another try may go better. */
+  public static boolean isPassing(SQLException failure) {
+    return Gateways.isGatewayTrouble(failure)
+        || is(failure, SqlState.ROLLED_BACK)
+        || is(failure, SqlState.OUTCOME_UNKNOWN)
+        || is(failure, SqlState.TABLE_BUSY);
+  }
+
+  public static boolean is(SQLException failure, SqlState state) {
+    return state.code().equals(failure.getSQLState());
   }
 
   /** The line of a COPY into this table that was refused, or 0 if the error is not of a line. */

@@ -1,4 +1,4 @@
-package io.isochron.cli.load;
+package io.isochron.cli.wire;
 
 import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Threads that work on one job, and the failure that spoilt it. */
 public final class Crew {
@@ -27,13 +28,33 @@ public final class Crew {
     threads.add(Thread.ofPlatform().daemon().start(() -> run(task)));
   }
 
+  /** One of several numbered tasks. */
+  public interface Numbered {
+    void run(int number) throws SQLException;
+  }
+
+  /** Has some threads work through numbered tasks, until one fails. */
+  public void share(int threadCount, int tasks, Numbered task) {
+    AtomicInteger next = new AtomicInteger();
+    for (int i = 0; i < threadCount; i++) {
+      start(
+          () -> {
+            for (int number = next.getAndIncrement();
+                number < tasks && !hasFailed();
+                number = next.getAndIncrement()) {
+              task.run(number);
+            }
+          });
+    }
+  }
+
   private void run(Task task) {
     try {
       task.run();
     } catch (SQLException | RuntimeException | Error e) {
       failures.add(e);
       // A write that was rolled back says no more than that; another stream may be hearing why.
-      if (!(e instanceof SQLException refusal && Loader.is(refusal, SqlState.ROLLED_BACK))) {
+      if (!(e instanceof SQLException refusal && ServerError.is(refusal, SqlState.ROLLED_BACK))) {
         stopAll.run();
       }
     }
@@ -55,7 +76,7 @@ public final class Crew {
     }
     Throwable cause = failures.peek();
     for (Throwable failure : failures) {
-      if (!(failure instanceof SQLException e && Loader.isPassing(e))) {
+      if (!(failure instanceof SQLException e && ServerError.isPassing(e))) {
         cause = failure;
         break;
       }

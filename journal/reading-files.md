@@ -1,0 +1,41 @@
+# Reading the files that people have
+
+## The problem
+
+An untidy file must give the clean file's table or a message, and a clean file must cost nothing more.
+The loader shares its cores with the cluster, so it cannot afford to look at every byte of a clean gigabyte.
+
+## What was chosen
+
+Send a file unread under a COPY that refuses whatever it would have to guess (`STRICT`), and on any refusal
+start over and read cell by cell with FastCSV. PostgreSQL's own rules were not enough: it reads `03/04/2027` as
+March, drops an offset from a TIMESTAMP, and joins two rows that each have a `5" nail` into one. The strict
+checks lie on paths that plain values never take. A seeded test damages files and checks that whatever passes
+unread tidies to the same rows.
+
+Not taken: tidying in the gateway, which would be parallel but would put titles, blank rows and locales into
+the hottest parser; and always parsing in the loader. The price is that an untidy row at the end of a large
+file costs a second pass, and so does reporting a bad value. Blank lines at the end are common enough to be
+cut off beforehand.
+
+A large file is cut at a line break from which three rows have the right width. That is only a guess, but a
+wrong cut leaves the piece before it inside quotes, which the gateway refuses. The fingerprint is a sum over
+aligned chunks, so that it does not depend on the cuts.
+
+Blanks around text were the hard call. Dropping them would change files that PostgreSQL itself writes, and
+refusing them would refuse those. They are dropped only where the header or a typed column shows padding.
+
+Of 79 respellings of one sample, none was misread. Those refused were an extra column, an all-quoted file
+with `""`, values such as `#DIV/0!`, and a missing column. The last was a fault: a write that others may join
+refuses a COPY of some columns, so such files now go through the write's own connection.
+
+## Replacing a table
+
+Comparing in the gateway would need every key of the files kept across streams, and cannot drop a row that
+equals the stored one, since an earlier row of the load may have changed that key. So the loader compares, by
+hash partitions on disk that are split again when they outgrow their budget. It costs reading the whole table.
+
+## Parquet
+
+The cold store's code writes and reads only its own plain pages. Hardwood reads the other encodings and needs
+no Hadoop classes. Only its 1.1 beta has a writer.
