@@ -121,6 +121,12 @@ class ColdHistoryTest extends OnCluster {
       assertThat(second.rowsOfEveryEngine(query)).as(query).isEqualTo(before.get(query));
     }
 
+    first.run("ALTER TABLE moved ADD note TEXT NOT NULL DEFAULT 'none'");
+    assertThat(
+            second.rowsOfEveryEngine(
+                "SELECT count(*) FROM moved FOR SYSTEM_TIME ALL WHERE note = 'none'"))
+        .isEqualTo(first.rows("SELECT count(*) FROM moved FOR SYSTEM_TIME ALL"));
+
     for (Path file : files(sys("table_id", "moved"))) {
       Files.write(file, new byte[(int) Files.size(file)]);
     }
