@@ -34,7 +34,8 @@ type rightly at the first try.
 
 Zstandard at level 1 in place of 3 made the files 6% larger (349 MB against 330 MB for 9 million versions). We expected
 a clear saving of processor time, and could not see one through the noise of a shared machine: 3.9 and 4.0 µs a version.
-So it is back at the default.
+A later profile did: compressing took 5.0 s of 27 for 9.4 million versions at level 3, and 3.3 s at level 1. At full size
+the files grew from 2.69 to 2.80 GB, and we took level 1.
 
 ## Pace
 
@@ -47,17 +48,33 @@ on a shared machine.
 
 ## At full size
 
-`./isochron bench --history` ran once on an idle 32-core AMD EPYC with 125 GiB; `docs/history.md` has every figure.
-It moved 103 million versions at 4.3 million a second, short of the 5 million we want. Latest reads had a p99 of 4.58 ms
-during the move and 1.00 idle, so that target is missed too. But one old scan at a time had already taken them to 3.08
-with no move, so a gentler move alone cannot meet it. Cold lookups had a p99 of 4.35 ms. The engines fell from 29.3 GB to
-5.2 GB. After 1,000 deltas only the analytic engine's scan was more than 1.5 times as slow (1.67, a median of seven).
+The first run of `./isochron bench --history`, on an idle 32-core AMD EPYC, moved 103 million versions at 4.3 million a
+second, short of the 5 million we want. Latest reads had a p99 of 4.58 ms during the move, 3.08 beside old scans alone, and
+1.00 idle. After 1,000 deltas the analytic engine's scan was 1.67 times as slow.
 
-Flight Recorder on one analytic node saw the machine 89% busy at its peak, so more shards at once would gain little, and
-the work for each version must fall. Of its Java samples, 16% were in `ByteSink.writeUnsigned`, which we take to be the
-digest encoding each row, on both sides of a confirmation; a digest by columns is the next thing to try. Thrift's
-`writeVarint32` had 27%. That is too much for page headers, and we suspect that the native compression just before it is
-counted there, but have not checked.
+**The move.** Encoding each row for the digest took about a sixth of the processor's time, so it now goes by columns. The scan
+also read the versions that had begun but not ended, only to drop them; a bound on `sys_to` now leaves them in the engine.
+With Zstandard at level 1, the work fell from 2.9 to 2.1 µs a version (one profile each, on a busy machine). What is left is
+flat: compressing is the largest part, at 17%. Two runs then gave 5.2 and 4.4 million a second, the second on a busy host.
+
+**Reads during the move got worse**: a p99 of 16.3 and 14.5 ms in those two runs. We do not know why. Other changes to the
+cluster came in between, and the earlier figure rests on one run. We tried two things from outside, once each:
+
+| Bulk threads | Idle p99 | With old scans | Moving | Million a second |
+| --- | --- | --- | --- | --- |
+| Scans and moves in the idle scheduling class | 1.16 | 3.31 | ran out of time | |
+| Scans, moves and merges on 12 cores, not 22; 66 million versions; a quiet host | 1.18 | 1.97 | 5.07 | 6.0 |
+
+We had expected the idle class to cure what scans do, and it changed nothing. Fewer busy cores seem to, and cost the move
+nothing, so we suspect that the virtual processors share real cores. The smaller table and the quiet host may explain it
+as well. Untried: fewer shards at once, and dropping no history until a move's last step, since the merges that free one
+step's space run beside the next step, on the nodes that serve lookups too.
+
+**The analytic scan.** All parts were merged only once the newer rows outnumbered the oldest. After 32 deltas an eighth
+now suffices, which leaves a few large deltas as cheap as they were. That gave 1.49. A profile then showed every scan
+decompressing `sys_from`, because a merged part claimed deletes that it no longer had; without that, 1.47. Each is one run, and
+the benchmark changed too: it now warms up and takes the median of 21 scans, not 7. We considered merging a table because it
+is being scanned, and did not: dashboards would have a large table rewritten after every delta.
 
 The main job's deltas are 35% inserts, which would have needed about 45 GB for this much history. So these deltas have none.
 
@@ -66,3 +83,27 @@ The main job's deltas are 35% inserts, which would have needed about 45 GB for t
 58030 from one node used to end a read, though another copy might have the mount, or not yet have dropped the versions.
 It is now a refusal like any other. Waiting out `max_wait` for a store that is down for everyone would only hide the
 cause, so the read fails as soon as every copy that is up has said 58030.
+
+## The changes of a few deltas
+
+Cold files are in key order, so each row group spans nearly all deltas, and its least and greatest say nothing. A few
+intervals for each group would fail in the same way under many one-row deltas. So each file has an exact index from deltas to
+groups, in pages. In the test, one delta's changes take one group of 25.
+
+The versions that began below the cut and still live are in the engine. We could have scanned it for changes from before its
+floor, but that costs all the changes up to the cut. It gets a bound on `sys_from` instead, which the four engines now heed.
+
+Reading the engines showed that hot `changes()` was not cheap either: the row, memory and analytic engines merged the whole shard
+first. They now look in older runs only where a newer one has a key. Merged runs have no index by delta, so there the deltas
+of every row are still passed over.
+
+## A step was not bounded
+
+A step looked at the next 4,096 deltas, and if those had under 50 million changes it ran to the horizon, however far. It now
+reads on. One delta is never split, so a step can exceed the limit by one delta.
+
+## The scrub
+
+A share of one thread's time, as for the engines' files, would read the more from a bucket the faster that is, for ever. So
+the pace is in bytes. Its findings go into the catalog and not only into a log, so that they outlive the node and any gateway
+can show them.

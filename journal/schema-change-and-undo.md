@@ -3,10 +3,23 @@
 ## A default for rows that are never rewritten
 
 PostgreSQL shows a new column's default in the old rows. Without a rewrite that takes a rule on every
-read path ("versions older than the column have this value"): scans, block bounds, lookups, the point
-read, partial upserts, and outside readers of the cold files. One missed path is a silent wrong answer,
-so it is refused instead, unless the table is empty. The gateway checks that at the table's last delta,
+read path: a version with `sys_from` before the column has this value. One missed path is a silent wrong answer,
+so at first we refused it unless the table was empty.
+
+But every user's read goes through three methods of `Reads`, so the rule has two homes: lookups are filled in
+there, and scans on the engine node, from a list in the request. We considered letting the node take the list from
+its own catalog, but it may not have heard of the change, which touches no shard. Rebuilds, scrubs and moves send
+no list, so copies stay equal in what they store. A bound that the default passes is not shown to the engine, which
+would test it against NULL. The price is that outside readers of the cold files must apply the rule themselves.
+
+`NOT NULL` with no default still needs an empty table. The gateway checks that at the table's last delta,
 and the catalog refuses the entry if the table has changed since.
+
+## Net changes compare values
+
+`changes()` used to list a key that was changed and changed back, hot and cold alike. It now compares a key's first
+and last version. So it reads every column of the changed rows, even for a count, or the rows listed would depend on the
+columns selected. The versions in between are dropped as they stream by, since one key may have millions.
 
 ## RESTORE and REVERT are one fold
 
