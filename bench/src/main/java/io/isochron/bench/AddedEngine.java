@@ -15,8 +15,11 @@ import io.isochron.core.error.SqlState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -44,7 +47,7 @@ final class AddedEngine {
       try {
         Sql.run(connection, "SET max_wait = '30min'");
         measure(table, connection, engine);
-        List<String> checksums = table.checksums(judge.deltas().getLast());
+        List<String> checksums = checksums(connection);
         if (Set.copyOf(checksums).size() != 1) {
           throw SqlState.DAMAGED.error("the engines' checksums differ: " + checksums);
         }
@@ -103,6 +106,17 @@ final class AddedEngine {
           name, acknowledged, builtIn, all, busy.millisAt(99), readers.endWindow().millisAt(99));
       files.forEach(TextFiles::delete);
     }
+  }
+
+  private static List<String> checksums(Connection connection) throws SQLException {
+    List<String> checksums = new ArrayList<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet engines = statement.executeQuery("CHECK TABLE " + ShipmentsTable.NAME)) {
+      while (engines.next()) {
+        checksums.add(engines.getString("checksum"));
+      }
+    }
+    return checksums;
   }
 
   private List<Path> nextFiles() {
