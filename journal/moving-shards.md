@@ -52,3 +52,11 @@ shard still moves at full speed. What that costs the readers on a slow network h
 A table lists an engine once for each copy, so no command changed. `Route` rotates the best engine's copies, which
 spreads lookups and scans alike, and costs a table with one copy a single comparison. Choosing by the key's hash
 would use caches better, but leaves a hot key on one node.
+
+## Under load
+
+`torture --case moves --seed 775651473 --rows 200000` ran three times, on 32 cores with a load average of 120 to 260.
+The first, at 1,000 reads a second, **failed**: the readers' ten connections fell 30 s behind. No answer was wrong
+and the cluster returned no error first, and the run did not say in which step the backlog grew, so the case now does.
+At 50 reads a second it passed, and then at 1,000 as well, with the worst backlog (12 s) in the first step, just after
+the nodes had started. The crowded machine is the likely cause, but only a run on an idle one can show that.
