@@ -57,6 +57,16 @@ class PlacementTest {
   }
 
   @Test
+  void aCopyThatIsNotDurableCountsAsNoMachine() {
+    Map<String, Node> nodes = nodes(4, nth -> "m" + nth);
+    nodes.replaceAll((_, node) -> node.withDurability(!node.role().equals("memory")));
+
+    assertThat(wanted(nodes, List.of("row", "memory"), List.of(), Set.of()))
+        .map(name -> nodes.get(name).role())
+        .containsExactlyInAnyOrder("row", "row", "row", "memory");
+  }
+
+  @Test
   void onlyTheHolderThatMustGoIsReplaced() {
     Map<String, Node> nodes = nodes(2, nth -> "m" + nth);
     List<String> present = List.of("row-1", "column-2", "memory-1", "analytic-2");

@@ -57,6 +57,23 @@ class ReleasesTest {
         });
   }
 
+  @Test
+  void aCopyThatIsNotDurableIsNotOneOfTheTwoThatAReleaseNeeds() {
+    SimWorld world = new SimWorld(1);
+    world.run(
+        Duration.ofMinutes(1),
+        clock -> {
+          CatalogState state = afterWritesToEveryShard(7000);
+          Releases releases =
+              new Releases(SupervisorSettings.STANDARD, clock, watching(state, world, clock));
+
+          state.nodes().compute("memory-1", (_, node) -> node.withDurability(false));
+          assertThat(releases.due(state)).hasSize(1);
+          state.nodes().compute("column-1", (_, node) -> node.withDurability(false));
+          assertThat(releases.due(state)).isEmpty();
+        });
+  }
+
   /** A watch which has heard that the nodes present have checkpointed everything. */
   private static Watch watching(CatalogState state, SimWorld world, Scheduler clock) {
     SimNetwork wires = new SimNetwork(world);
