@@ -34,5 +34,7 @@
   and no step merged history. The tests had always let upkeep finish before they counted files.
 - **Fix.** Each kind of merge gets a turn in every step (`RunCopy.maintain`). The memory engine had the same
   order between its garbage and its runs, and now does both. Test: `RowEngineTest`, which failed before the fix.
+  On 556a2c5 with the fix, the same seed passed 960 s on the same machine, with 8,020 commits. Counted twice a
+  minute, the row node never had more than 2,094 files, and showed no trend.
 - **Left.** The column engines already merge in the apply once a copy has 24 runs of a kind, but one such node
-  had 9,367 files. Nothing bounds a node's open files as a whole: they grow with its copies.
+  had 10,551 files for five tables. Nothing bounds a node's open files as a whole: they grow with its copies.

@@ -66,6 +66,14 @@ One JVM a core, on up to 128 cores.
 | 3927642, with the fix | 2,160 from 1,200,000 | 0 |
 | f8a5a8c | 2,560 between 1,000,000 and 1,002,879, on one machine | 0 |
 | 9f02ede | 20,096 from 1,000,000, with 1,827,555 deltas and 6,470,915 reads | 0 |
+| 754b8ed | The same 20,096, with 1,848,759 deltas and 6,737,472 reads | 0 |
+| 556a2c5 with the fixes b5dbeb7 and c4e5bb3 | 2,100 from 2,000,000 | 0 |
 
 All four failures were the half-written fence, which showed in about one seed in 6,000. At that rate, the
 20,096 at 9f02ede would all have passed about one time in 30. They took under 16 minutes on 32 cores.
+
+## The whole suite on two cores
+
+At 9f02ede, on 2 cores and 8 GB, `./isochron test` took 5 min 51 s to reach `pgwire`, where
+[one test](bugs-found-on-machines.md#a-test-needed-three-cores) failed. The four modules after it then passed in
+29 min 52 s, 14 of them in `TortureTest`. No single run on two cores has passed from start to end.
