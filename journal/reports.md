@@ -24,6 +24,9 @@ was stored as a dictionary, the vector now keeps its codes, and only the diction
 A third form of vector, which would also spare the decoding, was not built: every operator and engine switches
 on the two forms, and decoding the dictionary was about 4 ns of the 72.
 
+A loop of its own for strings of one length, such as `origin`, was no faster (5.9 and 6.7 ns a row against 5.4, shared), and
+was dropped. On an idle machine the report took 0.19 s for 59 million rows: level with DuckDB, and far from half.
+
 With 1.5 million groups (Q18) the gateway spent most of its time waiting for memory, on one thread. Beyond 32,768
 groups it now splits them into 16 parts by hash. Whether it splits depends only on the final number of groups, and the
 parts on the keys, so the order of the result still depends only on the data.
@@ -49,3 +52,8 @@ The price: each of the small table's columns carries the keys again, and a table
 An ordered scan hands over what it has after 20 ms, and the gateway read only one reply ahead. So a selective
 filter over a large table would run for 20 ms on all shards at once, and then on one shard at a time. We saw this in the code, not in a
 measurement. A shard now goes on until it holds 512 KB.
+
+## Scans and the heap
+
+A memory node with a heap of 225 MB ran out of memory under TPC-H at scale factor 0.02, on 32 cores. We took the cause to be
+32 scans at once, and did not confirm it with a heap dump. A node now runs one scan for each 64 MB of heap, and the same run passed.
