@@ -130,3 +130,6 @@ select * from (select id, row_number() over (partition by b order by id) as n fr
 select 1 as one where not exists (select 1 from t where a > 100)
 select count(*) where false having true
 select substring(data from 2), substring(data from 0 for 2) from v
+select date_part('second', timestamp '2027-01-05 12:00:01.448244'), date_part('epoch', timestamptz '9999-06-30 11:30:00.25+00')
+select case when a > 5 then label else status end, nullif(status, 'open') from t
+select count(*) from generate_series(abs(-1), 3)

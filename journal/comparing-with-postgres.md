@@ -1,0 +1,34 @@
+# Random queries that have one right answer
+
+## The problem
+
+The planner's own random test uses small integers in memory. Nothing compared real engines, cold
+files or awkward values with PostgreSQL. The trouble with random SQL is that many queries have several
+right answers, and a comparison that forgives those soon forgives real faults.
+
+## What was chosen
+
+The generator avoids each freedom, so that the comparison can be exact.
+
+| Freedom | How it is avoided |
+| --- | --- |
+| Whether a row reaches an expression that fails | Forms that can fail stand only in a last select list or a change, and have no literal operands |
+| Which of 1.0 and 1.00, or 0 and -0, a group shows | Such values are rounded to one form before they are shown; joins, partitions and `count(DISTINCT)` take them as they are |
+| Ties under LIMIT and in windows | The order goes on through every column, or every key |
+| The order in which doubles are added | Sums are of quarters, infinities and NaN |
+
+Two errors agree only if both are about data (classes 21 to 23). A syntax or type error on both
+sides counts as a difference, because it would be the generator's mistake and would test nothing.
+
+## What it found
+
+| After about | Difference |
+| --- | --- |
+| 2,000 queries | `substring` of BYTEA was missing. `NULLIF` of VARCHAR was VARCHAR and not TEXT |
+| 10,000 | `date_part` of seconds and epochs was rounded once, where PostgreSQL rounds twice |
+
+Reading the rule for `NULLIF` showed that `CASE` had a like fault: PostgreSQL lets its ELSE decide
+between TEXT and VARCHAR. No difference was between engines, or came from an old or a cold delta.
+
+Asking every query of all four engines gave 26 queries a second on a busy machine, too slow for a
+long run. Each query now goes to one engine in turn, which about doubled that.
