@@ -4,7 +4,10 @@ import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Staged;
+import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
 import io.isochron.core.schema.Schema;
 import java.util.List;
@@ -15,6 +18,12 @@ import org.jspecify.annotations.Nullable;
  * refused. A command about a write that is no longer open is refused with {@code ROLLED_BACK}.
  */
 public sealed interface Command {
+  /** A command that a user's statement may make, outside any open write. */
+  sealed interface Definition extends Command {}
+
+  /** Runs a command if a user has the right to it, and gives them what it creates. */
+  record As(String user, Definition command) implements Command {}
+
   /** Changes nothing but the catalog's time. */
   record Tick() implements Command {}
 
@@ -96,7 +105,7 @@ public sealed interface Command {
       @Nullable Age retainFor,
       String user,
       @Nullable String label)
-      implements Command {
+      implements Definition {
     /** A table that keeps all its history hot. */
     public CreateTable(
         String name, Schema schema, List<String> engines, String user, @Nullable String label) {
@@ -106,25 +115,51 @@ public sealed interface Command {
 
   /** Drops a table as a delta of its own. {@code TABLE_BUSY} if a write holds it. */
   record DropTable(int table, boolean purge, String user, @Nullable String label)
-      implements Command {}
+      implements Definition {}
 
   /** Changes a table's columns as a delta of its own. {@code TABLE_BUSY} if a write holds it. */
   record ChangeColumns(int table, ColumnChange change, String user, @Nullable String label)
-      implements Command {}
+      implements Definition {}
 
   /** Names a table's engines, and registers the copies that it lacks. None is let go here. */
-  record SetEngines(int table, List<String> engines) implements Command {}
+  record SetEngines(int table, List<String> engines) implements Definition {}
 
   /** Tags a delta of some tables, or of all that it had if none is named. */
-  record CreateTag(String name, long delta, List<Integer> tables, String user) implements Command {}
+  record CreateTag(String name, long delta, List<Integer> tables, String user)
+      implements Definition {}
 
-  record DropTag(String name) implements Command {}
+  record DropTag(String name) implements Definition {}
 
   /** Keeps a view, under an id that the catalog chooses. */
-  record CreateView(View view, boolean replace) implements Command {}
+  record CreateView(View view, boolean replace) implements Definition {}
 
   /** Drops those of the views that exist, and with {@code cascade} those that read them. */
-  record DropViews(List<String> names, boolean cascade) implements Command {}
+  record DropViews(List<String> names, boolean cascade) implements Definition {}
+
+  record CreateUser(String name, boolean superuser, User.@Nullable Verifier verifier)
+      implements Definition {}
+
+  /**
+   * Changes a user.
+   *
+   * @param superuser null to leave it as it is
+   * @param verifier counts only if {@code setsPassword}; then null takes the password away
+   */
+  record AlterUser(
+      String name,
+      @Nullable Boolean superuser,
+      boolean setsPassword,
+      User.@Nullable Verifier verifier)
+      implements Definition {}
+
+  /** Drops users with their rights, and rolls back their writes. */
+  record DropUsers(List<String> names, boolean ifExists) implements Definition {}
+
+  /** Gives or takes rights. A write that loses the right to one of its tables is rolled back. */
+  record Grant(boolean revoke, List<Right> rights, List<Securable> things, List<String> users)
+      implements Definition {}
+
+  record SetOwner(Securable thing, String owner) implements Definition {}
 
   /** For each shard of a table, lets go of the stages of the changes up to a delta. */
   record Release(int table, long[] through) implements Command {}
@@ -133,10 +168,11 @@ public sealed interface Command {
   record ReleaseAll(List<Release> releases) implements Command {}
 
   /** Sets how long a table's history stays hot, and how long it is kept; null is for ever. */
-  record SetPolicies(int table, @Nullable Age hotFor, @Nullable Age retainFor) implements Command {}
+  record SetPolicies(int table, @Nullable Age hotFor, @Nullable Age retainFor)
+      implements Definition {}
 
   /** Makes a table's deltas before {@code floor} unreadable. A floor never falls. */
-  record RaiseFloor(int table, long floor) implements Command {}
+  record RaiseFloor(int table, long floor) implements Definition {}
 
   /**
    * Records verified cold files, in place of any that they cover, and raises the horizon to their

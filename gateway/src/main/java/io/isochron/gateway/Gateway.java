@@ -1,6 +1,7 @@
 package io.isochron.gateway;
 
 import io.isochron.catalog.Catalog;
+import io.isochron.catalog.state.User;
 import io.isochron.coordinator.history.Archiver;
 import io.isochron.coordinator.read.Progress;
 import io.isochron.coordinator.read.Reads;
@@ -10,6 +11,7 @@ import io.isochron.core.run.Scheduler;
 import io.isochron.gateway.read.PlanCache;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.users.Logins;
 import io.isochron.pgwire.Backend;
 import io.isochron.pgwire.Client;
 import io.isochron.pgwire.PgServer;
@@ -21,7 +23,7 @@ import io.isochron.sql.Planner;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** A running gateway. */
 public final class Gateway implements AutoCloseable {
@@ -78,28 +80,29 @@ public final class Gateway implements AutoCloseable {
   private static final class Sessions implements Backend {
     private final GatewaySettings settings;
     private final Cluster cluster;
-    private final ScramVerifier verifier;
+    private final Logins logins;
     private final PlanCache plans = new PlanCache();
 
     Sessions(GatewaySettings settings, Cluster cluster) {
       this.settings = settings;
       this.cluster = cluster;
-      verifier = ScramVerifier.of(settings.password());
+      logins = new Logins(cluster.catalog(), settings.password());
     }
 
     @Override
-    public Optional<ScramVerifier> verifier(String user) {
-      return user.equals(settings.user()) ? Optional.of(verifier) : Optional.empty();
+    public CompletableFuture<ScramVerifier> verifier(String user) {
+      return logins.verifier(user);
     }
 
     @Override
-    public Session open(Startup startup, Client client) {
+    public Session open(Startup startup, ScramVerifier met, Client client) {
+      User user = logins.holder(startup.user(), met).orElseThrow(startup::refusal);
       if (!startup.database().equals(settings.database())) {
         throw SqlState.UNKNOWN_DATABASE.error(
             "database \"%s\" does not exist; this cluster's is \"%s\""
                 .formatted(startup.database(), settings.database()));
       }
-      return new SqlSession(new SessionState(cluster, startup, client), plans);
+      return new SqlSession(new SessionState(cluster, startup, user, client), plans);
     }
   }
 }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tls offered to clients, unless null
  * @param requireTls refuses the clients that do not take it
+ * @param password that of the administrator
  * @param writeBufferBytes the memory that all writes together may use for rows on their way out
  * @param queryMemoryBytes the memory that one statement may hold
  */
@@ -16,7 +17,6 @@ public record GatewaySettings(
     InetSocketAddress address,
     @Nullable SslContext tls,
     boolean requireTls,
-    String user,
     String password,
     String database,
     int maxConnections,
@@ -26,26 +26,14 @@ public record GatewaySettings(
 
   /** Settings with the limits that suit this process's heap. With TLS, all clients must use it. */
   public static GatewaySettings of(
-      InetSocketAddress address,
-      @Nullable SslContext tls,
-      String user,
-      String password,
-      String database) {
+      InetSocketAddress address, @Nullable SslContext tls, String password, String database) {
     long heap = Runtime.getRuntime().maxMemory();
     return new GatewaySettings(
-        address,
-        tls,
-        tls != null,
-        user,
-        password,
-        database,
-        DEFAULT_MAX_CONNECTIONS,
-        heap / 4,
-        heap / 8);
+        address, tls, tls != null, password, database, DEFAULT_MAX_CONNECTIONS, heap / 4, heap / 8);
   }
 
   @Override
   public String toString() {
-    return "GatewaySettings[" + user + " at " + address + "]";
+    return "GatewaySettings[" + address + "]";
   }
 }

@@ -2,6 +2,7 @@ package io.isochron.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.isochron.catalog.machine.Step;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;

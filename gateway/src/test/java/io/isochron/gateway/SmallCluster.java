@@ -4,6 +4,7 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.member.MemoryLog;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.User;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.disk.LocalDisk;
@@ -38,7 +39,7 @@ final class SmallCluster {
   /** What each gateway knows of the catalog. */
   static final List<LaggingCatalog> CATALOGS = new CopyOnWriteArrayList<>();
 
-  private static final String USER = "kestrel";
+  private static final String USER = User.ADMIN;
   static final Scheduler SCHEDULER = new SystemScheduler(2, SmallCluster::halt);
   private static final List<Gateway> GATEWAYS = start();
 
@@ -78,7 +79,7 @@ final class SmallCluster {
             startEngine(node, catalog, network, disk.folder(node.name()));
           } else {
             var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-            GatewaySettings settings = GatewaySettings.of(address, null, USER, "secret", "db");
+            GatewaySettings settings = GatewaySettings.of(address, null, "secret", "db");
             CATALOGS.add(new LaggingCatalog(catalog));
             gateways.add(
                 Gateway.start(

@@ -1,12 +1,19 @@
 package io.isochron.pgwire;
 
-import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** What stands behind the protocol. Called on event loops, so nothing here may block. */
 public interface Backend {
-  /** What proves that a client is this user, or empty if there is no such user. */
-  Optional<ScramVerifier> verifier(String user);
+  /**
+   * What proves that a client is this user. For one who cannot log in it is a {@link
+   * ScramVerifier#decoy}. An error refuses the connection.
+   */
+  CompletableFuture<ScramVerifier> verifier(String user);
 
-  /** Starts a session for a client that has proved who it is. An error refuses the connection. */
-  Session open(Startup startup, Client client);
+  /**
+   * Starts a session for a client that has proved who it is. An error refuses the connection.
+   *
+   * @param met the verifier that it met, which may have been replaced since
+   */
+  Session open(Startup startup, ScramVerifier met, Client client);
 }

@@ -16,6 +16,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -49,13 +50,12 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
       int processId,
       Scheduler scheduler,
       Replies replies,
-      Backend backend,
-      Startup startup) {
+      Function<Client, Session> open) {
     this.channel = channel;
     this.processId = processId;
     this.scheduler = scheduler;
     this.replies = replies;
-    session = backend.open(startup, this);
+    session = open.apply(this);
     queries = new Queries(this, session, replies, scheduler);
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.ongres.scram.common.util.TlsServerEndpoint;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Lobby;
 import io.netty.channel.ChannelFutureListener;
@@ -89,8 +90,10 @@ final class Login extends SimpleChannelInboundHandler<Message> {
     if (!context.channel().isActive()) {
       return;
     }
-    if (scram == null) {
+    if (startup == null) {
       open(context, message);
+    } else if (scram == null) {
+      throw SqlState.PROTOCOL_VIOLATION.error("received data before the request for a password");
     } else if (message.type() != 'p') {
       throw SqlState.PROTOCOL_VIOLATION.error("expected a SASL response");
     } else if (!scram.hasChallenged()) {
@@ -153,14 +156,26 @@ final class Login extends SimpleChannelInboundHandler<Message> {
           "this server takes only encrypted connections; connect with sslmode=require");
     }
     startup = Startup.of(parameters);
-    String user = startup.user();
-    scram =
-        new ScramExchange(
-            backend.verifier(user).orElseGet(() -> roster.decoy(user)),
-            tls == null ? null : certificateHash(tls));
     frames.beginAuthentication();
-    replies.saslMechanisms(scram.mechanisms());
-    send(context);
+    var _ =
+        backend
+            .verifier(startup.user())
+            .thenAcceptAsync(verifier -> askForPassword(context, verifier, tls), context.executor())
+            .exceptionallyAsync(
+                failure -> {
+                  exceptionCaught(context, Futures.unwrap(failure));
+                  return null;
+                },
+                context.executor());
+  }
+
+  private void askForPassword(
+      ChannelHandlerContext context, ScramVerifier verifier, @Nullable SslHandler tls) {
+    if (context.channel().isActive()) {
+      scram = new ScramExchange(verifier, tls == null ? null : certificateHash(tls));
+      replies.saslMechanisms(scram.mechanisms());
+      send(context);
+    }
   }
 
   /** What RFC 5929 binds a login to, or null if the certificate's kind has no such hash. */
@@ -179,15 +194,19 @@ final class Login extends SimpleChannelInboundHandler<Message> {
   private void admit(ChannelHandlerContext context, Optional<byte[]> signature) {
     Startup client = requireNonNull(startup);
     if (signature.isEmpty()) {
-      throw SqlState.INVALID_PASSWORD.error(
-          "password authentication failed for user \"" + client.user() + "\"");
+      throw client.refusal();
     }
     replies.saslFinal(signature.get());
     replies.authenticationOk();
     roster.takeSeat(context.channel());
+    ScramVerifier met = requireNonNull(scram).verifier();
     Conversation conversation =
         new Conversation(
-            context.channel(), roster.nextProcessId(), scheduler, replies, backend, client);
+            context.channel(),
+            roster.nextProcessId(),
+            scheduler,
+            replies,
+            connection -> backend.open(client, met, connection));
     replies.backendKey(roster.register(context.channel(), conversation));
     frames.beginSession();
     context.pipeline().replace(this, "conversation", conversation);

@@ -15,20 +15,14 @@ final class Roster {
   private final Map<Long, Session> sessions = new ConcurrentHashMap<>();
   private final AtomicInteger lastProcessId = new AtomicInteger();
   private final SecureRandom random = new SecureRandom();
-  private final byte[] decoySecret = new byte[32];
 
   Roster(int maxSessions) {
     this.maxSessions = maxSessions;
     seats = new Semaphore(maxSessions);
-    random.nextBytes(decoySecret);
   }
 
   SecureRandom random() {
     return random;
-  }
-
-  ScramVerifier decoy(String user) {
-    return ScramVerifier.decoy(user, decoySecret);
   }
 
   /** Counts a connection as a session until it closes. */

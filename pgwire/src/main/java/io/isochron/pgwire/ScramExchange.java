@@ -45,6 +45,10 @@ final class ScramExchange {
     this.certificateHash = certificateHash;
   }
 
+  ScramVerifier verifier() {
+    return verifier;
+  }
+
   List<String> mechanisms() {
     return certificateHash == null ? List.of(PLAIN) : List.of(BOUND, PLAIN);
   }

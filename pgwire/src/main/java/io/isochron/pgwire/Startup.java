@@ -1,5 +1,6 @@
 package io.isochron.pgwire;
 
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -62,5 +63,11 @@ public record Startup(String user, String database, Map<String, String> settings
       }
     }
     return words;
+  }
+
+  /** The one answer to a wrong password and to an unknown user. */
+  public IsochronException refusal() {
+    return SqlState.INVALID_PASSWORD.error(
+        "password authentication failed for user \"" + user() + "\"");
   }
 }

@@ -12,7 +12,6 @@ import io.isochron.formats.ValueFormats;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
@@ -36,12 +35,13 @@ final class FakeBackend implements Backend {
   final AtomicLong rowsMade = new AtomicLong();
 
   @Override
-  public Optional<ScramVerifier> verifier(String user) {
-    return user.equals(USER) ? Optional.of(VERIFIER) : Optional.empty();
+  public CompletableFuture<ScramVerifier> verifier(String user) {
+    return CompletableFuture.completedFuture(
+        user.equals(USER) ? VERIFIER : ScramVerifier.decoy(user, PASSWORD));
   }
 
   @Override
-  public Session open(Startup opened, Client client) {
+  public Session open(Startup opened, ScramVerifier met, Client client) {
     startup.complete(opened);
     return new FakeSession();
   }

@@ -33,7 +33,7 @@ final class Columns {
   }
 
   static void change(Draft draft, Command.ChangeColumns command) {
-    Writes.requireFreeLabel(draft, command.label());
+    Writes.requireFreeLabel(draft, command.label(), command.user());
     Table table = draft.livingTable(command.table());
     Writes.requireUnlocked(draft, table);
     List<Column> columns = new ArrayList<>(table.schema().columns());

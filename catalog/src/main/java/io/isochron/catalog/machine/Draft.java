@@ -1,5 +1,6 @@
 package io.isochron.catalog.machine;
 
+import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Node;
@@ -53,6 +54,7 @@ final class Draft {
   List<Long> recoveries;
   PSortedMap<String, Tag> tags;
   PSortedMap<String, View> views;
+  Access access;
 
   private final Labels labels;
   private @Nullable DeltaRecord delta;
@@ -74,6 +76,7 @@ final class Draft {
     recoveries = state.recoveries();
     tags = persistent(state.tags());
     views = persistent(state.views());
+    access = state.access();
   }
 
   /** Copies only the plain maps of a state that was just decoded. */
@@ -163,23 +166,27 @@ final class Draft {
   }
 
   Step finish() {
+    CatalogState next = state();
+    return new Step(next, new Outcome(index, next.lastDelta(), refusal), delta);
+  }
+
+  /** The state as it stands so far. */
+  CatalogState state() {
     long lastDelta = delta == null ? before.lastDelta() : delta.delta();
-    return new Step(
-        new CatalogState(
-            index,
-            clusterId,
-            formatVersion,
-            lastDelta,
-            stamp,
-            nodes,
-            tables,
-            tableIds,
-            writes,
-            stages,
-            recoveries,
-            tags,
-            views),
-        new Outcome(index, lastDelta, refusal),
-        delta);
+    return new CatalogState(
+        index,
+        clusterId,
+        formatVersion,
+        lastDelta,
+        stamp,
+        nodes,
+        tables,
+        tableIds,
+        writes,
+        stages,
+        recoveries,
+        tags,
+        views,
+        access);
   }
 }

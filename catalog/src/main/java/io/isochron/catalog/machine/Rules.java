@@ -43,6 +43,11 @@ public final class Rules {
   private static void run(Draft draft, Boot sender, Command command) {
     Views.requireUnharmed(draft, command);
     switch (command) {
+      case Command.As as -> {
+        Permits.require(draft, as);
+        run(draft, sender, as.command());
+        Ownership.adopt(draft, as);
+      }
       case Command.Tick _ -> {}
       case Command.Open open -> Writes.open(draft, sender, open);
       case Command.OpenLate late -> Writes.openLate(draft, sender, late);
@@ -62,6 +67,11 @@ public final class Rules {
       case Command.DropTag drop -> Tags.drop(draft, drop);
       case Command.CreateView create -> Views.create(draft, create);
       case Command.DropViews drop -> Views.drop(draft, drop);
+      case Command.CreateUser create -> Users.create(draft, create);
+      case Command.AlterUser alter -> Users.alter(draft, alter);
+      case Command.DropUsers drop -> Users.drop(draft, drop);
+      case Command.Grant grant -> Ownership.grant(draft, grant);
+      case Command.SetOwner set -> Ownership.setOwner(draft, set);
       case Command.Release release -> Tables.release(draft, release);
       case Command.ReleaseAll all -> all.releases().forEach(it -> Tables.release(draft, it));
       case Command.SetPolicies set -> Retention.setPolicies(draft, set);

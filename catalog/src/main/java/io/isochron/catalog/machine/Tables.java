@@ -25,7 +25,7 @@ final class Tables {
   private Tables() {}
 
   static void create(Draft draft, Command.CreateTable create) {
-    Writes.requireFreeLabel(draft, create.label());
+    Writes.requireFreeLabel(draft, create.label(), create.user());
     if (draft.before.table(create.name(), draft.before.lastDelta()).isPresent()) {
       throw SqlState.DUPLICATE_TABLE.error(
           "relation \"%s\" already exists".formatted(create.name()));
@@ -135,13 +135,14 @@ final class Tables {
   }
 
   static void drop(Draft draft, Command.DropTable drop) {
-    Writes.requireFreeLabel(draft, drop.label());
+    Writes.requireFreeLabel(draft, drop.label(), drop.user());
     Table table = drop.purge() ? draft.table(drop.table()) : draft.livingTable(drop.table());
     Writes.requireUnlocked(draft, table);
     if (drop.purge()) {
       Tags.requireNoneBefore(draft, table, Long.MAX_VALUE);
       table.shards().forEach(shard -> letGo(draft, shard.pending()));
       draft.tables = draft.tables.minus(table.id());
+      Ownership.forgetRemoved(draft);
     } else {
       draft.put(table.droppedBy(draft.nextDelta()));
     }

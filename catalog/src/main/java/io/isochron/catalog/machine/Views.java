@@ -84,6 +84,7 @@ final class Views {
       }
     }
     draft.views = draft.views.minusAll(gone);
+    Ownership.forgetRemoved(draft);
   }
 
   /** Refuses a command on a table that would clash with a view or break one. */

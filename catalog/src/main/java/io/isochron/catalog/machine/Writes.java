@@ -6,9 +6,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Rights;
+import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
@@ -35,6 +39,11 @@ final class Writes {
     if (draft.writes.size() >= MOST_OPEN_WRITES) {
       throw SqlState.LIMIT_EXCEEDED.error(
           MOST_OPEN_WRITES + " writes are open; end some, and retry");
+    }
+    if (open.claim().tables().isEmpty() && !draft.before.rights(open.user()).writesAnything()) {
+      throw SqlState.NOT_PERMITTED.error(
+          "permission denied; user \"%s\" needs the right WRITE on some table to open a write"
+              .formatted(open.user()));
     }
     showAlive(draft, sender);
     claim(
@@ -67,10 +76,12 @@ final class Writes {
   }
 
   static void claim(Draft draft, OpenWrite write, Command.Claim claim) {
+    Rights rights = draft.before.rights(write.user());
+    claim.tables().forEach(id -> rights.require(Right.WRITE, draft.table(id)));
     String label = write.label();
     if (claim.label() != null && !claim.label().equals(label)) {
       label = claim.label();
-      requireFreeLabel(draft, label);
+      requireFreeLabel(draft, label, write.user());
     }
     Set<Integer> held = new LinkedHashSet<>(write.tables());
     Long readDelta = claim.readDelta();
@@ -98,7 +109,8 @@ final class Writes {
     }
   }
 
-  static void requireFreeLabel(Draft draft, @Nullable String label) {
+  /** A user is told nothing of a write that they may not see, nor that it was their own. */
+  static void requireFreeLabel(Draft draft, @Nullable String label, String user) {
     if (label == null) {
       return;
     }
@@ -107,6 +119,10 @@ final class Writes {
           "a label may take at most %d bytes".formatted(MOST_LABEL_BYTES));
     }
     Optional<DeltaRecord> committed = draft.labelled(label);
+    Rights rights = draft.before.rights(user);
+    if (committed.isPresent() && !rights.sees(committed.get())) {
+      throw foreign(label);
+    }
     if (committed.isPresent()) {
       throw SqlState.UNIQUE_VIOLATION
           .error(
@@ -116,9 +132,14 @@ final class Writes {
     }
     for (OpenWrite other : draft.writes.values()) {
       if (label.equals(other.label())) {
-        throw busy("label \"%s\"".formatted(label), other);
+        throw rights.sees(other) ? busy("label \"%s\"".formatted(label), other) : foreign(label);
       }
     }
+  }
+
+  private static IsochronException foreign(String label) {
+    return SqlState.NOT_PERMITTED.error(
+        "label \"%s\" is taken by another user's write; choose another".formatted(label));
   }
 
   private static IsochronException busy(String what, OpenWrite holder) {
@@ -190,6 +211,19 @@ final class Writes {
   static void endThoseOf(Draft draft, Boot boot) {
     for (OpenWrite write : draft.writes.values()) {
       if (write.gateway().equals(boot) || write.streams().containsValue(boot)) {
+        end(draft, write);
+      }
+    }
+  }
+
+  /** Rolls back the writes whose user is gone, or may no longer write one of their tables. */
+  static void endUnpermitted(Draft draft) {
+    CatalogState state = draft.state();
+    for (OpenWrite write : state.writes().values()) {
+      Rights rights = state.rights(write.user());
+      if (!rights.controls(write.user(), write.openedAt())
+          || !write.tables().stream()
+              .allMatch(id -> rights.has(Right.WRITE, Securable.table(id)))) {
         end(draft, write);
       }
     }

@@ -30,7 +30,8 @@ public record CatalogState(
     Map<Long, Integer> stages,
     List<Long> recoveries,
     Map<String, Tag> tags,
-    Map<String, View> views) {
+    Map<String, View> views,
+    Access access) {
 
   /** Before the entry that forms the cluster. */
   public static final CatalogState UNFORMED =
@@ -47,7 +48,8 @@ public record CatalogState(
           Map.of(),
           List.of(),
           Map.of(),
-          Map.of());
+          Map.of(),
+          Access.INITIAL);
 
   /** The table that had this name at a delta. */
   public Optional<Table> table(String name, long delta) {
@@ -58,6 +60,24 @@ public record CatalogState(
       }
     }
     return Optional.empty();
+  }
+
+  /** What the user of this name may do and see. */
+  public Rights rights(String user) {
+    return new Rights(this, user);
+  }
+
+  /** The name of something that has rights, or an error if it is gone. */
+  public String nameOf(Securable thing) {
+    Optional<String> name =
+        switch (thing.kind()) {
+          case SCHEMA -> Optional.of("public");
+          case TABLE -> Optional.ofNullable(tables.get(thing.id())).map(Table::name);
+          case VIEW ->
+              views.values().stream().filter(it -> it.id() == thing.id()).map(View::name).findAny();
+        };
+    return name.orElseThrow(
+        () -> SqlState.UNDEFINED_TABLE.error("the relation has been dropped meanwhile"));
   }
 
   public void requireCommitted(long delta) {

@@ -2,6 +2,7 @@ package io.isochron.cli.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.isochron.catalog.state.User;
 import io.isochron.core.error.SqlState;
 import io.isochron.rpc.Credentials;
 import io.netty.handler.ssl.ClientAuth;
@@ -21,7 +22,7 @@ import javax.net.ssl.SSLException;
 /** The folder {@code secrets}, beside a {@code cluster.yaml}. */
 public record Secrets(Path folder) {
   /** The user that a new cluster has, and the name of its database. */
-  public static final String ADMIN = "isochron";
+  public static final String ADMIN = User.ADMIN;
 
   private static final int LEAST_SECRET_CHARACTERS = 16;
   private static final String S3_ACCESS_KEY = "s3-access-key";

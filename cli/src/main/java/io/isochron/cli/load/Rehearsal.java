@@ -32,7 +32,6 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -88,12 +87,12 @@ public final class Rehearsal implements Backend, Session, Prepared {
   }
 
   @Override
-  public Optional<ScramVerifier> verifier(String user) {
-    return Optional.of(verifier);
+  public CompletableFuture<ScramVerifier> verifier(String user) {
+    return CompletableFuture.completedFuture(verifier);
   }
 
   @Override
-  public Session open(Startup startup, Client client) {
+  public Session open(Startup startup, ScramVerifier met, Client client) {
     return this;
   }
 

@@ -146,7 +146,6 @@ public final class Wiring {
         GatewaySettings.of(
             node.sqlPort().listen().resolve(),
             config.tls() ? secrets.tlsForClients() : null,
-            Secrets.ADMIN,
             secrets.password(),
             Secrets.ADMIN);
     Gateway.start(settings, catalog, network, scheduler, network.eventLoops());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.member.MemoryLog;
+import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Manifest;
@@ -140,7 +141,8 @@ class ReleasesTest {
         stages,
         List.of(),
         Map.of(),
-        Map.of());
+        Map.of(),
+        Access.INITIAL);
   }
 
   private static Node node(String name) {

@@ -3,6 +3,7 @@ package io.isochron.gateway.session;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.User;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class SessionState {
   private final Cluster cluster;
   private final Startup startup;
+  private final User login;
   private final Client client;
   private final SessionSettings settings;
   private final Watchdog watchdog;
@@ -30,7 +32,8 @@ public final class SessionState {
   /** The last statement of the open transaction that took effect on its own, ahead of the rest. */
   private @Nullable String doneAhead;
 
-  public SessionState(Cluster cluster, Startup startup, Client client) {
+  public SessionState(Cluster cluster, Startup startup, User login, Client client) {
+    this.login = login;
     this.cluster = cluster;
     this.startup = startup;
     this.client = client;
@@ -47,7 +50,7 @@ public final class SessionState {
   }
 
   public String user() {
-    return startup.user();
+    return login.name();
   }
 
   public String database() {

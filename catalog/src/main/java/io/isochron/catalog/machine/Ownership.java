@@ -1,0 +1,106 @@
+package io.isochron.catalog.machine;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Access;
+import io.isochron.catalog.state.Grants;
+import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.User;
+import io.isochron.catalog.state.View;
+import io.isochron.core.error.SqlState;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.pcollections.PSortedMap;
+
+/** Who owns each table and view, and what they have granted. Neither takes a delta. */
+final class Ownership {
+  /** Pairs of a grantee and a thing. */
+  private static final int MOST_GRANTS = 200_000;
+
+  private Ownership() {}
+
+  /** Gives a user what their command has just created. */
+  static void adopt(Draft draft, Command.As as) {
+    if (as.command() instanceof Command.CreateTable create) {
+      int id = requireNonNull(draft.tableIds.get(create.name())).getLast();
+      put(draft, Securable.table(id), Grants.ownedBy(as.user()));
+    } else if (as.command() instanceof Command.CreateView create) {
+      // A view reads as its owner, so nobody but a superuser may write a query for another.
+      if (draft.before.views().containsKey(create.view().name())
+          && draft.before.rights(as.user()).isSuperuser()) {
+        return;
+      }
+      Securable view = Securable.view(requireNonNull(draft.views.get(create.view().name())).id());
+      put(draft, view, new Grants(as.user(), draft.access.on(view).given()));
+    }
+  }
+
+  /** Forgets the rights on the tables and views that this entry has removed. */
+  static void forgetRemoved(Draft draft) {
+    PSortedMap<Securable, Grants> grants = Draft.persistent(draft.access.grants());
+    for (int id : draft.before.tables().keySet()) {
+      grants = draft.tables.containsKey(id) ? grants : grants.minus(Securable.table(id));
+    }
+    for (View view : draft.before.views().values()) {
+      grants =
+          draft.views.containsKey(view.name()) ? grants : grants.minus(Securable.view(view.id()));
+    }
+    set(draft, grants);
+  }
+
+  static void setOwner(Draft draft, Command.SetOwner set) {
+    var _ = draft.before.nameOf(set.thing());
+    String owner = draft.access.user(set.owner()).name();
+    put(draft, set.thing(), new Grants(owner, draft.access.on(set.thing()).given()));
+    Writes.endUnpermitted(draft);
+  }
+
+  static void grant(Draft draft, Command.Grant grant) {
+    grant.users().stream().filter(it -> !it.equals(User.PUBLIC)).forEach(draft.access::user);
+    long count = draft.access.grants().values().stream().mapToLong(it -> it.given().size()).sum();
+    long added = (long) grant.things().size() * grant.users().size();
+    if ((grant.revoke() ? 0 : count) + added > MOST_GRANTS) {
+      throw SqlState.LIMIT_EXCEEDED.error(
+          "there can be at most %d grants; revoke some, or grant to PUBLIC".formatted(MOST_GRANTS));
+    }
+    for (Securable thing : grant.things()) {
+      var _ = draft.before.nameOf(thing);
+      Grants old = draft.access.on(thing);
+      PSortedMap<String, List<Right>> given = Draft.persistent(old.given());
+      for (String user : grant.users()) {
+        List<Right> rights = changed(given.getOrDefault(user, List.of()), grant, thing);
+        given = rights.isEmpty() ? given.minus(user) : given.plus(user, rights);
+      }
+      put(draft, thing, new Grants(old.owner(), given));
+    }
+    if (grant.revoke()) {
+      Writes.endUnpermitted(draft);
+    }
+  }
+
+  private static List<Right> changed(List<Right> held, Command.Grant grant, Securable thing) {
+    Set<Right> rights = EnumSet.noneOf(Right.class);
+    rights.addAll(held);
+    if (grant.revoke()) {
+      grant.rights().forEach(rights::remove);
+    } else {
+      rights.addAll(grant.rights());
+    }
+    if (thing.kind() == Securable.Kind.VIEW) {
+      rights.remove(Right.WRITE);
+    }
+    return List.copyOf(rights);
+  }
+
+  static void put(Draft draft, Securable thing, Grants grants) {
+    set(draft, Draft.persistent(draft.access.grants()).plus(thing, grants));
+  }
+
+  private static void set(Draft draft, Map<Securable, Grants> grants) {
+    draft.access = new Access(draft.access.shared(), draft.access.users(), grants);
+  }
+}

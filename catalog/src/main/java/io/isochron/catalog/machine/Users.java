@@ -1,0 +1,106 @@
+package io.isochron.catalog.machine;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Access;
+import io.isochron.catalog.state.Grants;
+import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Tag;
+import io.isochron.catalog.state.User;
+import io.isochron.core.error.SqlState;
+import java.util.Map;
+
+/** Users. They take no delta. */
+final class Users {
+  private static final int MOST_USERS = 10_000;
+
+  private Users() {}
+
+  static void create(Draft draft, Command.CreateUser create) {
+    String name = create.name();
+    if (name.equals(User.PUBLIC)) {
+      throw SqlState.RESERVED_NAME.error("role name \"public\" is reserved");
+    }
+    if (draft.access.users().containsKey(name)) {
+      throw SqlState.DUPLICATE_OBJECT.error("role \"%s\" already exists".formatted(name));
+    }
+    if (draft.access.users().size() >= MOST_USERS) {
+      throw SqlState.LIMIT_EXCEEDED.error("there are " + MOST_USERS + " users; drop some first");
+    }
+    put(draft, new User(name, draft.stamp, create.superuser(), create.verifier()));
+  }
+
+  static void alter(Draft draft, Command.AlterUser alter) {
+    User old = changeable(draft, alter.name());
+    put(
+        draft,
+        new User(
+            old.name(),
+            old.createdAt(),
+            alter.superuser() == null ? old.superuser() : alter.superuser(),
+            alter.setsPassword() ? alter.verifier() : old.verifier()));
+    Writes.endUnpermitted(draft);
+  }
+
+  static void drop(Draft draft, Command.DropUsers drop) {
+    for (String name : drop.names()) {
+      if (!drop.ifExists() || draft.access.users().containsKey(name)) {
+        drop(draft, changeable(draft, name).name());
+      }
+    }
+    Writes.endUnpermitted(draft);
+  }
+
+  /** Leaves nothing that a later user of the same name would inherit. */
+  private static void drop(Draft draft, String name) {
+    for (Tag tag : draft.tags.values()) {
+      if (tag.user().equals(name)) {
+        throw stillOwns(name, "tag", tag.name(), "drop it");
+      }
+    }
+    for (Map.Entry<Securable, Grants> entry : draft.access.grants().entrySet()) {
+      Securable thing = entry.getKey();
+      Grants grants = entry.getValue();
+      boolean owns = grants.owner().equals(name);
+      if (owns && !isDroppedTable(draft, thing)) {
+        throw stillOwns(
+            name, "relation", draft.before.nameOf(thing), "drop it or change its owner");
+      }
+      if (owns || grants.given().containsKey(name)) {
+        Ownership.put(
+            draft,
+            thing,
+            new Grants(
+                owns ? User.ADMIN : grants.owner(), Draft.persistent(grants.given()).minus(name)));
+      }
+    }
+    draft.access =
+        new Access(true, Draft.persistent(draft.access.users()).minus(name), draft.access.grants());
+  }
+
+  private static boolean isDroppedTable(Draft draft, Securable thing) {
+    return thing.kind() == Securable.Kind.TABLE && draft.table(thing.id()).droppedAt() != 0;
+  }
+
+  private static RuntimeException stillOwns(String user, String kind, String name, String cure) {
+    return SqlState.DEPENDED_ON.error(
+        "role \"%s\" cannot be dropped because it owns %s \"%s\"; %s first"
+            .formatted(user, kind, name, cure));
+  }
+
+  private static User changeable(Draft draft, String name) {
+    if (name.equals(User.ADMIN)) {
+      throw SqlState.NOT_PERMITTED.error(
+          "user \"%s\" cannot be altered or dropped; its password is among the cluster's secrets"
+              .formatted(name));
+    }
+    return draft.access.user(name);
+  }
+
+  private static void put(Draft draft, User user) {
+    draft.access =
+        new Access(
+            true,
+            Draft.persistent(draft.access.users()).plus(user.name(), user),
+            draft.access.grants());
+  }
+}
