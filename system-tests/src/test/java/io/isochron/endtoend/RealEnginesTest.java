@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
 
 /** Tables in a real PostgreSQL and a real Valkey, beside the built-in engines. */
 class RealEnginesTest extends OnCluster {
@@ -64,6 +65,8 @@ class RealEnginesTest extends OnCluster {
 
   @Test
   void everyTypeAndAwkwardNamesAndValuesSurvive() throws SQLException {
+    // From a query's fifth run, pgJDBC would take binary values and print them in its own way.
+    first.connection().unwrap(PGConnection.class).setPrepareThreshold(0);
     String hostile = "\"x\"\"); DROP SCHEMA public; -- ? {d 'x'} %s \\\"";
     String longName = "\"" + "é".repeat(31) + "\"";
     String longKey = "'" + "k".repeat(2500);
