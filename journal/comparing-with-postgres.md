@@ -32,3 +32,12 @@ between TEXT and VARCHAR. No difference was between engines, or came from an old
 
 Asking every query of all four engines gave 26 queries a second on a busy machine, too slow for a
 long run. Each query now goes to one engine in turn, which about doubled that.
+
+## Long runs
+
+Seeds 1000 to 1129 (65,000 queries) gave no difference. On a later build, 28 rounds from seed 1130
+(14,000 queries) gave none either, and then a memory node with a heap of 188 MB ran out of it.
+Seeds 1158 to 1161, side by side on a fresh cluster (`-Dseed=1158 -Dendtoend.memoryMb=500`), stopped
+both memory nodes the same way. The other nodes' live heaps were 30 MB, so it is a burst and not a
+leak. Both times, one of the first queries to fail was seed 1160's grouped join of its large table
+with itself on a key of three columns. The cause is not known, and the run of 100,000 is still owed.
