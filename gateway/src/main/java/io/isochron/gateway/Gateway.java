@@ -11,6 +11,7 @@ import io.isochron.core.run.Scheduler;
 import io.isochron.gateway.read.PlanCache;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.traffic.Traffic;
 import io.isochron.gateway.users.Logins;
 import io.isochron.pgwire.Backend;
 import io.isochron.pgwire.Client;
@@ -30,8 +31,10 @@ public final class Gateway implements AutoCloseable {
   private static final Duration LOGIN_TIMEOUT = Duration.ofMinutes(1);
 
   private final PgServer server;
+  private final Traffic traffic;
 
-  private Gateway(PgServer server) {
+  private Gateway(PgServer server, Traffic traffic) {
+    this.traffic = traffic;
     this.server = server;
   }
 
@@ -54,7 +57,9 @@ public final class Gateway implements AutoCloseable {
             new Writes(catalog, network, scheduler, settings.writeBufferBytes()),
             new Progress(catalog, network, scheduler),
             new Archiver(catalog, network, scheduler),
+            new Traffic(catalog, network, scheduler),
             settings.queryMemoryBytes());
+    cluster.traffic().start();
     scheduler.start(Planner::warmUp);
     PgServer.Settings listening =
         new PgServer.Settings(
@@ -64,7 +69,12 @@ public final class Gateway implements AutoCloseable {
             settings.maxConnections(),
             LOGIN_TIMEOUT);
     return new Gateway(
-        PgServer.start(listening, new Sessions(settings, cluster), scheduler, loops));
+        PgServer.start(listening, new Sessions(settings, cluster), scheduler, loops),
+        cluster.traffic());
+  }
+
+  public Traffic traffic() {
+    return traffic;
   }
 
   public InetSocketAddress address() {

@@ -40,6 +40,7 @@ public final class SqlSession implements Session {
     this.session = session;
     this.plans = plans;
     dispatch = new Dispatch(session);
+    session.cluster().traffic().sessions().increment();
   }
 
   @Override
@@ -97,6 +98,11 @@ public final class SqlSession implements Session {
   }
 
   @Override
+  public void sent(IsochronException error) {
+    session.cluster().traffic().countError(error.state());
+  }
+
+  @Override
   public void fail() {
     session.transaction().fail(session.settings());
   }
@@ -143,6 +149,7 @@ public final class SqlSession implements Session {
 
   @Override
   public void close() {
+    session.cluster().traffic().sessions().decrement();
     session.watchdog().stop();
     Futures.bestEffort(session.endTransaction(false), "rolling back after a disconnect");
   }

@@ -90,6 +90,7 @@ final class Queries {
     replies.error(error);
     conversation.flush();
     names.closePortals();
+    session.sent(error);
     session.fail();
     mode = isMidway() ? Mode.SYNCING : Mode.SKIPPING;
   }

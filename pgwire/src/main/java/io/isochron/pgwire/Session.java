@@ -47,6 +47,9 @@ public interface Session {
     return Optional.empty();
   }
 
+  /** Tells which error the client has been sent, for statistics. */
+  default void sent(IsochronException error) {}
+
   /** The client has been sent an error, so the transaction can no longer commit. */
   void fail();
 

@@ -141,6 +141,7 @@ final class TableWriter {
   void upsert(ShardedBatch changes) {
     rows += changes.batch().rows();
     session.cancellation().check();
+    session.cluster().traffic().rowsReceived().add(changes.batch().rows());
     overlay.addCopy(table().id(), changes.batch());
     stream.add(table().id(), changes);
   }
@@ -180,6 +181,7 @@ final class TableWriter {
 
   private void send(Batch changes) {
     session.cancellation().check();
+    session.cluster().traffic().rowsReceived().add(changes.rows());
     stream.add(table().id(), changes);
     overlay.add(table().id(), changes);
   }

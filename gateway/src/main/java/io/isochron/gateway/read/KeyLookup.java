@@ -49,6 +49,7 @@ public final class KeyLookup {
   private final ReadOptions options;
   private final @Nullable Long fixedDelta;
   private final OptionalLong namedDelta;
+  private final long began;
 
   private KeyLookup(
       SessionState session, PointRead read, Parameters parameters, Vector[] keyParts) {
@@ -59,6 +60,7 @@ public final class KeyLookup {
     options = session.settings().readOptions();
     fixedDelta = session.fixedDelta();
     namedDelta = read.delta(parameters::get);
+    began = session.cluster().scheduler().nanoTime();
   }
 
   /** Answers a plan that may no longer hold, or passes it to {@code general}. */
@@ -154,6 +156,7 @@ public final class KeyLookup {
 
   private RowSource answer(Found found) {
     session.noteRead(found.statementDelta);
+    session.cluster().traffic().pointReads().add(session.cluster().scheduler().nanoTime() - began);
     if (!found.row.exists()) {
       return RowSource.of(0);
     }

@@ -28,6 +28,7 @@ import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Settings;
+import io.isochron.gateway.traffic.Traffic;
 import io.isochron.pgwire.ResultColumn;
 import io.isochron.sql.Tables;
 import java.util.Arrays;
@@ -53,6 +54,7 @@ enum SysView {
       BIGINT,
       TEXT,
       BIGINT),
+  RECENT_DELTAS(DELTAS),
   WRITES(
       "write_id label user_name tables opened_at gateway streams",
       BIGINT,
@@ -90,9 +92,18 @@ enum SysView {
   SHARDS(
       "table_name engine shard node applied_delta state", TEXT, TEXT, INTEGER, TEXT, BIGINT, TEXT),
   TAGS("name delta tables user_name created_at", TEXT, BIGINT, TEXT, TEXT, TIMESTAMPTZ),
+  TRAFFIC(
+      "gateway ended_at point_reads read_p50_us read_p99_us rows_received",
+      TEXT,
+      TIMESTAMPTZ,
+      BIGINT,
+      BIGINT,
+      BIGINT,
+      BIGINT),
   NODES("name role address state is_leader machine", TEXT, TEXT, TEXT, TEXT, BOOLEAN, TEXT);
 
   private static final int LABEL_COLUMN = 2;
+  private static final int RECENT = 200;
 
   private final List<ResultColumn> columns;
   private final Tables.SystemView relation;
@@ -100,6 +111,13 @@ enum SysView {
   SysView(String names, DataType... types) {
     relation = Tables.SystemView.of("sys." + name().toLowerCase(Locale.ROOT), names, types);
     columns = Cells.columns(relation);
+  }
+
+  /** A view with the columns of another. */
+  SysView(SysView like) {
+    this(
+        like.columns.stream().map(ResultColumn::name).collect(Collectors.joining(" ")),
+        like.columns.stream().map(ResultColumn::type).toArray(DataType[]::new));
   }
 
   static Optional<SysView> find(String name) {
@@ -118,7 +136,13 @@ enum SysView {
           wanted.get(LABEL_COLUMN) instanceof BytesVector label
               ? labelled(
                   cluster, session.settings(), new String(label.get(0), UTF_8), state.lastDelta())
-              : deltas(cluster, session.settings(), state.lastDelta());
+              : deltas(cluster, session.settings(), 0, state.lastDelta());
+      case RECENT_DELTAS ->
+          deltas(
+              cluster,
+              session.settings(),
+              Math.max(0, state.lastDelta() - RECENT),
+              state.lastDelta());
       case WRITES -> cursor(state.writes().values().stream().map(write -> row(write, state)));
       case TABLES ->
           cursor(state.tables().values().stream().filter(SysView::isLiving).map(SysView::row));
@@ -129,6 +153,7 @@ enum SysView {
                   .filter(copy -> isLiving(copy.table()))
                   .map(SysView::row));
       case TAGS -> cursor(state.tags().values().stream().map(tag -> row(tag, state)));
+      case TRAFFIC -> cursor(cluster.traffic().ofAllGateways(state).stream().map(SysView::row));
       case NODES -> {
         String leader = cluster.catalog().leader().orElse("");
         yield cursor(cluster.progress().nodes(state).stream().map(node -> row(node, leader)));
@@ -148,9 +173,9 @@ enum SysView {
   }
 
   /** The deltas are kept for ever, so they come a page at a time. */
-  private RowCursor deltas(Cluster cluster, Settings settings, long last) {
+  private RowCursor deltas(Cluster cluster, Settings settings, long after, long last) {
     return new RowCursor() {
-      private long given;
+      private long given = after;
 
       @Override
       public @Nullable Rows next() {
@@ -248,6 +273,16 @@ enum SysView {
         node.name(),
         copy.appliedDelta(),
         copy.state());
+  }
+
+  private static List<@Nullable Object> row(Traffic.Second second) {
+    return Cells.row(
+        second.gateway(),
+        second.at(),
+        second.pointReads(),
+        second.p50Micros(),
+        second.p99Micros(),
+        second.rowsReceived());
   }
 
   private static List<@Nullable Object> row(Progress.NodeStatus status, String leader) {

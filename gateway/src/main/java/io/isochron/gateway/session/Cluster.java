@@ -11,6 +11,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Scheduler;
 import io.isochron.gateway.settings.Settings;
+import io.isochron.gateway.traffic.Traffic;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -30,6 +31,7 @@ public record Cluster(
     Writes writes,
     Progress progress,
     Archiver archiver,
+    Traffic traffic,
     long queryMemoryBytes) {
   /** The engines that a table is in unless it names others, as far as the cluster has them. */
   private static final List<String> STANDARD_ENGINES =
