@@ -26,7 +26,16 @@ import org.postgresql.Driver;
 /** How to reach a cluster, as the {@code PG*} variables that every PostgreSQL client reads. */
 public final class ConnectionSettings {
   public static final int DEFAULT_PORT = 5439;
+
+  /** Names the cluster's folder, for a command that needs more than a gateway. */
+  public static final String FOLDER = "ISOCHRON_DIR";
+
   private static final String EXPORT = "export ";
+  private static final String AUTHORITY = "PGSSLROOTCERT";
+
+  /** What bash and zsh expand to the folder of the file being sourced. */
+  private static final String HERE =
+      "\"$(CDPATH= cd -- \"$(dirname -- \"${BASH_SOURCE:-$0}\")\" && pwd)\"/";
 
   private final Map<String, String> variables;
 
@@ -48,9 +57,10 @@ public final class ConnectionSettings {
     variables.put("PGUSER", Secrets.ADMIN);
     variables.put("PGPASSWORD", secrets.password());
     variables.put("PGDATABASE", Secrets.ADMIN);
+    variables.put(FOLDER, secrets.folder().getParent() + "/");
     if (config.tls()) {
       variables.put("PGSSLMODE", "verify-full");
-      variables.put("PGSSLROOTCERT", secrets.authorityFile().toString());
+      variables.put(AUTHORITY, secrets.authorityFile().toString());
     }
     variables.put("ISOCHRON_CONSOLE", "");
     return new ConnectionSettings(variables);
@@ -66,16 +76,33 @@ public final class ConnectionSettings {
     for (String line : TextFiles.read(folder.resolve("env")).split("\n", -1)) {
       int equals = line.indexOf('=');
       if (line.startsWith(EXPORT) && equals > 0) {
-        variables.put(line.substring(EXPORT.length(), equals), unquote(line.substring(equals + 1)));
+        String value = line.substring(equals + 1);
+        variables.put(
+            line.substring(EXPORT.length(), equals),
+            value.startsWith(HERE)
+                ? folder
+                    .toAbsolutePath()
+                    .resolve(unquote(value.substring(HERE.length())))
+                    .toString()
+                : unquote(value));
       }
     }
     return new ConnectionSettings(variables);
   }
 
-  /** Writes the file {@code env}, for a shell to source. */
+  /**
+   * Writes the file {@code env}, for a shell to source. An operator's folder may be moved, so its
+   * paths are found from the file's own. A local cluster writes the file afresh when it comes up.
+   */
   public void write(Path folder) {
     StringBuilder text = new StringBuilder();
-    variables.forEach((name, value) -> text.append(EXPORT + name + "=" + quote(value) + "\n"));
+    String here = folder.toAbsolutePath() + "/";
+    variables.forEach(
+        (name, value) -> {
+          boolean inside = variables.containsKey(AUTHORITY) && value.startsWith(here);
+          String word = inside ? HERE + quote(value.substring(here.length())) : quote(value);
+          text.append(EXPORT + name + "=" + word + "\n");
+        });
     TextFiles.write(folder.resolve("env"), text.toString());
   }
 
@@ -123,7 +150,7 @@ public final class ConnectionSettings {
             "password",
             "PGSSLMODE",
             "sslmode",
-            "PGSSLROOTCERT",
+            AUTHORITY,
             "sslrootcert",
             "PGOPTIONS",
             "options")

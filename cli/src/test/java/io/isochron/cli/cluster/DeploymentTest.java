@@ -62,6 +62,19 @@ class DeploymentTest {
   }
 
   @Test
+  void theOperatorsFolderCanBeMoved() throws IOException {
+    Path moved = Files.move(deploy("here").file().folder(), folder.resolve("it's there"));
+    String authority = moved.resolve("secrets/ca.pem").toString();
+    assertThat(ConnectionSettings.read(moved).variables())
+        .containsEntry("PGSSLROOTCERT", authority);
+    Process shell =
+        new ProcessBuilder("bash", "-c", "source \"it's there/env\" && printenv PGSSLROOTCERT")
+            .directory(folder.toFile())
+            .start();
+    assertThat(shell.inputReader().readLine()).isEqualTo(authority);
+  }
+
+  @Test
   void onlyTheClustersOwnCertificatesAreAccepted() {
     Deployment ours = deploy("ours");
     Credentials server = secrets(ours, "column-1").credentials("server", true);

@@ -9,7 +9,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.UUID;
@@ -17,10 +16,14 @@ import java.util.stream.Stream;
 
 /**
  * A folder of the real file system. Never interrupt a thread that uses it: that closes the file.
+ *
+ * <p>Any number of files may be open: {@link Descriptors} keeps the process within its limit.
  */
 public final class LocalDisk implements Disk {
   /** The JDK copies through a native buffer of each call's size, and keeps one for each thread. */
   private static final int MOST_BYTES_A_CALL = 1 << 20;
+
+  private static final Descriptors FILES = Descriptors.OF_PROCESS;
 
   private final Path folder;
   private final UUID clusterId;
@@ -68,23 +71,21 @@ public final class LocalDisk implements Disk {
     return call(
         path,
         () -> {
-          Files.deleteIfExists(path); // Truncating would change what its open readers see.
-          return new OpenFile(
-              path,
-              FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE));
+          FILES.delete(path); // Truncating would change what its open readers see.
+          return new OpenFile(FILES.open(Files.createFile(path), StandardOpenOption.APPEND));
         });
   }
 
   @Override
   public Input open(String name) {
     Path path = folder.resolve(name);
-    return call(path, () -> new OpenFile(path, FileChannel.open(path)));
+    return call(path, () -> new OpenFile(FILES.open(path, StandardOpenOption.READ)));
   }
 
   @Override
   public void rename(String from, String to) {
     Path source = folder.resolve(from);
-    run(source, () -> Files.move(source, folder.resolve(to), StandardCopyOption.ATOMIC_MOVE));
+    run(source, () -> FILES.rename(source, folder.resolve(to)));
   }
 
   @Override
@@ -94,7 +95,7 @@ public final class LocalDisk implements Disk {
       Disk inner = folder(name);
       inner.list().forEach(inner::delete);
     }
-    run(path, () -> Files.deleteIfExists(path));
+    run(path, () -> FILES.delete(path));
   }
 
   @Override
@@ -142,9 +143,18 @@ public final class LocalDisk implements Disk {
     }
   }
 
-  private record OpenFile(Path path, FileChannel channel) implements Input, Output {
+  private record OpenFile(Descriptor file) implements Input, Output {
+    private FileChannel acquire() {
+      try {
+        return file.acquire();
+      } catch (IOException e) {
+        throw translate(file.path(), e);
+      }
+    }
+
     @Override
     public void append(byte[] bytes, int from, int length) {
+      FileChannel channel = acquire();
       try {
         for (int done = 0; done < length; ) {
           done +=
@@ -152,44 +162,57 @@ public final class LocalDisk implements Disk {
                   ByteBuffer.wrap(bytes, from + done, Math.min(length - done, MOST_BYTES_A_CALL)));
         }
       } catch (IOException e) {
-        throw translate(path, e);
+        throw translate(file.path(), e);
+      } finally {
+        file.release();
       }
     }
 
     @Override
     public void read(long position, byte[] into, int from, int length) {
+      FileChannel channel = acquire();
       try {
         for (int done = 0; done < length; ) {
           int wanted = Math.min(length - done, MOST_BYTES_A_CALL);
           int count = channel.read(ByteBuffer.wrap(into, from + done, wanted), position + done);
           if (count < 0) {
-            throw SqlState.DAMAGED.error(path + " ends before byte " + (position + length));
+            throw SqlState.DAMAGED.error(file.path() + " ends before byte " + (position + length));
           }
           done += count;
         }
       } catch (IOException e) {
-        throw translate(path, e);
+        throw translate(file.path(), e);
+      } finally {
+        file.release();
       }
     }
 
     @Override
     public long size() {
-      return call(path, channel::size);
+      FileChannel channel = acquire();
+      try {
+        return call(file.path(), channel::size);
+      } finally {
+        file.release();
+      }
     }
 
     @Override
     public void sync() {
+      FileChannel channel = acquire();
       try {
         channel.force(false);
       } catch (IOException e) {
         // Even for lack of space: the kernel may have dropped the pages, so a retry proves nothing.
-        throw new UncheckedIOException("cannot sync " + path, e);
+        throw new UncheckedIOException("cannot sync " + file.path(), e);
+      } finally {
+        file.release();
       }
     }
 
     @Override
     public void close() {
-      run(path, channel::close);
+      run(file.path(), () -> FILES.close(file));
     }
   }
 
