@@ -34,4 +34,32 @@ optimizing compiler. Checkpoints were still paced at ten a second on each node:
 | 256 | 571 | 1,724, 3,832 | 1,006 µs, 3.4, 3,611 | 45.3 ms | 663 |
 
 The leader's load is flat. At 256 the nodes together used 26 of the 32 cores, and the rate was missed. The count of files
-pointed to checkpoints, and their pace was changed. The run at 128 nodes ran out of time.
+pointed to checkpoints, and their pace was changed. With the new pace:
+
+| Nodes | Done a second | p50, p99 ms | Leader's CPU, packets, bytes a commit | All nodes' CPU a commit | Files |
+| --- | --- | --- | --- | --- | --- |
+| 13 | 1,010 | 4.1, 13.2 | 946 µs, 6.0, 2,840 | 5.7 ms | 2,041 |
+| 128 | 988 | 6.3, 21.7 | 1,078 µs, 5.0, 2,973 | 17.8 ms | 2,458 |
+
+At the old pace, 13 nodes had a p99 of 15.8 ms. 256 nodes have not been measured at the new one.
+
+## The fault test at 256 nodes has not passed
+
+`./isochron torture --tables 60 --faults KILL,KILL_LEADER,WIPE_ENGINE`, with 251 engine nodes, ended after about four minutes
+while its faults ran, because the test's own process could not open `cluster.yaml`. The reason was cut from the output. We
+guess that it had run out of files: it proxies every connection, with two sockets for each. Its history was never checked.
+
+## Five million commits
+
+`LongHistory`, among catalog-raft's tests, with all three members in one JVM of 1 GB. Every delta has a label. The machine was
+shared, at a load that fell from 200 to 3, so the figures only show what does not grow. Questions are medians, asked
+over the network, of deltas drawn from the whole history.
+
+| Deltas | Through Raft | Heap of all three | A member's restart | By number, by time, by label |
+| --- | --- | --- | --- | --- |
+| 100,000 | All | 158 MB | 0.95 s | 719, 717, 733 µs |
+| 1,000,000 | All | 155 MB | 0.42 s | 299, 307, 414 µs |
+| 5,000,000 | The last 100,000 | 177 MB | 0.38 s | 454, 467, 539 µs |
+
+The first 4.9 million of the last row were made by the rules alone, as Raft would have taken twenty minutes on that machine.
+A restart is within a running JVM and from cached files, so a new process takes longer.
