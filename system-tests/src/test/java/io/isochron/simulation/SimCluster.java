@@ -1,5 +1,6 @@
 package io.isochron.simulation;
 
+import io.isochron.gateway.traffic.Traffic;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.member.CatalogServer;
@@ -150,7 +151,8 @@ final class SimCluster {
             new Writes(catalog, endpoint, process, bufferBytes),
             new Reads(catalog, endpoint, process),
             new Progress(catalog, endpoint, process),
-            new Archiver(catalog, endpoint, process));
+            new Archiver(catalog, endpoint, process),
+            new Traffic(catalog, endpoint, process));
   }
 
   private void startHost(SimNode node, SimProcess process, Network endpoint) {

@@ -1,5 +1,6 @@
 package io.isochron.simulation;
 
+import io.isochron.gateway.traffic.Traffic;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.Node;
 import io.isochron.coordinator.history.Archiver;
@@ -33,7 +34,8 @@ final class SimNode {
       Writes writes,
       Reads reads,
       Progress progress,
-      Archiver archiver) {}
+      Archiver archiver,
+      Traffic traffic) {}
 
   SimNode(String role, int number, long seed) {
     String name = role + "-" + number;

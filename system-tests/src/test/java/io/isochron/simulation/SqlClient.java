@@ -1,5 +1,6 @@
 package io.isochron.simulation;
 
+import io.isochron.catalog.state.User;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.batch.Vector;
@@ -44,10 +45,12 @@ final class SqlClient implements Client {
             gateway.writes(),
             gateway.progress(),
             gateway.archiver(),
+            gateway.traffic(),
             64 << 20);
     Startup startup =
-        new Startup("auditor", "db", Map.of("max_wait", "" + Sessions.MAX_WAIT.toMillis()));
-    return new SqlSession(new SessionState(cluster, startup, this), plans);
+        new Startup(User.ADMIN, "db", Map.of("max_wait", "" + Sessions.MAX_WAIT.toMillis()));
+    User admin = gateway.catalog().state().access().user(User.ADMIN);
+    return new SqlSession(new SessionState(cluster, startup, admin, this), plans);
   }
 
   private static List<String> run(Session session, String sql) {
