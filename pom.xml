@@ -33,6 +33,7 @@
     <module>sql</module>
     <module>pgwire</module>
     <module>gateway</module>
+    <module>console</module>
     <module>cli</module>
     <module>bench</module>
     <module>system-tests</module>
@@ -155,6 +156,11 @@
       <dependency>
         <groupId>io.isochron</groupId>
         <artifactId>isochron-gateway</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isochron</groupId>
+        <artifactId>isochron-console</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

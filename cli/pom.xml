@@ -19,6 +19,10 @@
     </dependency>
     <dependency>
       <groupId>io.isochron</groupId>
+      <artifactId>isochron-console</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
       <artifactId>isochron-host</artifactId>
     </dependency>
     <dependency>

@@ -79,10 +79,10 @@ class CommandLineTest {
     return LocalCluster.open(folder.resolve("db"));
   }
 
-  /** The first of ten free ports, below those that the system hands to clients. */
+  /** The first of twenty free ports, below those that the system hands to clients. */
   private static int freePorts() {
-    return IntStream.iterate(11_800, port -> port + 10)
-        .filter(first -> IntStream.range(first, first + 10).allMatch(CommandLineTest::isFree))
+    return IntStream.iterate(11_800, port -> port + 20)
+        .filter(first -> IntStream.range(first, first + 20).allMatch(CommandLineTest::isFree))
         .findFirst()
         .orElseThrow();
   }

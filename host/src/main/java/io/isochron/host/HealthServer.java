@@ -30,16 +30,7 @@ final class HealthServer {
   }
 
   void serve(Network network) {
-    network.serve(
-        HealthCalls.REPORT,
-        _ ->
-            scheduler.spawn(
-                () ->
-                    new HealthCalls.Report(
-                        catalog.boot(),
-                        catalog.state().index(),
-                        stages.isCrowded(),
-                        copies.report())));
+    network.serve(HealthCalls.REPORT, _ -> scheduler.spawn(this::report));
     network.serve(
         HealthCalls.SIZES, _ -> scheduler.spawn(() -> new HealthCalls.Sizes(copies.sizes())));
     network.serve(HealthCalls.AWAIT_APPLIED, request -> scheduler.spawn(() -> await(request)));
@@ -51,6 +42,11 @@ final class HealthServer {
           }
           return CompletableFuture.completedFuture(Done.DONE);
         });
+  }
+
+  HealthCalls.Report report() {
+    return new HealthCalls.Report(
+        catalog.boot(), catalog.state().index(), stages.isCrowded(), copies.report());
   }
 
   private Done await(HealthCalls.AwaitApplied request) {

@@ -26,8 +26,10 @@ import io.isochron.host.stage.StageFetcher;
 import io.isochron.host.stage.StageMerge;
 import io.isochron.host.stage.StageServer;
 import io.isochron.host.stage.Stages;
+import io.isochron.protocol.HealthCalls;
 import io.isochron.protocol.Peers;
 import io.isochron.rpc.Network;
+import java.util.function.Supplier;
 
 /**
  * Makes an engine a node of the cluster: it stages writes, keeps its copies current, and serves.
@@ -40,8 +42,9 @@ public final class Host {
    * copies open and catch up in the background.
    *
    * @param disk a folder for the host alone, apart from the engine's
+   * @return what the node holds, each time that it is asked
    */
-  public static void start(
+  public static Supplier<HealthCalls.Report> start(
       HostSettings settings,
       Catalog catalog,
       Network network,
@@ -86,6 +89,8 @@ public final class Host {
     new ScanServer(catalog.boot(), scheduler, copies, cold, exports, fragments).serve(network);
     Sweeper.start(catalog, scheduler, coldStore);
     ColdScrub.start(catalog, scheduler, coldStore);
-    new HealthServer(catalog, scheduler, copies, stages).serve(network);
+    HealthServer health = new HealthServer(catalog, scheduler, copies, stages);
+    health.serve(network);
+    return health::report;
   }
 }

@@ -46,6 +46,7 @@ class ArchitectureTest {
     "sql, core formats engine executor",
     "pgwire, core formats rpc",
     "gateway, core formats rpc catalog engine protocol coordinator executor sql pgwire",
+    "console, core rpc catalog protocol coordinator gateway",
   })
   void dependenciesPointOneWay(String module, String allowed) {
     classes()
@@ -77,7 +78,8 @@ class ArchitectureTest {
     "org.apache.calcite.., sql",
     "org.apache.parquet.., cold",
     "redis.clients.., engine.valkey",
-    "io.netty.., rpc pgwire gateway cli"
+    "io.prometheus.., console",
+    "io.netty.., rpc pgwire gateway console cli"
   })
   void aLargeLibraryStaysBehindItsModules(String library, String modules) {
     noClasses()

@@ -62,7 +62,7 @@ public final class ConnectionSettings {
       variables.put("PGSSLMODE", "verify-full");
       variables.put(AUTHORITY, secrets.authorityFile().toString());
     }
-    variables.put("ISOCHRON_CONSOLE", "");
+    variables.put("ISOCHRON_CONSOLE", config.consoleAddress().orElse(""));
     return new ConnectionSettings(variables);
   }
 

@@ -124,6 +124,7 @@ public record ClusterConfig(
         zoneOf(machine),
         take(taken, host, firstPort + clientPorts),
         sql,
+        take(taken, host, firstPort + clientPorts),
         0,
         0);
   }
@@ -185,6 +186,14 @@ public record ClusterConfig(
     return nodes.stream().filter(node -> node.role().equals(role)).toList();
   }
 
+  /** The web console of the first gateway that has one. */
+  public Optional<String> consoleAddress() {
+    return withRole(Node.GATEWAY).stream()
+        .flatMap(gateway -> Stream.ofNullable(gateway.http()))
+        .map(port -> (tls ? "https://" : "http://") + port.address())
+        .findFirst();
+  }
+
   /** Where the catalog's members answer. */
   public List<String> catalogAddresses() {
     return withRole(Node.CATALOG).stream()
@@ -222,17 +231,18 @@ public record ClusterConfig(
             "nodes.%s.zone: every node of the machine %s needs the same one"
                 .formatted(node.name(), node.machine()));
       }
-      for (NodeConfig.Port port : node.ports().toList()) {
-        String other = owners.put(port.address(), node.name());
+      for (var each : node.portsByPrefix().entrySet()) {
+        NodeConfig.Port port = each.getValue();
+        String key = "nodes.%s.%saddress".formatted(node.name(), each.getKey());
+        String other = owners.put(port.address(), key);
         if (other != null) {
           throw SqlState.BAD_CONFIGURATION.error(
-              "nodes.%s: the address %s is already taken by %s"
-                  .formatted(node.name(), port.address(), other));
+              "%s: %s is already taken by %s".formatted(key, port.address(), other));
         }
         if (!tls && !(isLoopback(port.address().host()) && isLoopback(port.listen().host()))) {
           throw SqlState.BAD_CONFIGURATION.error(
               "tls: must be true, since %s is not on loopback; `isochron cluster init` makes the certificates"
-                  .formatted(node.name()));
+                  .formatted(isLoopback(port.address().host()) ? node.listenKey(port) : key));
         }
       }
     }

@@ -89,6 +89,7 @@ public record ConfigFile(Path path) {
             keys.text("zone", text -> text).orElse(""),
             rpc,
             role.equals(Node.GATEWAY) ? port(keys, "sql_") : null,
+            keys.has("http_address") || keys.has("http_listen") ? port(keys, "http_") : null,
             engine ? keys.number("apply_rows_per_second", 0, Long.MAX_VALUE) : 0,
             keys.number("memory_mb", 256, 1 << 24));
     keys.finish();
@@ -129,10 +130,7 @@ public record ConfigFile(Path path) {
     if (!node.zone().isEmpty()) {
       keys.put("zone", node.zone());
     }
-    putPort(keys, "", node.rpc());
-    if (node.sql() != null) {
-      putPort(keys, "sql_", node.sql());
-    }
+    node.portsByPrefix().forEach((prefix, port) -> putPort(keys, prefix, port));
     if (node.applyRowsPerSecond() != 0) {
       keys.put("apply_rows_per_second", node.applyRowsPerSecond());
     }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.Node;
 import io.isochron.rpc.Address;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param zone machines that share one may fail together; empty for none
  * @param rpc where other nodes call it
  * @param sql where a gateway takes clients; null for other roles
+ * @param http where it gives metrics and readiness, and a gateway its console; null for nowhere
  * @param applyRowsPerSecond 0 for no cap
  * @param memoryMb 0 for a share of the machine's
  */
@@ -24,6 +27,7 @@ public record NodeConfig(
     String zone,
     Port rpc,
     @Nullable Port sql,
+    @Nullable Port http,
     long applyRowsPerSecond,
     long memoryMb) {
 
@@ -45,7 +49,29 @@ public record NodeConfig(
   }
 
   public Stream<Port> ports() {
-    return Stream.concat(Stream.of(rpc), Stream.ofNullable(sql));
+    return portsByPrefix().values().stream();
+  }
+
+  /** Its ports, by what comes before {@code address} and {@code listen} in their keys. */
+  Map<String, Port> portsByPrefix() {
+    Map<String, Port> ports = new LinkedHashMap<>(Map.of("", rpc));
+    if (sql != null) {
+      ports.put("sql_", sql);
+    }
+    if (http != null) {
+      ports.put("http_", http);
+    }
+    return ports;
+  }
+
+  /** The key of {@code cluster.yaml} that says what one of its ports binds. */
+  public String listenKey(Port port) {
+    String prefix = port.equals(sql) ? "sql_" : port.equals(http) ? "http_" : "";
+    return "nodes."
+        + name
+        + "."
+        + prefix
+        + (port.listen.equals(port.address) ? "address" : "listen");
   }
 
   public Node toNode() {
@@ -55,18 +81,20 @@ public record NodeConfig(
   }
 
   public NodeConfig withPorts(Port newRpc, @Nullable Port newSql) {
-    return new NodeConfig(name, role, machine, zone, newRpc, newSql, applyRowsPerSecond, memoryMb);
+    return new NodeConfig(
+        name, role, machine, zone, newRpc, newSql, http, applyRowsPerSecond, memoryMb);
   }
 
   public NodeConfig inZone(String newZone) {
-    return new NodeConfig(name, role, machine, newZone, rpc, sql, applyRowsPerSecond, memoryMb);
+    return new NodeConfig(
+        name, role, machine, newZone, rpc, sql, http, applyRowsPerSecond, memoryMb);
   }
 
   public NodeConfig withApplyRowsPerSecond(long cap) {
-    return new NodeConfig(name, role, machine, zone, rpc, sql, cap, memoryMb);
+    return new NodeConfig(name, role, machine, zone, rpc, sql, http, cap, memoryMb);
   }
 
   public NodeConfig withMemoryMb(long megabytes) {
-    return new NodeConfig(name, role, machine, zone, rpc, sql, applyRowsPerSecond, megabytes);
+    return new NodeConfig(name, role, machine, zone, rpc, sql, http, applyRowsPerSecond, megabytes);
   }
 }

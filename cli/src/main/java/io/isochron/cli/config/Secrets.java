@@ -33,7 +33,11 @@ public record Secrets(Path folder) {
     return folder.resolve("cluster-secret");
   }
 
-  Path passwordFile() {
+  private Path monitorTokenFile() {
+    return folder.resolve("monitor-token");
+  }
+
+  public Path passwordFile() {
     return folder.resolve("password");
   }
 
@@ -50,9 +54,11 @@ public record Secrets(Path folder) {
     return folder.resolve("machine.key");
   }
 
-  /** Makes the secret that nodes share, and the first user's password. */
+  /**
+   * Makes the secret that nodes share, the token for their metrics, and the first user's password.
+   */
   public void generate() {
-    for (Path file : List.of(clusterSecretFile(), passwordFile())) {
+    for (Path file : List.of(clusterSecretFile(), monitorTokenFile(), passwordFile())) {
       byte[] random = new byte[24];
       new SecureRandom().nextBytes(random);
       TextFiles.write(file, HexFormat.of().formatHex(random) + "\n");
@@ -62,6 +68,7 @@ public record Secrets(Path folder) {
   /** Copies what a machine needs, apart from its own key and certificate. */
   public void shareWith(Secrets machine, boolean withPassword) {
     TextFiles.write(machine.clusterSecretFile(), TextFiles.read(clusterSecretFile()));
+    TextFiles.write(machine.monitorTokenFile(), TextFiles.read(monitorTokenFile()));
     TextFiles.write(machine.authorityFile(), TextFiles.read(authorityFile()));
     for (String name : List.of(S3_ACCESS_KEY, S3_SECRET_KEY)) {
       if (Files.exists(folder.resolve(name))) {
@@ -75,6 +82,11 @@ public record Secrets(Path folder) {
 
   public String password() {
     return read(passwordFile());
+  }
+
+  /** Opens every node's metrics and readiness check, and nothing else. */
+  public String monitorToken() {
+    return read(monitorTokenFile());
   }
 
   String s3AccessKey() {

@@ -22,6 +22,12 @@ public final class Demo implements Callable<Integer> {
   Path work = Path.of(System.getProperty("java.io.tmpdir"));
 
   @Option(
+      names = "--pause",
+      description =
+          "Waits for Enter at the start and at the end, to give you time with the web console.")
+  boolean pause;
+
+  @Option(
       names = {"-h", "--help"},
       usageHelp = true,
       description = "Shows this help.")
@@ -36,6 +42,6 @@ public final class Demo implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Scratch scratch = new Scratch(work);
-    return scratch.run(() -> new Story(scratch, Display.onStandardOutput()).tell(port));
+    return scratch.run(() -> new Story(scratch, Display.onStandardOutput()).tell(port, pause));
   }
 }

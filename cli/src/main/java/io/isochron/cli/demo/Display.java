@@ -63,6 +63,11 @@ final class Display {
     print("     " + String.format(Locale.ROOT, format, values));
   }
 
+  void awaitEnter(String prompt) {
+    note("%s", prompt);
+    var _ = IO.readln();
+  }
+
   /** Shows how far the engines are; {@code last} if this picture is to stay. */
   void progress(Progress progress, boolean last) {
     if (terminal || last) {

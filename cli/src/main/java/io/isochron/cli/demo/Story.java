@@ -6,7 +6,9 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.cli.client.ConnectionSettings;
 import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.cli.config.ClusterConfig;
+import io.isochron.cli.config.ConfigFile;
 import io.isochron.cli.config.NodeConfig;
+import io.isochron.cli.config.Secrets;
 import io.isochron.cli.kestrel.Judge;
 import io.isochron.cli.kestrel.Key;
 import io.isochron.cli.kestrel.Readers;
@@ -58,7 +60,7 @@ final class Story {
     judge = new Judge(workload);
   }
 
-  void tell(int port) throws SQLException, IOException {
+  void tell(int port, boolean pause) throws SQLException, IOException {
     Map<String, Integer> shape = new HashMap<>(Map.of("gateway", 1));
     ENGINES.forEach(engine -> shape.put(engine, 1));
     ClusterConfig config = Scratch.config(port, shape);
@@ -72,6 +74,15 @@ final class Story {
     LocalCluster cluster =
         scratch.start(config.with(config.node(VICTIM).withApplyRowsPerSecond(cap)));
     ConnectionSettings settings = cluster.connection();
+    display.step(
+        "The web console is at %s, for the user %s.",
+        config.consoleAddress().orElseThrow(), Secrets.ADMIN);
+    display.note("Its password: cat %s", ConfigFile.in(cluster.folder()).secrets().passwordFile());
+    if (pause) {
+      display.awaitEnter("Press Enter to begin.");
+    } else {
+      display.note("With --pause, the demo waits for you to sign in.");
+    }
 
     try (ShipmentsTable table = new ShipmentsTable(settings, workload)) {
       display.step("Loading %,d shipments of Kestrel Freight.", workload.baseRows());
@@ -91,6 +102,9 @@ final class Story {
       compareEngines(table);
       display.step("All four engines agree at every delta, with each other and with the model.");
       display.note("%,d reads ran through it all: none failed, was wrong or was stale.", reads);
+    }
+    if (pause) {
+      display.awaitEnter("Press Enter to stop the cluster and delete it.");
     }
   }
 

@@ -12,6 +12,14 @@ import io.isochron.cli.config.Roles;
 import io.isochron.cli.config.Secrets;
 import io.isochron.cli.config.Servers;
 import io.isochron.cold.store.ColdStore;
+import io.isochron.console.Site;
+import io.isochron.console.health.EngineVitals;
+import io.isochron.console.health.GatewayVitals;
+import io.isochron.console.health.Health;
+import io.isochron.console.health.MemberVitals;
+import io.isochron.console.health.Vitals;
+import io.isochron.console.http.HttpServer;
+import io.isochron.console.web.Console;
 import io.isochron.coordinator.supervise.Supervisor;
 import io.isochron.coordinator.supervise.SupervisorSettings;
 import io.isochron.core.disk.Disk;
@@ -28,13 +36,16 @@ import io.isochron.gateway.Gateway;
 import io.isochron.gateway.GatewaySettings;
 import io.isochron.host.Host;
 import io.isochron.host.HostSettings;
+import io.isochron.protocol.HealthCalls;
 import io.isochron.rpc.NettyNetwork;
+import io.netty.handler.ssl.SslContext;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,7 +103,9 @@ public final class Wiring {
     }
     Optional<UUID> known = folder.cluster();
     known.ifPresent(network::belongTo);
-    network.listen(node.rpc().listen());
+    bind(node.rpc(), () -> network.listen(node.rpc().listen()));
+    Health health = new Health(scheduler, folder.path());
+    serveHttp(health);
     List<String> members = config.catalogAddresses();
     CatalogMember member = null;
     if (node.role().equals(Node.CATALOG)) {
@@ -105,16 +118,45 @@ public final class Wiring {
     Catalog catalog = join(members, known.orElse(null));
     UUID cluster = catalog.state().clusterId();
     network.belongTo(cluster);
+    health.joined();
     Disk disk = folder.claim(cluster);
+    Vitals vitals;
     if (member != null) {
       Supervisor.start(supervision(), catalog, network, scheduler, member::isLeader);
+      vitals = new MemberVitals(catalog, scheduler, member::isLeader);
     } else if (node.role().equals(Node.GATEWAY)) {
-      startGateway(catalog);
+      vitals = startGateway(catalog);
     } else {
-      startHost(catalog, disk);
+      vitals = startHost(catalog, disk);
     }
+    health.serving(catalog, vitals);
     OperatorMethods.serve(network, catalog, scheduler);
     LOG.info("{} serves in cluster {}", node.name(), cluster);
+  }
+
+  private void serveHttp(Health health) {
+    NodeConfig.Port http = node.http();
+    if (http != null) {
+      Secrets secrets = file.secrets();
+      Console console =
+          node.role().equals(Node.GATEWAY)
+              ? new Console(
+                  new OwnDoor(node.sqlPort(), config.tls() ? secrets.authorityFile() : null),
+                  scheduler)
+              : null;
+      Site site = new Site(secrets.monitorToken(), health, console);
+      SslContext tls = config.tls() ? secrets.tlsForClients() : null;
+      bind(http, () -> HttpServer.start(http.listen().resolve(), tls, scheduler, site));
+    }
+  }
+
+  /** Opens a port, or says which key to change. */
+  private <T> T bind(NodeConfig.Port port, Supplier<T> listen) {
+    try {
+      return listen.get();
+    } catch (IsochronException e) {
+      throw e.state().error(file.path() + ": " + node.listenKey(port) + ": " + e.getMessage(), e);
+    }
   }
 
   private SupervisorSettings supervision() {
@@ -140,7 +182,7 @@ public final class Wiring {
     }
   }
 
-  private void startGateway(Catalog catalog) {
+  private Vitals startGateway(Catalog catalog) {
     Secrets secrets = file.secrets();
     GatewaySettings settings =
         GatewaySettings.of(
@@ -148,10 +190,14 @@ public final class Wiring {
             config.tls() ? secrets.tlsForClients() : null,
             secrets.password(),
             Secrets.ADMIN);
-    Gateway.start(settings, catalog, network, scheduler, network.eventLoops());
+    return new GatewayVitals(
+        bind(
+                node.sqlPort(),
+                () -> Gateway.start(settings, catalog, network, scheduler, network.eventLoops()))
+            .traffic());
   }
 
-  private void startHost(Catalog catalog, Disk disk) {
+  private Vitals startHost(Catalog catalog, Disk disk) {
     Engine engine =
         Servers.areBehind(node.role())
             ? new Servers(file.secrets())
@@ -162,15 +208,17 @@ public final class Wiring {
                     size.engineBytes());
     HostSettings settings =
         HostSettings.standard(node.applyRowsPerSecond(), writeThreads(), size.heapBytes());
-    Host.start(
-        settings,
-        catalog,
-        network,
-        scheduler,
-        disk.folder("host"),
-        engine,
-        config.cold() == null ? ColdStore.NONE : config.cold().open(file, disk.clusterId()),
-        new ShardFragments());
+    Supplier<HealthCalls.Report> reports =
+        Host.start(
+            settings,
+            catalog,
+            network,
+            scheduler,
+            disk.folder("host"),
+            engine,
+            config.cold() == null ? ColdStore.NONE : config.cold().open(file, disk.clusterId()),
+            new ShardFragments());
+    return new EngineVitals(catalog, scheduler, reports);
   }
 
   /** Skips shutdown hooks, since nothing more should be written by a node that has gone wrong. */

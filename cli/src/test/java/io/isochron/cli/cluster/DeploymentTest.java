@@ -47,7 +47,7 @@ class DeploymentTest {
     Deployment deployment = deploy("it's here");
     assertThat(secrets(deployment, "gateway-1").folder().toFile().list())
         .containsExactlyInAnyOrder(
-            "cluster-secret", "password", "ca.pem", "machine.pem", "machine.key");
+            "cluster-secret", "monitor-token", "password", "ca.pem", "machine.pem", "machine.key");
     assertThat(secrets(deployment, "column-1").folder().toFile().list())
         .doesNotContain("password", "ca.key");
     try (Stream<Path> files = Files.walk(folder)) {

@@ -72,8 +72,11 @@ class ConfigFileTest {
           second: 100           | second: -1        | nodes.column-1.apply_rows_per_second: must be a whole number
           role: column          | role: graph       | nodes.column-1.role: "graph" is not a role
           127.0.0.1:4           | 127.0.0.1         | nodes.column-1.address: "127.0.0.1" is not an address
-          127.0.0.1:4           | 127.0.0.1:3       | nodes.column-1: the address 127.0.0.1:3 is already taken
-          127.0.0.1:4           | db.example:4      | tls: must be true
+          127.0.0.1:4           | 127.0.0.1:3       | nodes.column-1.address: 127.0.0.1:3 is already taken by nodes.gateway-1.sql_address
+          127.0.0.1:4           | db.example:4      | tls: must be true, since nodes.column-1.address is
+          role: column          | role: column, http_address: "db.example:5" | since nodes.column-1.http_address is
+          role: column          | role: column, http_address: "[::1]:5", http_listen: "0.0.0.0:5" | since nodes.column-1.http_listen is
+          role: column          | role: column, http_listen: "[::1]:5" | nodes.column-1.http_address: is missing
           sql_address           | sql_listen        | nodes.gateway-1.sql_address: is missing
           column-1              | ../column-1       | nodes.../column-1: a name is
           column-1              | gateway-1         | duplicate key gateway-1

@@ -130,6 +130,20 @@ public final class Progress {
     return copies;
   }
 
+  /** The copies of the one node that made a report. */
+  public static List<CopyStatus> copiesIn(HealthCalls.Report report, CatalogState state) {
+    List<CopyStatus> copies = new ArrayList<>();
+    Node node = state.nodes().get(report.boot().node());
+    for (Table table : state.tables().values()) {
+      for (int shard = 0; shard < Shards.COUNT; shard++) {
+        if (node != null && table.shards().get(shard).holders().contains(node.name())) {
+          copies.add(status(state, table, shard, node, report));
+        }
+      }
+    }
+    return copies;
+  }
+
   /** Every node. An engine node is catching up while any of its copies is not current. */
   public List<NodeStatus> nodes(CatalogState state) {
     Map<String, CompletableFuture<?>> pings = new TreeMap<>();

@@ -31,7 +31,7 @@ public final class Rig implements AutoCloseable {
   public static final String CATALOG = "catalog";
   public static final String GATEWAY = "gateway";
 
-  private static final int FEW_NODES = 32;
+  private static final int FEW_PORTS = 40;
 
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -49,7 +49,8 @@ public final class Rig implements AutoCloseable {
   /** Lays out a cluster, and starts nothing. Only with proxies can its network be cut. */
   public Rig(Path folder, ClusterConfig config, boolean proxies, Consumer<String> notes) {
     this.notes = notes;
-    proxyOffset = config.nodes().size() <= FEW_NODES ? 50 : 500;
+    int ports = (int) config.nodes().stream().flatMap(NodeConfig::ports).count();
+    proxyOffset = ports <= FEW_PORTS ? 50 : Math.max(500, ports + 50);
     List<NodeConfig> nodes =
         config.nodes().stream().map(node -> proxies ? behindProxy(node) : node).toList();
     cluster = LocalCluster.create(folder, new ClusterConfig(config.tls(), config.cold(), nodes));

@@ -1,0 +1,73 @@
+package io.isochron.console.health;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.Chore;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
+import java.io.File;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's health, from before it has joined the cluster. Thread-safe. */
+public final class Health {
+  private static final Logger LOG = LoggerFactory.getLogger(Health.class);
+  private static final Duration WATCH_PAUSE = Duration.ofSeconds(5);
+  private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(2);
+
+  private final Scheduler scheduler;
+  private final File data;
+  private volatile Vitals vitals;
+
+  public Health(Scheduler scheduler, Path data) {
+    this.scheduler = scheduler;
+    this.data = data.toFile();
+    vitals = starting("it waits for the catalog to be formed and to have a leader");
+  }
+
+  private static Vitals starting(String why) {
+    return checkup -> checkup.add(new Trouble("This node is starting", why, true));
+  }
+
+  /** The node has joined the cluster, and takes up its role. */
+  public void joined() {
+    vitals = starting("it has joined the cluster, and is reading its disk");
+  }
+
+  /** The node serves. From now on its log tells of troubles that last. */
+  public void serving(Catalog catalog, Vitals role) {
+    vitals =
+        checkup -> {
+          checkLink(catalog, checkup);
+          role.check(checkup);
+        };
+    Complaints complaints = new Complaints(LOG::warn, LOG::info);
+    Chore.repeat(
+        scheduler,
+        "watching this node",
+        WATCH_PAUSE,
+        () -> complaints.review(check().troubles(), Duration.ofNanos(scheduler.nanoTime())));
+  }
+
+  /** Looks at the node now. May block for a few seconds. */
+  public Checkup check() {
+    Checkup checkup = new Checkup();
+    vitals.check(checkup);
+    checkup.put(Metric.DISK_FREE_BYTES, (double) data.getUsableSpace());
+    checkup.put(Metric.DISK_SIZE_BYTES, (double) data.getTotalSpace());
+    checkup.put(Metric.READY, checkup.isReady());
+    checkup.put(Metric.TROUBLES, checkup.troubles().size());
+    return checkup;
+  }
+
+  private static void checkLink(Catalog catalog, Checkup checkup) {
+    try {
+      Futures.join(catalog.fresh(CATALOG_PATIENCE));
+    } catch (IsochronException e) {
+      checkup.add(new Trouble("The catalog is out of reach", String.valueOf(e.getMessage()), true));
+    }
+    checkup.put(Metric.LAST_DELTA, (double) catalog.state().lastDelta());
+  }
+}
