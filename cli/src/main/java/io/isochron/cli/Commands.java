@@ -16,7 +16,7 @@ import picocli.CommandLine.ScopeType;
     footer = "%nIn a checkout, ./isochron also has: demo, test, bench and torture.")
 final class Commands {
   private static final List<String> NAMES =
-      List.of("cluster", "node", LoadCommand.NAME, "export", "sql", "status");
+      List.of("cluster", "node", LoadCommand.NAME, "export", "backup", "restore", "sql", "status");
 
   @Command(description = LoadCommand.PURPOSE)
   private static final class ListedLoad {}
@@ -47,6 +47,8 @@ final class Commands {
       case "cluster" -> new ClusterCommand();
       case "node" -> new NodeCommand();
       case "export" -> new ExportCommand();
+      case "backup" -> new BackupCommand();
+      case "restore" -> new RestoreCommand();
       case "sql" -> new SqlCommand();
       case "status" -> new StatusCommand();
       default -> new ListedLoad();

@@ -63,6 +63,11 @@ public final class ColdReader {
     new Extents(store, file).fetchWhole();
   }
 
+  /** A file's bytes, all checked. */
+  public byte[] readWhole(ColdFile file) {
+    return new Extents(store, file).fetchWhole();
+  }
+
   private BatchCursor readBack(ColdFile file) {
     Extents extents = new Extents(store, file);
     extents.fetchWhole();

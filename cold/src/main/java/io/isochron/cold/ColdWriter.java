@@ -1,7 +1,7 @@
 package io.isochron.cold;
 
 import io.isochron.catalog.state.ColdFile;
-import io.isochron.cold.store.ColdStore;
+import io.isochron.cold.store.FileSink;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.schema.Schema;
 import java.util.ArrayList;
@@ -14,7 +14,7 @@ public final class ColdWriter {
   /** A file is built in memory and stored in one request, and ends once it is this large. */
   public static final int FILE_BYTES = 12 << 20;
 
-  private final ColdStore store;
+  private final FileSink store;
   private final Schema schema;
   private final int shard;
   private final Supplier<String> names;
@@ -27,7 +27,7 @@ public final class ColdWriter {
 
   /** The schema has every column that the versions may have, each under a name of its own. */
   public ColdWriter(
-      ColdStore store, Schema schema, int shard, Supplier<String> names, int fileBytes) {
+      FileSink store, Schema schema, int shard, Supplier<String> names, int fileBytes) {
     this.store = store;
     this.schema = schema;
     this.shard = shard;
@@ -47,6 +47,11 @@ public final class ColdWriter {
         endGroup();
       }
     }
+  }
+
+  /** The size so far of the file that is being built, but for its last group. */
+  public int unstoredBytes() {
+    return file == null ? 0 : file.bytes();
   }
 
   /** Stores what remains, and returns every file in order; none if there were no versions. */

@@ -48,11 +48,12 @@ final class Extents {
   }
 
   /** Fetches the whole file, and checks the parts that only other programs read too. */
-  void fetchWhole() {
+  byte[] fetchWhole() {
     fetch(0, file.bytes());
     if (Hash.of(window) != file.digest()) {
       throw damaged("it differs from what was written");
     }
+    return window;
   }
 
   private void fetch(int from, int to) {

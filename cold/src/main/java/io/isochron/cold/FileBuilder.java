@@ -2,7 +2,7 @@ package io.isochron.cold;
 
 import io.airlift.compress.v3.zstd.ZstdCompressor;
 import io.isochron.catalog.state.ColdFile;
-import io.isochron.cold.store.ColdStore;
+import io.isochron.cold.store.FileSink;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
@@ -67,7 +67,7 @@ final class FileBuilder {
   }
 
   /** Ends a file of at least one group, and stores it. */
-  ColdFile finish(ColdStore store, String name, int shard) {
+  ColdFile finish(FileSink store, String name, int shard) {
     List<DeltaIndex.Page> deltaPages = deltas.write(file);
     int indexAt = file.size();
     file.write(new FileIndex(fields, schema.keyIds().size(), groups, deltaPages).encode());

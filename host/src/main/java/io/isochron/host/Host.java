@@ -1,5 +1,6 @@
 package io.isochron.host;
 
+import io.isochron.host.copy.Seeds;
 import io.isochron.catalog.Catalog;
 import io.isochron.cold.ColdReader;
 import io.isochron.cold.store.ColdStore;
@@ -59,7 +60,7 @@ public final class Host {
     StageMerge merge = new StageMerge(disk, settings.stage().mergeBytes());
     Throttle throttle = new Throttle(scheduler, settings.applyRowsPerSecond());
     Rebuilds rebuilds =
-        new Rebuilds(peers, engine, disk.folder("fenced"), settings.rebuildsAtOnce());
+        new Rebuilds(peers, engine, disk.folder("fenced"), new Seeds(disk), settings.rebuildsAtOnce());
     RedoLog redo =
         new RedoLog(
             catalog, scheduler, disk.folder("redo"), settings.redoBytes(), settings.redoDelay());

@@ -1,5 +1,6 @@
 package io.isochron.protocol;
 
+import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.ColumnIds;
@@ -25,8 +26,16 @@ public final class VersionScan implements BatchCursor {
   }
 
   /** Starts a scan such as {@link Scan#history} makes. */
-  public static BatchCursor open(Peers peers, Route route, Scan scan) {
+  public static VersionScan open(Peers peers, Route route, Scan scan) {
     return new VersionScan(new ShardScan(peers, route, scan, new Program.Versions(List.of())));
+  }
+
+  /** The same, carrying on after the version with this key and SYS_FROM. */
+  public static BatchCursor openAfter(Peers peers, Route route, Scan scan, byte[] key, long from) {
+    VersionScan rest = open(peers, route, scan.within(new KeyRange(key, null)));
+    rest.lastKey = key;
+    rest.lastFrom = from;
+    return rest;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.isochron.catalog.raft;
 
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.CatalogState;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.raft.MemberMethods.Force;
@@ -52,18 +54,30 @@ public final class CatalogAdmin {
    * @throws IsochronException {@code DUPLICATE_OBJECT} if any member already belongs to a cluster
    */
   public UUID bootstrap(List<Node> nodes, Deadline deadline) {
-    // Always the same member, so that two bootstraps at once cannot both succeed.
-    String first =
-        Seeds.members(nodes).values().stream()
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    SqlState.BAD_CONFIGURATION.error(
-                        "a cluster needs at least one catalog member"));
     Form form = new Form(UUID.randomUUID(), nodes);
-    persist(() -> peers.call(first, MemberMethods.FORM, form), deadline);
+    persist(() -> peers.call(founder(form), MemberMethods.FORM, form), deadline);
     persist(this::leader, deadline);
     return form.clusterId();
+  }
+
+  /** Hands over the next deltas of a state that is to be restored. Every member must be empty. */
+  public void inherit(CatalogState state, List<DeltaRecord> deltas, Deadline deadline) {
+    var next = new MemberMethods.Inherit(Form.of(state), deltas);
+    persist(() -> peers.call(founder(next.form()), MemberMethods.INHERIT, next), deadline);
+  }
+
+  /** As {@link #bootstrap}, in a state all of whose deltas have been handed over. */
+  public void restore(CatalogState state, Deadline deadline) {
+    persist(() -> peers.call(founder(Form.of(state)), MemberMethods.RESTORE, state), deadline);
+    persist(this::leader, deadline);
+  }
+
+  /** Always the same member, so that two bootstraps at once cannot both succeed. */
+  private static String founder(Form form) {
+    return Seeds.members(form.nodes()).values().stream()
+        .findFirst()
+        .orElseThrow(
+            () -> SqlState.BAD_CONFIGURATION.error("a cluster needs at least one catalog member"));
   }
 
   /** Gives a vote to a new member, once it has been started with an empty folder and caught up. */

@@ -73,6 +73,7 @@ public final class CatalogMember implements AutoCloseable {
   /** Held to change the phase or the disk. */
   private final ReentrantLock lock = new ReentrantLock();
 
+  private @Nullable Heir heir;
   private volatile Phase phase;
   private volatile String waitingFor = "its first look at the other members";
 
@@ -95,6 +96,8 @@ public final class CatalogMember implements AutoCloseable {
     member.serve(MemberMethods.SEGMENT, member::segment);
     member.serve(MemberMethods.PREVIEW, _ -> member.preview());
     member.obey(MemberMethods.FORM, member::form);
+    member.obey(MemberMethods.INHERIT, member::inherit);
+    member.obey(MemberMethods.RESTORE, member::formFrom);
     member.obey(MemberMethods.FORCE, member::force);
     member.obey(
         MemberMethods.ADD, node -> new Membership(member.running(), member.peers).add(node));
@@ -246,7 +249,7 @@ public final class CatalogMember implements AutoCloseable {
    * Every member must be empty, which this one checks for itself in case the request is a late
    * copy.
    */
-  private void form(Form form) {
+  private void ifUnformed(Form form, Runnable work) {
     exclusively(
         () -> {
           if (form.clusterId().equals(status().clusterId())) {
@@ -259,8 +262,34 @@ public final class CatalogMember implements AutoCloseable {
             throw SqlState.BAD_CONFIGURATION.error(
                 "%s is not among the members %s".formatted(settings.name(), members));
           }
-          store(Seeds.formed(newReplica(form.clusterId()), form.nodes(), scheduler.now()));
+          work.run();
         });
+  }
+
+  private void form(Form form) {
+    ifUnformed(
+        form, () -> store(Seeds.formed(newReplica(form.clusterId()), form.nodes(), scheduler.now())));
+  }
+
+  private void inherit(MemberMethods.Inherit next) {
+    ifUnformed(next.form(), () -> heir(next.form().clusterId()).add(next.deltas()));
+  }
+
+  private void formFrom(CatalogState state) {
+    UUID cluster = state.clusterId();
+    ifUnformed(
+        Form.of(state),
+        () -> {
+          store(Seeds.restored(newReplica(cluster), state, heir(cluster).historyOf(state)));
+          heir = null;
+        });
+  }
+
+  private Heir heir(UUID cluster) {
+    if (heir == null || !heir.isFor(cluster)) {
+      heir = new Heir(folder.history(cluster), settings.segmentDeltas());
+    }
+    return heir;
   }
 
   private static void requireEmpty(String name, String address, @Nullable MemberStatus status) {

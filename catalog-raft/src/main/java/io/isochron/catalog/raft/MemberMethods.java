@@ -1,5 +1,7 @@
 package io.isochron.catalog.raft;
 
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods.Deltas;
 import io.isochron.catalog.wire.Piece;
@@ -25,6 +27,14 @@ final class MemberMethods {
       Method.of("member.segment", Lane.BULK, SegmentOf.class, Deltas.class);
   static final Method<Form, Done> FORM =
       Method.of("member.form", Lane.CONTROL, Form.class, Done.class);
+  /** Gives the member that will take {@link #RESTORE} the next deltas of a backup. */
+  static final Method<Inherit, Done> INHERIT =
+      Method.of("member.inherit", Lane.BULK, Inherit.class, Done.class);
+
+  /** As {@link #FORM}, but the cluster begins in a given state. */
+  static final Method<CatalogState, Done> RESTORE =
+      Method.of("member.restore", Lane.BULK, CatalogState.class, Done.class);
+
   static final Method<Node, Done> ADD =
       Method.of("member.add", Lane.CONTROL, Node.class, Done.class);
   static final Method<String, Done> REMOVE =
@@ -48,7 +58,13 @@ final class MemberMethods {
 
   record SegmentOf(UUID clusterId, int number) {}
 
-  record Form(UUID clusterId, List<Node> nodes) {}
+  record Form(UUID clusterId, List<Node> nodes) {
+    static Form of(CatalogState state) {
+      return new Form(state.clusterId(), List.copyOf(state.nodes().values()));
+    }
+  }
+
+  record Inherit(Form form, List<DeltaRecord> deltas) {}
 
   record Preview(Position last, long lastDelta, List<Node> nodes) {}
 

@@ -1,5 +1,9 @@
 package io.isochron.catalog.raft;
 
+import io.isochron.core.error.SqlState;
+import io.isochron.catalog.machine.Machine;
+import io.isochron.catalog.history.History;
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.member.Replica;
@@ -30,6 +34,17 @@ final class Seeds {
             new Entry(now, new Request.Bootstrap(replica.clusterId(), nodes)).encode())
         .accepted();
     return seed(first, members(nodes), replica);
+  }
+
+  /** The first state of a restored cluster, in a replica on the disk that holds its history. */
+  static RaftImage restored(Replica replica, CatalogState state, History.Image history) {
+    replica.restore(
+        new Replica.Image(new Machine.Image(state, Map.of()), history),
+        number -> {
+          throw SqlState.DAMAGED.error(
+              "file %d of the history was not stored whole; look at the disk, and restore again".formatted(number));
+        });
+    return seed(new Position(1, state.index()), members(List.copyOf(state.nodes().values())), replica);
   }
 
   /** Runs every entry of an image, committed or not, on a replica restored to its snapshot. */

@@ -25,6 +25,11 @@ public record ColdFile(
         name, shard, rows, bytes, digest, index, firstKey, lastKey, firstFrom, isDamaged);
   }
 
+  /** A verified copy of this file under another name. */
+  public ColdFile copiedTo(String copy) {
+    return new ColdFile(copy, shard, rows, bytes, digest, index, firstKey, lastKey, firstFrom, false);
+  }
+
   /** Some bytes of a file, and their CRC-32. */
   public record Extent(int offset, int length, int checksum) {
     public int end() {

@@ -1,5 +1,9 @@
 package io.isochron.catalog.state;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Backfill;
@@ -86,6 +90,24 @@ public record Table(
         .map(it -> it.schema().valueIds())
         .reduce(ColumnIds::union)
         .orElseThrow();
+  }
+
+  /** Each column that it ever had, under its last name. A dropped one whose name is taken gets its id added. */
+  public Schema everyColumn() {
+    Map<Integer, Column> columns = new LinkedHashMap<>();
+    Set<String> names = new HashSet<>();
+    for (Columns version : schemas.reversed()) {
+      for (Column column : version.schema().columns()) {
+        if (!columns.containsKey(column.id())) {
+          String unique = column.name();
+          while (!names.add(unique)) {
+            unique += "_" + column.id();
+          }
+          columns.put(column.id(), new Column(column.id(), unique, column.type(), false, null));
+        }
+      }
+    }
+    return new Schema(List.copyOf(columns.values()), schema().keyIds());
   }
 
   /** Versions with {@code sys_to} up to here are in the cold store, or truncated. */

@@ -36,4 +36,9 @@ public record TableHistory(
   public Stream<ColdFile> files() {
     return cold.stream().flatMap(range -> range.files().stream());
   }
+
+  /** This history as a backup holds it. */
+  public TableHistory withFiles(long newFloor, List<ColdRange> ranges) {
+    return new TableHistory(horizon, newFloor, epoch, ranges, hotFor, retainFor);
+  }
 }

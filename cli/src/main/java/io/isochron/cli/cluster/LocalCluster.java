@@ -1,5 +1,6 @@
 package io.isochron.cli.cluster;
 
+import java.util.function.Consumer;
 import io.isochron.catalog.raft.Recovery;
 import io.isochron.catalog.state.Node;
 import io.isochron.cli.client.ConnectionSettings;
@@ -120,6 +121,10 @@ public final class LocalCluster {
 
   /** Starts the nodes that are down, forms the cluster if it is new, and waits until all serve. */
   public void up() {
+    if (Files.exists(restoring()) && Files.exists(unformed())) {
+      throw SqlState.BAD_CONFIGURATION.error(
+          "the restore into " + folder + " did not finish; run it again, or delete the folder");
+    }
     ClusterConfig config = config();
     connection().write(folder);
     List<String> members = config.withRole(Node.CATALOG).stream().map(NodeConfig::name).toList();
@@ -140,6 +145,28 @@ public final class LocalCluster {
 
       awaitServing(operator, config.names());
     }
+  }
+
+  /** Starts a new cluster's nodes, has it formed from a backup, and waits until all serve. */
+  public void restore(Consumer<Operator> formation) {
+    if (!Files.exists(unformed())) {
+      throw SqlState.BAD_CONFIGURATION.error(folder + " already holds a cluster; restore into a new folder");
+    }
+    TextFiles.write(restoring(), "A restore into this cluster has yet to finish.\n");
+    start(config().names());
+    try (Operator operator = new Operator(file)) {
+      formation.accept(operator);
+    } catch (IsochronException e) {
+      down();
+      throw e;
+    }
+    TextFiles.delete(unformed());
+    TextFiles.delete(restoring());
+    up();
+  }
+
+  private Path restoring() {
+    return folder.resolve("restoring");
   }
 
   private void form(Operator operator, List<String> members) {

@@ -59,7 +59,15 @@ public final class Operator implements AutoCloseable {
         .join();
   }
 
-  private CatalogAdmin admin() {
+  public Scheduler scheduler() {
+    return scheduler;
+  }
+
+  public <Q, R> R call(String address, Method<Q, R> method, Q request, Duration timeout) {
+    return Futures.join(network.call(address, method, request, timeout));
+  }
+
+  public CatalogAdmin admin() {
     return new CatalogAdmin(network, scheduler, file.read().catalogAddresses());
   }
 
@@ -151,12 +159,11 @@ public final class Operator implements AutoCloseable {
   }
 
   /** Asks the first catalog member that can be reached. The request must be safe to repeat. */
-  private <Q, R> R ask(Method<Q, R> method, Q request) {
+  public <Q, R> R ask(Method<Q, R> method, Q request) {
     for (Iterator<String> members = file.read().catalogAddresses().iterator(); ; ) {
       String address = members.next();
       try {
-        return Futures.join(
-            network.call(address, method, request, OperatorMethods.PATIENCE.plus(QUICK)));
+        return call(address, method, request, OperatorMethods.PATIENCE.plus(QUICK));
       } catch (IsochronException e) {
         if (e.state() != SqlState.NODE_UNREACHABLE || !members.hasNext()) {
           throw e;

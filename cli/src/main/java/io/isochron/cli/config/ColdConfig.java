@@ -49,6 +49,11 @@ public sealed interface ColdConfig {
               keys.requiredText("bucket", S3::name)));
     }
 
+    /** Checks the names as those in the file are checked. */
+    public static S3Store.Bucket bucket(String endpoint, String region, String name) {
+      return read(new Section("", Map.of("endpoint", endpoint, "region", region, "bucket", name))).bucket();
+    }
+
     private static String name(String text) {
       if (!NAME.matcher(text).matches()) {
         throw SqlState.BAD_CONFIGURATION.error(

@@ -63,12 +63,17 @@ final class DataFolder implements AutoCloseable {
     return identity.map(Identity::cluster);
   }
 
+  /** Opens it for a cluster's files, without recording that it belongs there. */
+  Disk disk(UUID cluster) {
+    return new LocalDisk(path, cluster);
+  }
+
   /** Records that the folder belongs to a cluster, and opens it for that cluster's files. */
   Disk claim(UUID cluster) {
     if (cluster().isEmpty()) {
       file.write(new Identity(cluster, node));
     }
-    return new LocalDisk(path, cluster);
+    return disk(cluster);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.isochron.cli.node;
 
+import io.isochron.cli.backup.Encoder;
+import io.isochron.cli.backup.Registrar;
+import io.isochron.cli.backup.Receiver;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.raft.CatalogMember;
@@ -60,6 +63,8 @@ public final class Wiring {
   /** An apply in a server waits for a socket, and so takes none of this machine's cores. */
   private static final int SERVER_WRITE_THREADS = 32;
 
+  private static final String HOST = "host";
+
   private final ConfigFile file;
   private final ClusterConfig config;
   private final NodeConfig node;
@@ -115,6 +120,10 @@ public final class Wiring {
               network,
               scheduler);
     }
+    if (node.toNode().isEngine()) {
+      new Receiver(node.name(), () -> folder.cluster().isEmpty(), id -> folder.disk(id).folder(HOST), this::coldStore)
+          .serve(network, scheduler);
+    }
     Catalog catalog = join(members, known.orElse(null));
     UUID cluster = catalog.state().clusterId();
     network.belongTo(cluster);
@@ -123,6 +132,7 @@ public final class Wiring {
     Vitals vitals;
     if (member != null) {
       Supervisor.start(supervision(), catalog, network, scheduler, member::isLeader);
+      Registrar.serve(network, catalog, scheduler);
       vitals = new MemberVitals(catalog, scheduler, member::isLeader);
     } else if (node.role().equals(Node.GATEWAY)) {
       vitals = startGateway(catalog);
@@ -208,17 +218,23 @@ public final class Wiring {
                     size.engineBytes());
     HostSettings settings =
         HostSettings.standard(node.applyRowsPerSecond(), writeThreads(), size.heapBytes());
+    ColdStore cold = coldStore(disk.clusterId());
+    Encoder.serve(network, catalog, scheduler, cold, node.role());
     Supplier<HealthCalls.Report> reports =
         Host.start(
             settings,
             catalog,
             network,
             scheduler,
-            disk.folder("host"),
+            disk.folder(HOST),
             engine,
-            config.cold() == null ? ColdStore.NONE : config.cold().open(file, disk.clusterId()),
+            cold,
             new ShardFragments());
     return new EngineVitals(catalog, scheduler, reports);
+  }
+
+  private ColdStore coldStore(UUID cluster) {
+    return config.cold() == null ? ColdStore.NONE : config.cold().open(file, cluster);
   }
 
   /** Skips shutdown hooks, since nothing more should be written by a node that has gone wrong. */

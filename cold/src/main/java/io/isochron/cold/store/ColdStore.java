@@ -8,11 +8,12 @@ import java.util.List;
  * <p>Every call blocks for a bounded time if the store's medium does, and throws {@code IO_ERROR}
  * while the store cannot be reached. No failure here stops a node.
  */
-public interface ColdStore {
+public interface ColdStore extends FileSink {
   /** The store of a cluster that names none. It holds nothing, and takes nothing. */
   ColdStore NONE = new NoStore();
 
   /** Stores a file durably. After a failure, part of it may be there. */
+  @Override
   void put(String name, byte[] bytes, int length);
 
   /** Exactly these bytes of a file; {@code DAMAGED} if it is missing or too short. */

@@ -106,7 +106,7 @@ final class Move {
     if (table.shards().get(id.shard()).lastChange() <= after) {
       return List.of();
     }
-    Answer written = ask(id, new Program.Export(table.history().epoch(), everyColumn()), _ -> true);
+    Answer written = ask(id, new Program.Export(table.history().epoch(), table.everyColumn()), _ -> true);
     Program.Files files = FILES.decode(written.page);
     ask(id, new Program.Confirm(files), node -> !node.machine().equals(written.node.machine()));
     return files.files();
@@ -180,23 +180,5 @@ final class Move {
 
   private synchronized void release(Node node) {
     busy.merge(node.name(), -1, Integer::sum);
-  }
-
-  /** Each column under its last name. A dropped one whose name is taken gets its id added. */
-  private Schema everyColumn() {
-    Map<Integer, Column> columns = new LinkedHashMap<>();
-    Set<String> names = new HashSet<>();
-    for (Table.Columns version : table.schemas().reversed()) {
-      for (Column column : version.schema().columns()) {
-        if (!columns.containsKey(column.id())) {
-          String name = column.name();
-          while (!names.add(name)) {
-            name += "_" + column.id();
-          }
-          columns.put(column.id(), new Column(column.id(), name, column.type(), false, null));
-        }
-      }
-    }
-    return new Schema(List.copyOf(columns.values()), table.schema().keyIds());
   }
 }

@@ -1,5 +1,6 @@
 package io.isochron.host.copy;
 
+import io.isochron.core.error.IsochronException;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.bytes.Codec;
@@ -38,6 +39,7 @@ public final class Rebuilds {
 
   private final Peers peers;
   private final Engine engine;
+  private final Seeds seeds;
   private final Semaphore turns;
 
   /**
@@ -45,10 +47,11 @@ public final class Rebuilds {
    */
   private final Disk fences;
 
-  public Rebuilds(Peers peers, Engine engine, Disk fences, int atOnce) {
+  public Rebuilds(Peers peers, Engine engine, Disk fences, Seeds seeds, int atOnce) {
     this.peers = peers;
     this.engine = engine;
     this.fences = fences;
+    this.seeds = seeds;
     turns = new Semaphore(atOnce);
   }
 
@@ -93,6 +96,12 @@ public final class Rebuilds {
         peers.scheduler().run(Scheduler.Pool.SYNC, () -> unmark(id));
         LOG.info("copy {} is rebuilt as of delta {}", id, delta);
         return copy;
+      } catch (IsochronException e) {
+        boolean unreadable = e.state() == SqlState.DAMAGED || e.state() == SqlState.BAD_CONFIGURATION;
+        if (unreadable && seeds.discard(id)) {
+          LOG.error("copy {} will be built from its peers: {}", id, e.getMessage());
+        }
+        throw e;
       }
     } finally {
       turns.release();
@@ -106,6 +115,7 @@ public final class Rebuilds {
   }
 
   private void unmark(CopyId id) {
+    seeds.discard(id);
     if (wasFenced(id)) {
       fences.delete(id.toString());
       fences.sync();
@@ -113,6 +123,10 @@ public final class Rebuilds {
   }
 
   private BatchCursor versions(CopyId id, Table table, Snapshot snapshot) {
+    BatchCursor seeded = seeds.versions(id, snapshot);
+    if (seeded != null) {
+      return seeded;
+    }
     String self = peers.catalog().boot().node();
     Route route =
         new Route(

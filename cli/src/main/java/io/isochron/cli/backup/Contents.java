@@ -1,0 +1,44 @@
+package io.isochron.cli.backup;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.ColdFile;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import io.isochron.catalog.state.TableHistory;
+import static java.util.Objects.requireNonNull;
+/**
+ * All that a backup holds, as its file {@code contents} says.
+ *
+ * @param state the catalog's at the backup's delta
+ * @param deltas the files of {@code sys.deltas}, in order
+ */
+public record Contents(CatalogState state, List<Blob> deltas, Map<Integer, Versions> tables) {
+  /** A file that holds one value. */
+  record Blob(String name, int bytes, long digest) {}
+
+  /**
+   * One table's files, under the backup's names for them.
+   *
+   * @param hot every version that is not cold, by shard
+   */
+  record Versions(TableHistory history, List<List<ColdFile>> hot) {}
+
+  Versions table(int id) {
+    return requireNonNull(tables.get(id));
+  }
+
+  Stream<ColdFile> parquetFiles() {
+    return tables.values().stream()
+        .flatMap(it -> Stream.concat(it.history().files(), it.hot().stream().flatMap(List::stream)));
+  }
+
+  public String describe() {
+    return "%d tables as of delta %d, in %,d bytes"
+        .formatted(
+            tables.size(),
+            state.lastDelta(),
+            parquetFiles().mapToLong(ColdFile::bytes).sum()
+                + deltas.stream().mapToLong(Blob::bytes).sum());
+  }
+}

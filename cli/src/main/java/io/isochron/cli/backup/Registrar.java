@@ -1,0 +1,63 @@
+package io.isochron.cli.backup;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.core.run.Chore;
+import io.isochron.core.bytes.Codec;
+import io.isochron.catalog.Command;
+import java.time.Duration;
+import io.isochron.core.run.Futures;
+import java.util.List;
+import io.isochron.rpc.Network;
+import io.isochron.core.run.Scheduler;
+import io.isochron.catalog.state.Tag;
+import io.isochron.catalog.feed.Offers;
+import io.isochron.catalog.wire.CatalogMethods;
+
+/** A catalog member's part in a backup. */
+public final class Registrar {
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private final Catalog catalog;
+  private final Scheduler scheduler;
+
+  /** The tags of backups, as of the last round. */
+  private List<String> seen = List.of();
+
+  private Registrar(Catalog catalog, Scheduler scheduler) {
+    this.catalog = catalog;
+    this.scheduler = scheduler;
+  }
+
+  public static void serve(Network network, Catalog catalog, Scheduler scheduler) {
+    Offers offers = new Offers(scheduler);
+    network.serve(
+        BackupMethods.STATE,
+        _ ->
+            scheduler.spawn(
+                () ->
+                    offers.offer(
+                        Codec.of(CatalogState.class).encode(Futures.join(catalog.fresh(PATIENCE))))));
+    network.serve(BackupMethods.MORE_STATE, wanted -> scheduler.spawn(() -> offers.piece(wanted)));
+    Registrar registrar = new Registrar(catalog, scheduler);
+    network.serve(BackupMethods.DELTAS, after -> scheduler.spawn(() -> registrar.deltas(after)));
+    Chore.repeat(scheduler, "dropping the tags of dead backups", Pin.LIFE, registrar::dropStale);
+  }
+
+  private CatalogMethods.Deltas deltas(long after) {
+    Futures.join(catalog.fresh(PATIENCE));
+    return new CatalogMethods.Deltas(
+        catalog.deltas(after, CatalogMethods.MOST_DELTAS, scheduler.deadline(PATIENCE)));
+  }
+
+  private void dropStale() {
+    List<String> now =
+        catalog.state().tags().values().stream().filter(Pin::owns).map(Tag::name).toList();
+    for (String tag : now) {
+      if (seen.contains(tag)) {
+        catalog.submit(new Command.DropTag(tag), scheduler.deadline(PATIENCE));
+      }
+    }
+    seen = now;
+  }
+}
