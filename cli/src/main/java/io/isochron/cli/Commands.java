@@ -13,7 +13,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "isochron",
     description = "One logical table, kept in four unlike storage engines.",
-    footer = "%nIn a checkout, ./isochron also has: demo, test, bench and torture.")
+    footer = "%nThere is also demo, and in a checkout: test, bench, torture and release.")
 final class Commands {
   private static final List<String> NAMES =
       List.of("cluster", "node", LoadCommand.NAME, "export", "backup", "restore", "sql", "status");
