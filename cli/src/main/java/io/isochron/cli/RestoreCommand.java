@@ -32,7 +32,8 @@ final class RestoreCommand implements Runnable {
   @Option(
       names = "--wait",
       paramLabel = "TIME",
-      description = "How long the engines may take to build their copies (default: ${DEFAULT-VALUE}).")
+      description =
+          "How long the engines may take to build their copies (default: ${DEFAULT-VALUE}).")
   String patience = "12h";
 
   @Override
@@ -41,12 +42,14 @@ final class RestoreCommand implements Runnable {
     Place place = Place.of(from, System.getenv());
     Path folder = target.folder;
     boolean isNew = folder != null && !LocalCluster.existsIn(folder);
-    ClusterConfig config = isNew ? ClusterConfig.local(shape.port, shape.counts) : target.file().read();
+    ClusterConfig config =
+        isNew ? ClusterConfig.local(shape.port, shape.counts) : target.file().read();
     long delta = Restore.verify(place).state().lastDelta();
     Restore restore = new Restore(place, config);
     System.out.println("restoring " + restore.describe());
     if (folder != null) {
-      (isNew ? LocalCluster.create(folder, config) : LocalCluster.open(folder)).restore(restore::form);
+      (isNew ? LocalCluster.create(folder, config) : LocalCluster.open(folder))
+          .restore(restore::form);
     }
     try (Operator operator = new Operator(target.file())) {
       if (folder == null) {

@@ -1,6 +1,5 @@
 package io.isochron.host;
 
-import io.isochron.host.copy.Seeds;
 import io.isochron.catalog.Catalog;
 import io.isochron.cold.ColdReader;
 import io.isochron.cold.store.ColdStore;
@@ -19,6 +18,7 @@ import io.isochron.host.copy.LostDeltas;
 import io.isochron.host.copy.Rebuilds;
 import io.isochron.host.copy.RedoLog;
 import io.isochron.host.copy.Rush;
+import io.isochron.host.copy.Seeds;
 import io.isochron.host.copy.ServerWatch;
 import io.isochron.host.copy.Throttle;
 import io.isochron.host.read.LookupServer;
@@ -60,7 +60,8 @@ public final class Host {
     StageMerge merge = new StageMerge(disk, settings.stage().mergeBytes());
     Throttle throttle = new Throttle(scheduler, settings.applyRowsPerSecond());
     Rebuilds rebuilds =
-        new Rebuilds(peers, engine, disk.folder("fenced"), new Seeds(disk), settings.rebuildsAtOnce());
+        new Rebuilds(
+            peers, engine, disk.folder("fenced"), new Seeds(disk), settings.rebuildsAtOnce());
     RedoLog redo =
         new RedoLog(
             catalog, scheduler, disk.folder("redo"), settings.redoBytes(), settings.redoDelay());

@@ -1,9 +1,9 @@
 package io.isochron.protocol;
 
-import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Bytes;

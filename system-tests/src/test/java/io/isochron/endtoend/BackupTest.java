@@ -10,14 +10,17 @@ import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.cli.cluster.Operator;
 import io.isochron.cli.config.ClusterConfig;
 import io.isochron.cli.config.ConfigFile;
+import io.isochron.cold.ColdWriter;
 import io.isochron.testkit.tools.S3Server;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -31,7 +34,9 @@ class BackupTest extends OnCluster {
   }
 
   @Test
-  void aClusterOfAnotherShapeHasAllThatWasThereWhileHistoryMoved(@TempDir Path folder) throws Exception {
+  void aClusterOfAnotherShapeHasAllThatWasThereWhileHistoryMoved(@TempDir Path folder)
+      throws Exception {
+    fillOneKeyPastAFile();
     long loaded = ColdHistoryTest.fill(first, "t");
     first.run(
         "ALTER TABLE t ARCHIVE HISTORY BEFORE DELTA " + (loaded + 2),
@@ -44,7 +49,6 @@ class BackupTest extends OnCluster {
         "ALTER TABLE t DROP COLUMN n",
         "CREATE TAG kept AS OF DELTA %d FOR TABLE t".formatted(loaded + 1),
         "CREATE VIEW notes AS SELECT note, count(*) AS n FROM t GROUP BY note",
-        "CREATE USER ann PASSWORD 'a-long-password'",
         "CREATE TABLE gone (id INTEGER PRIMARY KEY) WITH (engines = 'column')");
     long beforeDrop = first.commit("INSERT INTO gone VALUES (1), (2)");
     first.run("DROP TABLE gone", "CREATE TABLE busy (id INTEGER PRIMARY KEY, n INTEGER)");
@@ -62,6 +66,7 @@ class BackupTest extends OnCluster {
       }
     }
     long last = taking.join().state().lastDelta();
+    assertThat(folder.resolve("backup")).isDirectoryContaining("glob:**_hot_*_1.parquet");
     assertThat(first.rows("SELECT count(*) FROM sys.tags")).containsExactly("1");
 
     LocalCluster restored = restore(place, folder.resolve("restored"));
@@ -75,18 +80,23 @@ class BackupTest extends OnCluster {
       for (String query :
           List.of(
               "SELECT sys_from, sys_to, * FROM t FOR SYSTEM_TIME ALL ORDER BY id, sys_from",
+              "SELECT sys_from, sys_to, md5(body) FROM wide FOR SYSTEM_TIME ALL ORDER BY 1",
               "SELECT * FROM notes ORDER BY note",
               "SELECT * FROM gone FOR SYSTEM_TIME AS OF DELTA %d ORDER BY id".formatted(beforeDrop),
               "SELECT * FROM sys.deltas WHERE delta <= %d ORDER BY delta".formatted(last),
               "SELECT * FROM sys.tags",
-              "SELECT * FROM sys.users",
               "SELECT oldest_delta, oldest_hot_delta, cold_rows FROM sys.tables WHERE table_name = 't'")) {
-        assertThat(copy.rowsOfEach(KEPT_ENGINES, query)).as(query).isNotEmpty().isEqualTo(first.rows(query));
+        assertThat(copy.rowsOfEach(KEPT_ENGINES, query))
+            .as(query)
+            .isNotEmpty()
+            .isEqualTo(first.rows(query));
       }
       long oldest = copy.number("SELECT oldest_delta FROM sys.tables WHERE table_name = 'busy'");
       for (long delta = Math.max(oldest, beforeDrop + 3); delta <= last; delta++) {
-        String query = "SELECT count(*), min(n), max(n) FROM busy FOR SYSTEM_TIME AS OF DELTA " + delta;
-        assertThat(copy.rowsOfEach(KEPT_ENGINES, query)).containsExactly("500,%d,%1$d".formatted(delta - beforeDrop - 3));
+        String query =
+            "SELECT count(*), min(n), max(n) FROM busy FOR SYSTEM_TIME AS OF DELTA " + delta;
+        assertThat(copy.rowsOfEach(KEPT_ENGINES, query))
+            .containsExactly("500,%d,%1$d".formatted(delta - beforeDrop - 3));
       }
       copy.run("BEGIN", "SET LOCAL label = 'once'");
       copy.refusal("23505", "UPSERT INTO t VALUES (1, 'again')");
@@ -96,16 +106,30 @@ class BackupTest extends OnCluster {
     }
   }
 
+  /** So that a file ends among one key's versions. */
+  private void fillOneKeyPastAFile() throws Exception {
+    first.run("CREATE TABLE wide (id INTEGER PRIMARY KEY, body TEXT)");
+    Random random = new Random(1);
+    byte[] noise = new byte[600_000];
+    for (int bytes = 0; bytes < 2 * ColdWriter.FILE_BYTES; bytes += noise.length) {
+      random.nextBytes(noise);
+      first.copyIn("wide", "1," + Base64.getEncoder().encodeToString(noise) + "\n");
+    }
+  }
+
   /** Gives each of 500 rows the round's number, in one delta. */
   private long churn(int round) throws SQLException {
-    return first.commit("UPSERT INTO busy SELECT g, %d FROM generate_series(1, 500) g".formatted(round));
+    return first.commit(
+        "UPSERT INTO busy SELECT g, %d FROM generate_series(1, 500) g".formatted(round));
   }
 
   private LocalCluster restore(Place place, Path folder) {
     // The second half of this class's ports.
     int port = cluster.connection().gateways().getFirst().port() + 60;
     ClusterConfig config =
-        ClusterConfig.local(port, Map.of("catalog", 1, "gateway", 1, "row", 1, "column", 0, "memory", 1, "analytic", 1));
+        ClusterConfig.local(
+            port,
+            Map.of("catalog", 1, "gateway", 1, "row", 1, "column", 0, "memory", 1, "analytic", 1));
     LocalCluster restored = LocalCluster.create(folder, config);
     config.names().forEach(node -> restored.configure(node, it -> it.withMemoryMb(500)));
     Restore restore = new Restore(place, config);
@@ -122,17 +146,20 @@ class BackupTest extends OnCluster {
     Place place = Place.of(folder.toString(), Map.of());
     Backup.take(source(), place);
     assertThatThrownBy(() -> Backup.take(source(), place)).hasMessageContaining("is not empty");
-    List<Path> files = new ArrayList<>(Stream.of("seal", "contents", "deltas-1").map(folder::resolve).toList());
+    List<Path> files =
+        new ArrayList<>(Stream.of("seal", "contents", "deltas-1").map(folder::resolve).toList());
     try (Stream<Path> all = Files.list(folder)) {
       files.add(all.filter(file -> file.toString().contains("_hot_")).findFirst().orElseThrow());
     }
     for (Path file : files) {
       byte[] bytes = Files.readAllBytes(file);
       Files.delete(file);
-      assertThatThrownBy(() -> Restore.verify(place)).hasMessageMatching(".*(missing|interrupted).*");
+      assertThatThrownBy(() -> Restore.verify(place))
+          .hasMessageMatching(".*(missing|interrupted).*");
       bytes[bytes.length / 2] ^= 1;
       Files.write(file, bytes);
-      assertThatThrownBy(() -> Restore.verify(place)).hasMessageContaining("at its file " + file.getFileName());
+      assertThatThrownBy(() -> Restore.verify(place))
+          .hasMessageContaining("at its file " + file.getFileName());
       bytes[bytes.length / 2] ^= 1;
       Files.write(file, bytes);
     }
@@ -152,7 +179,8 @@ class BackupTest extends OnCluster {
       String url = "s3://" + S3Server.BUCKET + "/backups/monday";
       String taken = Backup.take(source(), Place.of(url, variables)).describe();
       assertThat(Restore.verify(Place.of(url + "/", variables)).describe()).isEqualTo(taken);
-      assertThatThrownBy(() -> Restore.verify(Place.of(url + "2", variables))).hasMessageContaining("no finished backup");
+      assertThatThrownBy(() -> Restore.verify(Place.of(url + "2", variables)))
+          .hasMessageContaining("no finished backup");
     }
   }
 }

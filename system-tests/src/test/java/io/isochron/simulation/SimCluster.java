@@ -1,6 +1,5 @@
 package io.isochron.simulation;
 
-import io.isochron.gateway.traffic.Traffic;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.member.CatalogServer;
@@ -18,6 +17,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.engine.Engine;
 import io.isochron.executor.ShardFragments;
+import io.isochron.gateway.traffic.Traffic;
 import io.isochron.host.Host;
 import io.isochron.host.HostSettings;
 import io.isochron.host.stage.StageLimits;

@@ -1,6 +1,5 @@
 package io.isochron.simulation;
 
-import io.isochron.gateway.traffic.Traffic;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.Node;
 import io.isochron.coordinator.history.Archiver;
@@ -8,6 +7,7 @@ import io.isochron.coordinator.read.Progress;
 import io.isochron.coordinator.read.Reads;
 import io.isochron.coordinator.write.Writes;
 import io.isochron.engine.EngineProvider;
+import io.isochron.gateway.traffic.Traffic;
 import io.isochron.protocol.Peers;
 import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.sim.SimProcess;

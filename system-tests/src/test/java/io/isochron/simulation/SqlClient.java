@@ -1,8 +1,8 @@
 package io.isochron.simulation;
 
-import io.isochron.catalog.state.User;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.isochron.catalog.state.User;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.error.IsochronException;

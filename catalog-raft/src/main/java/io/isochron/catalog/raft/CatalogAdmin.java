@@ -1,12 +1,12 @@
 package io.isochron.catalog.raft;
 
-import io.isochron.catalog.state.DeltaRecord;
-import io.isochron.catalog.state.CatalogState;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.raft.MemberMethods.Force;
 import io.isochron.catalog.raft.MemberMethods.Form;
 import io.isochron.catalog.raft.MemberMethods.Preview;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.core.error.IsochronException;

@@ -268,7 +268,8 @@ public final class CatalogMember implements AutoCloseable {
 
   private void form(Form form) {
     ifUnformed(
-        form, () -> store(Seeds.formed(newReplica(form.clusterId()), form.nodes(), scheduler.now())));
+        form,
+        () -> store(Seeds.formed(newReplica(form.clusterId()), form.nodes(), scheduler.now())));
   }
 
   private void inherit(MemberMethods.Inherit next) {

@@ -1,12 +1,12 @@
 package io.isochron.catalog.raft;
 
+import io.isochron.catalog.history.History;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.core.disk.Disk;
-import java.util.List;
 import io.isochron.core.error.SqlState;
+import java.util.List;
 import java.util.UUID;
-import io.isochron.catalog.history.History;
 
 /** Gathers a backup's deltas in an empty member, for the cluster that is about to be restored. */
 final class Heir {

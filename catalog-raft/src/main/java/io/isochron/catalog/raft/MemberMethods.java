@@ -1,7 +1,7 @@
 package io.isochron.catalog.raft;
 
-import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods.Deltas;
 import io.isochron.catalog.wire.Piece;
@@ -27,6 +27,7 @@ final class MemberMethods {
       Method.of("member.segment", Lane.BULK, SegmentOf.class, Deltas.class);
   static final Method<Form, Done> FORM =
       Method.of("member.form", Lane.CONTROL, Form.class, Done.class);
+
   /** Gives the member that will take {@link #RESTORE} the next deltas of a backup. */
   static final Method<Inherit, Done> INHERIT =
       Method.of("member.inherit", Lane.BULK, Inherit.class, Done.class);

@@ -1,14 +1,14 @@
 package io.isochron.catalog.raft;
 
-import io.isochron.core.error.SqlState;
-import io.isochron.catalog.machine.Machine;
 import io.isochron.catalog.history.History;
-import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.Machine;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.raft.MemberMethods.Force;
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
+import io.isochron.core.error.SqlState;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -42,9 +42,11 @@ final class Seeds {
         new Replica.Image(new Machine.Image(state, Map.of()), history),
         number -> {
           throw SqlState.DAMAGED.error(
-              "file %d of the history was not stored whole; look at the disk, and restore again".formatted(number));
+              "file %d of the history was not stored whole; look at the disk, and restore again"
+                  .formatted(number));
         });
-    return seed(new Position(1, state.index()), members(List.copyOf(state.nodes().values())), replica);
+    return seed(
+        new Position(1, state.index()), members(List.copyOf(state.nodes().values())), replica);
   }
 
   /** Runs every entry of an image, committed or not, on a replica restored to its snapshot. */

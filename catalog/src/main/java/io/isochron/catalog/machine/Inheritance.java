@@ -1,21 +1,21 @@
 package io.isochron.catalog.machine;
 
-import java.util.ArrayList;
+import io.isochron.catalog.Placement;
+import io.isochron.catalog.Separation;
 import io.isochron.catalog.state.CatalogState;
-import java.util.function.Function;
-import java.time.Instant;
-import java.util.List;
 import io.isochron.catalog.state.Node;
-import java.util.Optional;
-import java.util.function.Predicate;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.Tag;
-import org.pcollections.TreePMap;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
-import io.isochron.catalog.Placement;
-import io.isochron.catalog.Separation;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.pcollections.TreePMap;
 
 /**
  * The first state of a cluster that is restored from a backup. It is the old cluster's state but
@@ -28,7 +28,8 @@ public final class Inheritance {
    * Every change counts as released, so each new copy must be built whole. The index carries on
    * from the old one, so no write's id is used twice.
    *
-   * @param histories by table, what the backup holds, which may have a higher floor than {@code old}
+   * @param histories by table, what the backup holds, which may have a higher floor than {@code
+   *     old}
    * @param keep picks the tags that are wanted
    */
   public static CatalogState of(
@@ -49,7 +50,9 @@ public final class Inheritance {
     for (Table table : old.tables().values()) {
       List<String> copies = copies(table, nodes);
       List<Shard> unplaced =
-          table.shards().stream().map(it -> new Shard(List.of(), it.lastChange(), List.of())).toList();
+          table.shards().stream()
+              .map(it -> new Shard(List.of(), it.lastChange(), List.of()))
+              .toList();
       draft.put(
           table
               .withLock(0)

@@ -92,8 +92,7 @@ final class Tables {
   /**
    * The shards with the holders that they lack. Sizes are not known here, so copies are counted.
    */
-  static List<Shard> place(
-      Draft draft, int table, List<String> engines, List<Shard> shards) {
+  static List<Shard> place(Draft draft, int table, List<String> engines, List<Shard> shards) {
     Placement placement = new Placement(draft.nodes, Set.of());
     Loads loads = new Loads(Loads.Weights.EQUAL);
     for (Table other : draft.tables.values()) {

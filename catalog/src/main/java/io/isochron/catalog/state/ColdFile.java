@@ -27,7 +27,8 @@ public record ColdFile(
 
   /** A verified copy of this file under another name. */
   public ColdFile copiedTo(String copy) {
-    return new ColdFile(copy, shard, rows, bytes, digest, index, firstKey, lastKey, firstFrom, false);
+    return new ColdFile(
+        copy, shard, rows, bytes, digest, index, firstKey, lastKey, firstFrom, false);
   }
 
   /** Some bytes of a file, and their CRC-32. */

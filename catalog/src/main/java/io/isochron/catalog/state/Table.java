@@ -1,15 +1,15 @@
 package io.isochron.catalog.state;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Backfill;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -92,7 +92,10 @@ public record Table(
         .orElseThrow();
   }
 
-  /** Each column that it ever had, under its last name. A dropped one whose name is taken gets its id added. */
+  /**
+   * Each column that it ever had, under its last name. A dropped one whose name is taken gets its
+   * id added.
+   */
   public Schema everyColumn() {
     Map<Integer, Column> columns = new LinkedHashMap<>();
     Set<String> names = new HashSet<>();

@@ -1,34 +1,14 @@
 package io.isochron.cli.backup;
 
-import java.util.ArrayList;
-import io.isochron.core.bytes.Bytes;
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.core.bytes.Codec;
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdRange;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
-import io.isochron.engine.CopyId;
 import io.isochron.catalog.state.DeltaRecord;
-import io.isochron.core.run.Done;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import io.isochron.core.error.IsochronException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
 import io.isochron.catalog.state.Node;
-import io.isochron.protocol.Peers;
-import io.isochron.protocol.Route;
-import io.isochron.core.batch.Shards;
-import io.isochron.core.error.SqlState;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
-import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.cli.backup.BackupMethods.Encoded;
 import io.isochron.cli.backup.BackupMethods.Parquet;
@@ -36,10 +16,31 @@ import io.isochron.cli.backup.BackupMethods.Span;
 import io.isochron.cli.backup.BackupMethods.Wanted;
 import io.isochron.cli.cluster.Operator;
 import io.isochron.cli.config.ConfigFile;
+import io.isochron.core.batch.Shards;
+import io.isochron.core.bytes.Bytes;
+import io.isochron.core.bytes.Codec;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
+import io.isochron.engine.CopyId;
+import io.isochron.protocol.Peers;
+import io.isochron.protocol.Route;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Copies a running cluster as of one state of its catalog. Reads at that state's delta give the same
- * versions whatever is written or archived later. Only a rising floor takes any away, so each
+ * Copies a running cluster as of one state of its catalog. Reads at that state's delta give the
+ * same versions whatever is written or archived later. Only a rising floor takes any away, so each
  * table's floor in the backup is the highest that its reads met.
  */
 public final class Backup {
@@ -90,7 +91,8 @@ public final class Backup {
                 .read(
                     errands
                         .call(member, BackupMethods.STATE, Done.DONE)
-                        .withTheRest(wanted -> errands.call(member, BackupMethods.MORE_STATE, wanted))));
+                        .withTheRest(
+                            wanted -> errands.call(member, BackupMethods.MORE_STATE, wanted))));
   }
 
   private static List<Node> members(Map<String, Node> nodes) {
@@ -149,7 +151,9 @@ public final class Backup {
     try {
       for (ColdFile file : range.files()) {
         if (file.shard() == shard.shard()) {
-          saved.add(save(span, saved.size(), errands.ask(helpers(shard), BackupMethods.FETCH_COLD, file)));
+          saved.add(
+              save(
+                  span, saved.size(), errands.ask(helpers(shard), BackupMethods.FETCH_COLD, file)));
         }
       }
       files.put(span, saved);
@@ -178,7 +182,8 @@ public final class Backup {
 
   private ColdFile save(Span span, int number, Parquet parquet) {
     String part = span.endedOnly() ? "cold" + span.through() : "hot";
-    String name = "t%d_%s_s%d_%d.parquet".formatted(span.shard().table(), part, span.shard().shard(), number);
+    String name =
+        "t%d_%s_s%d_%d.parquet".formatted(span.shard().table(), part, span.shard().shard(), number);
     place.put(name, parquet.bytes());
     return parquet.file().copiedTo(name);
   }
@@ -187,7 +192,8 @@ public final class Backup {
   private List<Node> helpers(CopyId shard) {
     List<Node> nodes = Peers.holders(state, shard);
     Collections.rotate(nodes, shard.shard());
-    nodes.sort(Comparator.comparing(node -> !node.up() || node.role().equals(Route.FOR_KEYS.getFirst())));
+    nodes.sort(
+        Comparator.comparing(node -> !node.up() || node.role().equals(Route.FOR_KEYS.getFirst())));
     nodes.addAll(Peers.standIns(state, shard));
     return nodes;
   }
@@ -208,7 +214,8 @@ public final class Backup {
         cold.add(new ColdRange(range.after(), range.through(), saved));
       }
     }
-    return new Contents.Versions(old.withFiles(floor, cold), byShard(table, shard -> hot(table, shard)));
+    return new Contents.Versions(
+        old.withFiles(floor, cold), byShard(table, shard -> hot(table, shard)));
   }
 
   private List<List<ColdFile>> byShard(Table table, Function<CopyId, Span> span) {

@@ -1,20 +1,21 @@
 package io.isochron.cli.backup;
 
 import io.isochron.catalog.state.ColdFile;
-import io.isochron.engine.CopyId;
+import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.Piece;
 import io.isochron.core.run.Done;
+import io.isochron.engine.CopyId;
+import io.isochron.host.copy.Seeds;
 import io.isochron.rpc.Lane;
 import io.isochron.rpc.Method;
-import org.jspecify.annotations.Nullable;
-import io.isochron.catalog.wire.Piece;
 import java.util.UUID;
-import io.isochron.catalog.wire.CatalogMethods;
-import io.isochron.host.copy.Seeds;
+import org.jspecify.annotations.Nullable;
 
 /** What a backup and a restore ask of nodes. Each request is safe to repeat. */
 final class BackupMethods {
   /** Catalog members give the start of their latest state. */
-  static final Method<Done, Piece> STATE = Method.of("backup.state", Lane.BULK, Done.class, Piece.class);
+  static final Method<Done, Piece> STATE =
+      Method.of("backup.state", Lane.BULK, Done.class, Piece.class);
 
   static final Method<Piece.Wanted, Piece> MORE_STATE =
       Method.of("backup.more-state", Lane.BULK, Piece.Wanted.class, Piece.class);
@@ -32,12 +33,14 @@ final class BackupMethods {
       Method.of("backup.fetch-cold", Lane.BULK, ColdFile.class, Parquet.class);
 
   /** An engine node that belongs to no cluster makes ready for one. */
-  static final Method<Begin, Done> BEGIN = Method.of("restore.begin", Lane.BULK, Begin.class, Done.class);
+  static final Method<Begin, Done> BEGIN =
+      Method.of("restore.begin", Lane.BULK, Begin.class, Done.class);
 
   static final Method<Delivery, Done> DELIVER =
       Method.of("restore.deliver", Lane.BULK, Delivery.class, Done.class);
 
-  static final Method<Sealed, Done> SEAL = Method.of("restore.seal", Lane.BULK, Sealed.class, Done.class);
+  static final Method<Sealed, Done> SEAL =
+      Method.of("restore.seal", Lane.BULK, Sealed.class, Done.class);
 
   private BackupMethods() {}
 

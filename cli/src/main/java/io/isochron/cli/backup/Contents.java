@@ -1,12 +1,14 @@
 package io.isochron.cli.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.TableHistory;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import io.isochron.catalog.state.TableHistory;
-import static java.util.Objects.requireNonNull;
+
 /**
  * All that a backup holds, as its file {@code contents} says.
  *
@@ -30,7 +32,8 @@ public record Contents(CatalogState state, List<Blob> deltas, Map<Integer, Versi
 
   Stream<ColdFile> parquetFiles() {
     return tables.values().stream()
-        .flatMap(it -> Stream.concat(it.history().files(), it.hot().stream().flatMap(List::stream)));
+        .flatMap(
+            it -> Stream.concat(it.history().files(), it.hot().stream().flatMap(List::stream)));
   }
 
   public String describe() {

@@ -1,26 +1,8 @@
 package io.isochron.cli.backup;
 
-import java.util.Arrays;
-import io.isochron.core.batch.Batch;
-import io.isochron.core.batch.BatchCursor;
-import io.isochron.core.bytes.Bytes;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.ColdFile;
-import io.isochron.core.batch.ColumnIds;
-import java.time.Duration;
-import io.isochron.core.run.Futures;
-import java.util.List;
-import io.isochron.core.batch.LongVector;
-import io.isochron.rpc.Network;
-import io.isochron.protocol.Peers;
-import io.isochron.protocol.Route;
-import io.isochron.engine.Scan;
-import io.isochron.core.run.Scheduler;
-import io.isochron.core.error.SqlState;
-import java.util.stream.Stream;
 import io.isochron.catalog.state.Table;
-import io.isochron.protocol.VersionScan;
-import io.isochron.cold.store.FileSink;
 import io.isochron.cli.backup.BackupMethods.Encoded;
 import io.isochron.cli.backup.BackupMethods.Parquet;
 import io.isochron.cli.backup.BackupMethods.Span;
@@ -28,6 +10,24 @@ import io.isochron.cli.backup.BackupMethods.Wanted;
 import io.isochron.cold.ColdReader;
 import io.isochron.cold.ColdWriter;
 import io.isochron.cold.store.ColdStore;
+import io.isochron.cold.store.FileSink;
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.bytes.Bytes;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
+import io.isochron.engine.Scan;
+import io.isochron.protocol.Peers;
+import io.isochron.protocol.Route;
+import io.isochron.protocol.VersionScan;
+import io.isochron.rpc.Network;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * An engine node's part in a backup. It keeps nothing between requests, so any node can carry on
@@ -71,7 +71,8 @@ public final class Encoder {
     }
     OneFile store = new OneFile();
     ColdWriter writer =
-        new ColdWriter(store, table.everyColumn(), span.shard().shard(), () -> "", Integer.MAX_VALUE);
+        new ColdWriter(
+            store, table.everyColumn(), span.shard().shard(), () -> "", Integer.MAX_VALUE);
     Wanted rest = null;
     try (BatchCursor versions = versions(table, wanted)) {
       for (Batch next; rest == null && (next = versions.next()) != null; ) {
@@ -79,7 +80,8 @@ public final class Encoder {
         peers.scheduler().run(Scheduler.Pool.BACKGROUND, () -> writer.add(stored(batch, span)));
         if (writer.unstoredBytes() >= ColdWriter.FILE_BYTES) {
           int last = batch.rows() - 1;
-          rest = new Wanted(span, batch.keys().get(last), batch.longs(ColumnIds.SYS_FROM).get(last));
+          rest =
+              new Wanted(span, batch.keys().get(last), batch.longs(ColumnIds.SYS_FROM).get(last));
         }
       }
     }

@@ -1,23 +1,26 @@
 package io.isochron.cli.backup;
 
+import io.isochron.catalog.state.Node;
+import io.isochron.cli.cluster.Operator;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Backoff;
+import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Futures;
+import io.isochron.protocol.Refusals;
+import io.isochron.rpc.Method;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import io.isochron.core.run.Deadline;
-import java.time.Duration;
 import java.util.function.Function;
-import io.isochron.core.run.Futures;
-import io.isochron.core.error.IsochronException;
-import java.util.List;
-import io.isochron.rpc.Method;
-import io.isochron.catalog.state.Node;
-import java.util.Queue;
-import io.isochron.protocol.Refusals;
-import io.isochron.core.error.SqlState;
 import java.util.stream.Stream;
-import io.isochron.cli.cluster.Operator;
 
-/** Runs a backup's or a restore's requests a few at a time, and tries each again while nodes are away. */
+/**
+ * Runs a backup's or a restore's requests a few at a time, and tries each again while nodes are
+ * away.
+ */
 record Errands(Operator operator) {
   /** Each task holds a few copies of one file. */
   private static final int AT_ONCE = 12;

@@ -1,19 +1,19 @@
 package io.isochron.cli.backup;
 
-import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.Command;
-import java.util.concurrent.CompletableFuture;
-import io.isochron.core.run.Done;
-import java.time.Duration;
-import io.isochron.core.run.Futures;
-import io.isochron.core.error.IsochronException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Tag;
-import java.util.UUID;
 import io.isochron.cli.cluster.Operator;
 import io.isochron.cli.node.OperatorMethods;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a backup's delta readable by a tag. The tag is replaced often, and catalog members drop one
@@ -47,7 +47,8 @@ final class Pin implements AutoCloseable {
   private String create() {
     String name = "backup-" + UUID.randomUUID();
     List<Integer> tables = List.copyOf(state.tables().keySet());
-    operator.ask(OperatorMethods.SUBMIT, new Command.CreateTag(name, state.lastDelta(), tables, OWNER));
+    operator.ask(
+        OperatorMethods.SUBMIT, new Command.CreateTag(name, state.lastDelta(), tables, OWNER));
     return name;
   }
 

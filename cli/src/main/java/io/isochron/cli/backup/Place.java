@@ -1,28 +1,11 @@
 package io.isochron.cli.backup;
 
-import io.isochron.core.bytes.ByteSink;
-import io.isochron.core.bytes.ByteSource;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.core.bytes.Codec;
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.DeltaRecord;
-import java.nio.file.Files;
-import io.isochron.core.run.Futures;
-import io.isochron.core.bytes.Hash;
-import java.io.IOException;
-import io.isochron.core.error.IsochronException;
-import java.util.List;
-import io.isochron.core.disk.LocalDisk;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.isochron.core.error.SqlState;
-import java.util.function.Supplier;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.function.UnaryOperator;
-import java.io.UncheckedIOException;
-import static java.util.Objects.requireNonNull;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.cli.backup.Contents.Blob;
 import io.isochron.cli.config.ColdConfig;
@@ -30,7 +13,25 @@ import io.isochron.cli.config.TextFiles;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.cold.store.FolderStore;
 import io.isochron.cold.store.S3Store;
+import io.isochron.core.bytes.ByteSink;
+import io.isochron.core.bytes.ByteSource;
+import io.isochron.core.bytes.Codec;
+import io.isochron.core.bytes.Hash;
+import io.isochron.core.disk.LocalDisk;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The folder, or the part of a bucket, that holds one backup. Thread-safe.
@@ -71,12 +72,17 @@ public final class Place {
     UnaryOperator<String> required =
         variable ->
             Optional.ofNullable(environment.get(variable))
-                .orElseThrow(() -> SqlState.BAD_CONFIGURATION.error(name + " needs " + variable + " to be set"));
+                .orElseThrow(
+                    () ->
+                        SqlState.BAD_CONFIGURATION.error(
+                            name + " needs " + variable + " to be set"));
     String[] parts = (name.endsWith("/") ? name : name + "/").substring(S3.length()).split("/", 2);
     S3Store.Bucket bucket =
-        ColdConfig.S3.bucket(required.apply("AWS_ENDPOINT_URL"), required.apply("AWS_REGION"), parts[0]);
+        ColdConfig.S3.bucket(
+            required.apply("AWS_ENDPOINT_URL"), required.apply("AWS_REGION"), parts[0]);
     ColdStore store =
-        new S3Store(bucket, required.apply("AWS_ACCESS_KEY_ID"), required.apply("AWS_SECRET_ACCESS_KEY"));
+        new S3Store(
+            bucket, required.apply("AWS_ACCESS_KEY_ID"), required.apply("AWS_SECRET_ACCESS_KEY"));
     return new Place(name, store, parts[1], null);
   }
 
@@ -103,7 +109,10 @@ public final class Place {
   }
 
   Blob putDeltas(String name, List<DeltaRecord> deltas) {
-    return putValue(name, "BDEL", Codec.of(CatalogMethods.Deltas.class).encode(new CatalogMethods.Deltas(deltas)));
+    return putValue(
+        name,
+        "BDEL",
+        Codec.of(CatalogMethods.Deltas.class).encode(new CatalogMethods.Deltas(deltas)));
   }
 
   /** Finishes the backup. */
@@ -142,7 +151,8 @@ public final class Place {
       throw damaged(SEAL, "it fails its checksum");
     }
     ByteSource in = payload(seal);
-    return Codec.of(Contents.class).read(payload(read(new Blob(CONTENTS, in.readInt(), in.readLong()))));
+    return Codec.of(Contents.class)
+        .read(payload(read(new Blob(CONTENTS, in.readInt(), in.readLong()))));
   }
 
   List<DeltaRecord> deltas(Blob blob) {

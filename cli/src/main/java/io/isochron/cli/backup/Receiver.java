@@ -1,23 +1,25 @@
 package io.isochron.cli.backup;
 
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import io.isochron.core.disk.Disk;
-import io.isochron.core.run.Done;
-import java.util.function.Function;
-import io.isochron.core.run.Futures;
-import io.isochron.rpc.Method;
-import io.isochron.rpc.Network;
-import org.jspecify.annotations.Nullable;
-import io.isochron.core.run.Scheduler;
-import io.isochron.core.error.SqlState;
-import java.util.UUID;
 import io.isochron.cli.backup.BackupMethods.Begin;
 import io.isochron.cli.backup.BackupMethods.Delivery;
 import io.isochron.cold.store.ColdStore;
+import io.isochron.core.disk.Disk;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
 import io.isochron.host.copy.Seeds;
+import io.isochron.rpc.Method;
+import io.isochron.rpc.Network;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** An engine node's part in a restore: it stores files while it waits for its cluster to be formed. */
+/**
+ * An engine node's part in a restore: it stores files while it waits for its cluster to be formed.
+ */
 public final class Receiver {
   private record Restoring(UUID cluster, Seeds seeds, ColdStore cold) {}
 
@@ -46,14 +48,16 @@ public final class Receiver {
         network,
         scheduler,
         BackupMethods.SEAL,
-        sealed -> restoring(sealed.cluster()).seeds().seal(sealed.copy(), sealed.seed()));
+        it -> restoring(it.cluster()).seeds().seal(it.copy(), it.seed()));
   }
 
   private static <Q> void obey(
       Network network, Scheduler scheduler, Method<Q, Done> method, Consumer<Q> handler) {
     network.serve(
         method,
-        request -> scheduler.compute(Scheduler.Pool.COLD, Futures.asSupplier(() -> handler.accept(request))));
+        request ->
+            scheduler.compute(
+                Scheduler.Pool.COLD, Futures.asSupplier(() -> handler.accept(request))));
   }
 
   private void begin(Begin begin) {

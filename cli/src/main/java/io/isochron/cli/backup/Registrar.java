@@ -1,18 +1,18 @@
 package io.isochron.cli.backup;
 
 import io.isochron.catalog.Catalog;
-import io.isochron.catalog.state.CatalogState;
-import io.isochron.core.run.Chore;
-import io.isochron.core.bytes.Codec;
 import io.isochron.catalog.Command;
-import java.time.Duration;
-import io.isochron.core.run.Futures;
-import java.util.List;
-import io.isochron.rpc.Network;
-import io.isochron.core.run.Scheduler;
-import io.isochron.catalog.state.Tag;
 import io.isochron.catalog.feed.Offers;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Tag;
 import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.core.bytes.Codec;
+import io.isochron.core.run.Chore;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
+import io.isochron.rpc.Network;
+import java.time.Duration;
+import java.util.List;
 
 /** A catalog member's part in a backup. */
 public final class Registrar {
@@ -37,7 +37,8 @@ public final class Registrar {
             scheduler.spawn(
                 () ->
                     offers.offer(
-                        Codec.of(CatalogState.class).encode(Futures.join(catalog.fresh(PATIENCE))))));
+                        Codec.of(CatalogState.class)
+                            .encode(Futures.join(catalog.fresh(PATIENCE))))));
     network.serve(BackupMethods.MORE_STATE, wanted -> scheduler.spawn(() -> offers.piece(wanted)));
     Registrar registrar = new Registrar(catalog, scheduler);
     network.serve(BackupMethods.DELTAS, after -> scheduler.spawn(() -> registrar.deltas(after)));

@@ -1,32 +1,15 @@
 package io.isochron.cli.backup;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.machine.Inheritance;
+import io.isochron.catalog.raft.CatalogAdmin;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdRange;
-import java.util.Collections;
-import io.isochron.engine.CopyId;
-import io.isochron.core.run.Deadline;
-import java.time.Duration;
-import io.isochron.protocol.HealthCalls;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import io.isochron.core.error.IsochronException;
-import java.util.Iterator;
-import java.util.List;
 import io.isochron.catalog.state.Node;
-import io.isochron.protocol.Peers;
-import java.util.random.RandomGenerator;
-import io.isochron.core.batch.Shards;
-import java.util.SplittableRandom;
-import io.isochron.core.error.SqlState;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
-import java.util.UUID;
-import java.util.function.UnaryOperator;
-import static java.util.Objects.requireNonNull;
-import io.isochron.catalog.machine.Inheritance;
-import io.isochron.catalog.raft.CatalogAdmin;
 import io.isochron.cli.backup.BackupMethods.Begin;
 import io.isochron.cli.backup.BackupMethods.Delivery;
 import io.isochron.cli.backup.BackupMethods.Sealed;
@@ -34,12 +17,30 @@ import io.isochron.cli.cluster.Operator;
 import io.isochron.cli.config.ClusterConfig;
 import io.isochron.cli.config.NodeConfig;
 import io.isochron.cold.ColdName;
+import io.isochron.core.batch.Shards;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Deadline;
+import io.isochron.engine.CopyId;
 import io.isochron.host.copy.Seeds;
+import io.isochron.protocol.HealthCalls;
+import io.isochron.protocol.Peers;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Makes a new cluster from a backup. Every file is verified and put on the disks of the nodes that
- * are to hold it, and only then is the cluster formed. So there is either no cluster or a whole one,
- * which needs the backup no more.
+ * are to hold it, and only then is the cluster formed. So there is either no cluster or a whole
+ * one, which needs the backup no more.
  */
 public final class Restore {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -74,7 +75,10 @@ public final class Restore {
     return history.withFiles(
         history.floor(),
         history.cold().stream()
-            .map(it -> new ColdRange(it.after(), it.through(), it.files().stream().map(rename).toList()))
+            .map(
+                it ->
+                    new ColdRange(
+                        it.after(), it.through(), it.files().stream().map(rename).toList()))
             .toList());
   }
 
@@ -88,11 +92,14 @@ public final class Restore {
 
   /** What will be restored, and a line for each table that cannot have the engines that it had. */
   public String describe() {
-    StringBuilder text = new StringBuilder(contents.describe() + ", as cluster " + state.clusterId());
+    StringBuilder text =
+        new StringBuilder(contents.describe() + ", as cluster " + state.clusterId());
     for (Table old : contents.state().tables().values()) {
       List<String> copies = table(old.id()).copies();
       if (!copies.equals(old.copies())) {
-        text.append("\ntable %s gets the engines %s in place of %s".formatted(old.name(), copies, old.copies()));
+        text.append(
+            "\ntable %s gets the engines %s in place of %s"
+                .formatted(old.name(), copies, old.copies()));
       }
     }
     return text.toString();
@@ -119,7 +126,10 @@ public final class Restore {
         () ->
             contents
                 .deltas()
-                .forEach(blob -> admin.inherit(state, place.deltas(blob), operator.scheduler().deadline(PATIENCE))));
+                .forEach(
+                    blob ->
+                        admin.inherit(
+                            state, place.deltas(blob), operator.scheduler().deadline(PATIENCE))));
     for (Table table : state.tables().values()) {
       Iterator<ColdFile> renamed = table.history().files().iterator();
       for (ColdFile file : contents.table(table.id()).history().files().toList()) {
@@ -137,7 +147,10 @@ public final class Restore {
   private void storeCold(Errands errands, ColdFile file, String name) {
     List<Node> nodes = new ArrayList<>(engines());
     Collections.rotate(nodes, file.shard());
-    errands.ask(nodes, BackupMethods.DELIVER, new Delivery(state.clusterId(), null, name, place.read(file)));
+    errands.ask(
+        nodes,
+        BackupMethods.DELIVER,
+        new Delivery(state.clusterId(), null, name, place.read(file)));
   }
 
   private void seed(Errands errands, CopyId id) {

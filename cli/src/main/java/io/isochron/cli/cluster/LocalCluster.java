@@ -1,6 +1,5 @@
 package io.isochron.cli.cluster;
 
-import java.util.function.Consumer;
 import io.isochron.catalog.raft.Recovery;
 import io.isochron.catalog.state.Node;
 import io.isochron.cli.client.ConnectionSettings;
@@ -23,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -150,7 +150,8 @@ public final class LocalCluster {
   /** Starts a new cluster's nodes, has it formed from a backup, and waits until all serve. */
   public void restore(Consumer<Operator> formation) {
     if (!Files.exists(unformed())) {
-      throw SqlState.BAD_CONFIGURATION.error(folder + " already holds a cluster; restore into a new folder");
+      throw SqlState.BAD_CONFIGURATION.error(
+          folder + " already holds a cluster; restore into a new folder");
     }
     TextFiles.write(restoring(), "A restore into this cluster has yet to finish.\n");
     start(config().names());

@@ -51,7 +51,8 @@ public sealed interface ColdConfig {
 
     /** Checks the names as those in the file are checked. */
     public static S3Store.Bucket bucket(String endpoint, String region, String name) {
-      return read(new Section("", Map.of("endpoint", endpoint, "region", region, "bucket", name))).bucket();
+      return read(new Section("", Map.of("endpoint", endpoint, "region", region, "bucket", name)))
+          .bucket();
     }
 
     private static String name(String text) {

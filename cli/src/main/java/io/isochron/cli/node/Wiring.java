@@ -1,13 +1,13 @@
 package io.isochron.cli.node;
 
-import io.isochron.cli.backup.Encoder;
-import io.isochron.cli.backup.Registrar;
-import io.isochron.cli.backup.Receiver;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.raft.CatalogMember;
 import io.isochron.catalog.raft.MemberSettings;
 import io.isochron.catalog.state.Node;
+import io.isochron.cli.backup.Encoder;
+import io.isochron.cli.backup.Receiver;
+import io.isochron.cli.backup.Registrar;
 import io.isochron.cli.config.ClusterConfig;
 import io.isochron.cli.config.ConfigFile;
 import io.isochron.cli.config.NodeConfig;
@@ -121,7 +121,11 @@ public final class Wiring {
               scheduler);
     }
     if (node.toNode().isEngine()) {
-      new Receiver(node.name(), () -> folder.cluster().isEmpty(), id -> folder.disk(id).folder(HOST), this::coldStore)
+      new Receiver(
+              node.name(),
+              () -> folder.cluster().isEmpty(),
+              id -> folder.disk(id).folder(HOST),
+              this::coldStore)
           .serve(network, scheduler);
     }
     Catalog catalog = join(members, known.orElse(null));

@@ -17,8 +17,6 @@ import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
-import io.isochron.core.schema.Column;
-import io.isochron.core.schema.Schema;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
 import io.isochron.engine.fragment.PageCursor;
@@ -32,11 +30,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -106,7 +101,8 @@ final class Move {
     if (table.shards().get(id.shard()).lastChange() <= after) {
       return List.of();
     }
-    Answer written = ask(id, new Program.Export(table.history().epoch(), table.everyColumn()), _ -> true);
+    Answer written =
+        ask(id, new Program.Export(table.history().epoch(), table.everyColumn()), _ -> true);
     Program.Files files = FILES.decode(written.page);
     ask(id, new Program.Confirm(files), node -> !node.machine().equals(written.node.machine()));
     return files.files();

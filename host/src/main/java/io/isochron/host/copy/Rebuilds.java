@@ -1,12 +1,12 @@
 package io.isochron.host.copy;
 
-import io.isochron.core.error.IsochronException;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.disk.BlockWriter;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.disk.FileKind;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Scheduler;
 import io.isochron.engine.Copy;
@@ -97,7 +97,8 @@ public final class Rebuilds {
         LOG.info("copy {} is rebuilt as of delta {}", id, delta);
         return copy;
       } catch (IsochronException e) {
-        boolean unreadable = e.state() == SqlState.DAMAGED || e.state() == SqlState.BAD_CONFIGURATION;
+        boolean unreadable =
+            e.state() == SqlState.DAMAGED || e.state() == SqlState.BAD_CONFIGURATION;
         if (unreadable && seeds.discard(id)) {
           LOG.error("copy {} will be built from its peers: {}", id, e.getMessage());
         }

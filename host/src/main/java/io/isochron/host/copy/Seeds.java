@@ -1,22 +1,22 @@
 package io.isochron.host.copy;
 
-import java.util.Arrays;
-import io.isochron.core.batch.Batch;
-import io.isochron.core.batch.BatchCursor;
-import io.isochron.core.bytes.Codec;
 import io.isochron.catalog.state.ColdFile;
-import io.isochron.core.batch.ColumnIds;
-import io.isochron.engine.CopyId;
-import io.isochron.core.disk.Disk;
-import io.isochron.core.disk.FileKind;
-import java.util.List;
-import io.isochron.core.batch.LongVector;
-import org.jspecify.annotations.Nullable;
-import io.isochron.core.disk.SmallFile;
-import io.isochron.engine.Snapshot;
 import io.isochron.cold.ColdReader;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.cold.store.FolderStore;
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.bytes.Codec;
+import io.isochron.core.disk.Disk;
+import io.isochron.core.disk.FileKind;
+import io.isochron.core.disk.SmallFile;
+import io.isochron.engine.CopyId;
+import io.isochron.engine.Snapshot;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files from which this node builds its copies in a cluster that is restored from a backup.
@@ -67,15 +67,14 @@ public final class Seeds {
     if (seed == null || seed.delta() != snapshot.delta()) {
       return null;
     }
-    return new ColdReader(store(id))
-        .readBack(seed.files())
-        .map(batch -> retained(batch, snapshot));
+    return new ColdReader(store(id)).readBack(seed.files()).map(batch -> retained(batch, snapshot));
   }
 
   private static Batch retained(Batch batch, Snapshot snapshot) {
     LongVector stored = batch.longs(ColumnIds.SYS_TO);
     long[] to = new long[batch.rows()];
-    Arrays.setAll(to, row -> stored.get(row) > snapshot.delta() ? ColumnIds.CURRENT : stored.get(row));
+    Arrays.setAll(
+        to, row -> stored.get(row) > snapshot.delta() ? ColumnIds.CURRENT : stored.get(row));
     return batch
         .with(ColumnIds.SYS_TO, new LongVector(to, to.length))
         .filter(row -> to[row] > snapshot.historyFloor());
