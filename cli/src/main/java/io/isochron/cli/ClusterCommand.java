@@ -97,6 +97,11 @@ final class ClusterCommand {
     folder.open().start(node);
   }
 
+  @Command(description = "Stops one node of a local cluster. A gateway lets its transactions finish.")
+  void stop(@Parameters(paramLabel = "NODE") String node, @Mixin Folder folder) {
+    folder.open().stop(node);
+  }
+
   @Command(description = "Stops a local cluster. Its data stays.")
   void down(@Mixin Folder folder) {
     folder.open().down();
@@ -118,6 +123,18 @@ final class ClusterCommand {
     deployment.file().read().nodes().forEach(node -> explainStart(deployment, node));
     System.out.println(
         "Then, once: isochron cluster bootstrap --config " + deployment.file().path());
+  }
+
+  @Command(
+      description = "Brings the machines' folders up to date with an edited cluster.yaml or new secrets.")
+  void refresh(
+      @Option(
+              names = "--config",
+              required = true,
+              paramLabel = "FILE",
+              description = "The cluster.yaml that `cluster init` wrote.")
+          Path config) {
+    new Deployment(new ConfigFile(config)).writeMachines();
   }
 
   private static void explainStart(Deployment deployment, NodeConfig node) {

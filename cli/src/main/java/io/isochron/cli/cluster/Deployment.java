@@ -31,7 +31,6 @@ public record Deployment(ConfigFile file) {
     authority.create();
     authority.issue("operator.invalid", secrets);
     deployment.file.write(config);
-    ConnectionSettings.of(config, secrets).write(folder);
     deployment.writeMachines();
     return deployment;
   }
@@ -40,9 +39,10 @@ public record Deployment(ConfigFile file) {
     return file.folder().resolve("machines").resolve(node.rpc().address().host());
   }
 
-  /** Brings each machine's folder up to date. Only those with a gateway get the password. */
+  /** Brings {@code env} and each machine's folder up to date. Only those with a gateway get the password. */
   public void writeMachines() {
     ClusterConfig config = file.read();
+    ConnectionSettings.of(config, file.secrets()).write(file.folder());
     for (NodeConfig node : config.nodes()) {
       ConfigFile machine = ConfigFile.in(machineFolder(node));
       if (!Files.exists(machine.secrets().certificateFile())) {

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalCluster {
   private static final Duration START_PATIENCE = Duration.ofMinutes(5);
+  private static final Duration DRAIN_GRACE = Duration.ofSeconds(45);
   private static final Duration STOP_GRACE = Duration.ofSeconds(3);
 
   private final Path folder;
@@ -247,6 +248,13 @@ public final class LocalCluster {
   /** Ends a node as a crash would, and returns once its folder and its ports are free. */
   public void kill(String node) {
     process(config().node(node).name()).reap(System.nanoTime());
+  }
+
+  /** Tells a node to stop, and waits for that. A gateway first lets its transactions finish. */
+  public void stop(String node) {
+    NodeProcess process = process(config().node(node).name());
+    process.process().ifPresent(ProcessHandle::destroy);
+    process.reap(System.nanoTime() + DRAIN_GRACE.toNanos());
   }
 
   /** Stops every node. The data stays. */
