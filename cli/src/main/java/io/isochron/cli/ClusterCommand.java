@@ -97,7 +97,8 @@ final class ClusterCommand {
     folder.open().start(node);
   }
 
-  @Command(description = "Stops one node of a local cluster. A gateway lets its transactions finish.")
+  @Command(
+      description = "Stops one node of a local cluster. A gateway lets its transactions finish.")
   void stop(@Parameters(paramLabel = "NODE") String node, @Mixin Folder folder) {
     folder.open().stop(node);
   }
@@ -126,7 +127,8 @@ final class ClusterCommand {
   }
 
   @Command(
-      description = "Brings the machines' folders up to date with an edited cluster.yaml or new secrets.")
+      description =
+          "Brings the machines' folders up to date with an edited cluster.yaml or new secrets.")
   void refresh(
       @Option(
               names = "--config",

@@ -39,7 +39,10 @@ public record Deployment(ConfigFile file) {
     return file.folder().resolve("machines").resolve(node.rpc().address().host());
   }
 
-  /** Brings {@code env} and each machine's folder up to date. Only those with a gateway get the password. */
+  /**
+   * Brings {@code env} and each machine's folder up to date. Only those with a gateway get the
+   * password.
+   */
   public void writeMachines() {
     ClusterConfig config = file.read();
     ConnectionSettings.of(config, file.secrets()).write(file.folder());
