@@ -40,8 +40,14 @@ class ProtocolTest extends ServerTest {
   @Test
   void nothingRunsBeforeTheLogin() throws IOException {
     try (RawClient client = new RawClient(server)) {
+      client.send(Message.UNTYPED, RawClient.VERSION, "user", "ada", "");
+      assertThat(client.receive()).isEqualTo("R");
+      assertThat(client.send('Q', "count 1").untilReady()).isEqualTo("E(08P01) .");
+    }
+    try (RawClient client = new RawClient(server)) {
+      // This query may arrive while the user is being looked up, before a password is asked for.
       client.send(Message.UNTYPED, RawClient.VERSION, "user", "ada", "").send('Q', "count 1");
-      assertThat(client.untilReady()).isEqualTo("R E(08P01) .");
+      assertThat(client.untilReady()).isIn("R E(08P01) .", "E(08P01) .");
     }
   }
 

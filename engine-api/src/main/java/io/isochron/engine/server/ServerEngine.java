@@ -14,6 +14,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.random.RandomGenerator;
 
 /**
  * An engine whose copies lie in a database server. Its calls wait for a socket, and any of them may
@@ -23,11 +24,17 @@ public final class ServerEngine implements Engine {
   private final Server server;
   private final Claims claims;
   private final Pins pins = new Pins();
-  private final SecureRandom tokens = new SecureRandom();
+  private final RandomGenerator tokens;
 
   /** Takes over the client, and does not need the server to be up. */
   public ServerEngine(Server server, Disk disk) {
+    this(server, disk, new SecureRandom());
+  }
+
+  /** The same with a source of generations' tokens, which must be safe for many threads. */
+  public ServerEngine(Server server, Disk disk, RandomGenerator tokens) {
     this.server = server;
+    this.tokens = tokens;
     claims = new Claims(disk);
   }
 

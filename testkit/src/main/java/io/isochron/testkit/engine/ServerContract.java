@@ -22,6 +22,7 @@ import io.isochron.testkit.sim.SimDisk;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.ServiceLoader;
 import java.util.UUID;
 import java.util.function.BiConsumer;
@@ -53,6 +54,9 @@ public abstract class ServerContract extends EngineContract {
   private final class Plugged implements EngineProvider {
     final String namespace = ServerEngine.namespace(UUID.randomUUID(), "trial");
 
+    /** Seeded, since a token is written to the disk, and a trial must replay exactly. */
+    private final Random tokens = new Random(1);
+
     @Override
     public String name() {
       return plugin().name();
@@ -60,7 +64,7 @@ public abstract class ServerContract extends EngineContract {
 
     @Override
     public Engine open(Disk disk, long memoryBytes) {
-      return new ServerEngine(client(), disk);
+      return new ServerEngine(client(), disk, tokens);
     }
 
     Server client() {
