@@ -39,9 +39,7 @@ public final class BriefWrite {
 
   /** The changes of its statement. */
   public ChangeStream stream() {
-    return new ChangeStream() {
-      private boolean finished;
-
+    return new StatementStream(this::rollBack) {
       @Override
       public void add(int table, ShardedBatch changes) {
         if (opened != null || !pocket.offer(table, changes)) {
@@ -52,18 +50,6 @@ public final class BriefWrite {
       @Override
       public List<Fate> fates(int table, BytesVector keys) {
         return open().stream(table).fates(table, keys);
-      }
-
-      @Override
-      public void finish() {
-        finished = true;
-      }
-
-      @Override
-      public void fail() {
-        if (!finished) {
-          rollBack();
-        }
       }
     };
   }

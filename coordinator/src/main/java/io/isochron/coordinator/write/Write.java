@@ -94,9 +94,7 @@ public final class Write {
       return writes.join(id, user, table, readDelta, maxWait);
     }
     requireOpen(writes.peers().catalog().state(), id);
-    return new ChangeStream() {
-      private boolean finished;
-
+    return new StatementStream(this::rollBack) {
       @Override
       public void add(int table, ShardedBatch changes) {
         Write.this.add(table, changes);
@@ -106,18 +104,6 @@ public final class Write {
       public List<Fate> fates(int table, BytesVector keys) {
         return new StagedChanges(writes.peers(), id, staging().drain(), _ -> true, maxWait)
             .fates(table, keys);
-      }
-
-      @Override
-      public void finish() {
-        finished = true;
-      }
-
-      @Override
-      public void fail() {
-        if (!finished) {
-          rollBack();
-        }
       }
     };
   }
