@@ -12,6 +12,11 @@
   <artifactId>isochron-bench</artifactId>
   <description>The benchmark and the fault test.</description>
 
+  <properties>
+    <system-tests.jvms>1</system-tests.jvms>
+    <forkCount>${system-tests.jvms}</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.isochron</groupId>

@@ -8,6 +8,7 @@ import io.isochron.cli.config.ClusterConfig;
 import io.isochron.cli.config.NodeConfig;
 import io.isochron.cli.kestrel.Key;
 import io.isochron.cli.kestrel.Scratch;
+import io.isochron.cli.kestrel.ScratchCommand;
 import io.isochron.cli.kestrel.Shape;
 import io.isochron.cli.kestrel.ShipmentsTable;
 import io.isochron.cli.kestrel.Width;
@@ -18,7 +19,6 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -34,7 +34,7 @@ import picocli.CommandLine.Option;
     description =
         "Times the main job: deltas loaded into all four engines under point reads. Exits with 1"
             + " if any answer is wrong or stale.")
-public final class Bench implements Callable<Integer> {
+public final class Bench extends ScratchCommand {
   @Option(
       names = "--rows",
       paramLabel = "N",
@@ -140,23 +140,10 @@ public final class Bench implements Callable<Integer> {
       description = "The size of each of its nodes; 0 is a share of the machine.")
   long memoryMb;
 
-  @Option(names = "--port", paramLabel = "P", description = "Its first port; 0 is any free one.")
-  int port;
-
-  @Option(names = "--work", paramLabel = "DIR", description = "Where files and that cluster go.")
-  Path work = Path.of(System.getProperty("java.io.tmpdir"));
-
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      description = "Shows this help.")
-  boolean help;
-
   private Bench() {}
 
   public static void main(String[] args) {
-    System.exit(
-        new CommandLine(new Bench()).setCaseInsensitiveEnumValuesAllowed(true).execute(args));
+    System.exit(new Bench().parser().execute(args));
   }
 
   @Override

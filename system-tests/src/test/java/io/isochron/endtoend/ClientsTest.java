@@ -126,18 +126,20 @@ class ClientsTest extends OnCluster {
   @Test
   void nodePostgresWorks() throws Exception {
     Path node = Tools.find("node", "nodejs");
-    Path home = Tools.checkout().resolve(".tools/node-postgres");
-    if (!Files.exists(home.resolve("node_modules/pg"))) {
-      Map<String, String> path = Map.of("PATH", node.getParent() + ":" + System.getenv("PATH"));
-      run(
-          path,
-          Tools.find("npm", "nodejs"),
-          "install",
-          "--ignore-scripts",
-          "--prefix",
-          home.toString(),
-          "pg@8.23.1");
-    }
+    Path npm = Tools.find("npm", "nodejs");
+    Map<String, String> path = Map.of("PATH", node.getParent() + ":" + System.getenv("PATH"));
+    Path home =
+        Tools.once(
+            "node-postgres",
+            into ->
+                run(
+                    path,
+                    npm,
+                    "install",
+                    "--ignore-scripts",
+                    "--prefix",
+                    into.toString(),
+                    "pg@8.23.1"));
     run(
         Map.of("NODE_PATH", home.resolve("node_modules").toString()),
         node,

@@ -3,6 +3,7 @@ package io.isochron.bench.torture;
 import io.isochron.bench.torture.clients.Broken;
 import io.isochron.bench.torture.faults.Fault;
 import io.isochron.bench.torture.faults.Folders;
+import io.isochron.cli.kestrel.ScratchCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
         "Runs clients against a cluster while it fails, and checks their history against each"
             + " promise. Exits with 1 after a violation, a hang, a node that stopped by itself, a"
             + " fault that never fired, or if too little was checked.")
-public final class Torture implements Callable<Integer> {
+public final class Torture extends ScratchCommand {
   private static final long SMALL_NODE_MB = 500;
   private static final int FEW_NODES = 32;
   private static final long SMALL_TABLE_ROWS = 500_000;
@@ -93,24 +93,6 @@ public final class Torture implements Callable<Integer> {
           "For each node. Default: 500, or with a large table or many nodes a share of the machine's.")
   @Nullable Long memoryMb;
 
-  @Option(
-      names = "--port",
-      paramLabel = "P",
-      description = "The first of 100, or of 1,000 for many nodes; 0 is any free ones.")
-  int port;
-
-  @Option(
-      names = "--work",
-      paramLabel = "DIR",
-      description = "Where the cluster runs, and where logs and history stay after a failure.")
-  Path work = Path.of(System.getProperty("java.io.tmpdir"));
-
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      description = "Shows this help.")
-  boolean help;
-
   private Torture() {}
 
   public static void main(String[] args) {
@@ -118,10 +100,7 @@ public final class Torture implements Callable<Integer> {
   }
 
   static int run(String... args) {
-    return new CommandLine(new Torture())
-        .registerConverter(Case.class, Case::named)
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .execute(args);
+    return new Torture().parser().registerConverter(Case.class, Case::named).execute(args);
   }
 
   long rows() {

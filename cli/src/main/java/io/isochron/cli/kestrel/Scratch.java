@@ -9,9 +9,6 @@ import io.isochron.cli.config.TextFiles;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -25,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * JVM is told to stop, as by Ctrl-C.
  */
 public final class Scratch implements AutoCloseable {
-  private static final int FIRST_PORT = 15_400;
-  private static final int LAST_PORT = 20_000;
-  private static final int PORTS = 100;
 
   private final Path folder;
   private final Thread onExit = new Thread(this::close);
@@ -47,22 +41,7 @@ public final class Scratch implements AutoCloseable {
 
   /** A local cluster on {@code port} and the ports after it, or on any free ones if that is 0. */
   public static ClusterConfig config(int port, Map<String, Integer> counts) throws IOException {
-    int first = port == 0 ? FIRST_PORT : port;
-    while (port == 0 && first < LAST_PORT && !areFree(first)) {
-      first += PORTS;
-    }
-    return ClusterConfig.local(first, counts);
-  }
-
-  private static boolean areFree(int first) throws IOException {
-    for (int port = first; port < first + PORTS; port++) {
-      try {
-        new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
-      } catch (BindException taken) {
-        return false;
-      }
-    }
-    return true;
+    return ClusterConfig.local(port == 0 ? FreePorts.claim() : port, counts);
   }
 
   /** Starts the cluster, and returns once it serves. */

@@ -1,7 +1,11 @@
 package io.isochron.testkit.tools;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.File;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,8 +22,7 @@ public final class Tools {
   /**
    * A program on the PATH, in one of some other folders, or from its package under {@code .tools}.
    */
-  public static synchronized Path find(String program, String condaPackage, Path... others)
-      throws IOException {
+  public static Path find(String program, String condaPackage, Path... others) throws IOException {
     List<Path> folders = new ArrayList<>();
     for (String entry : System.getenv().getOrDefault("PATH", "").split(File.pathSeparator, -1)) {
       folders.add(Path.of(entry));
@@ -34,27 +37,53 @@ public final class Tools {
   }
 
   /** A program from its package under {@code .tools}, whatever else of that name there is. */
-  public static synchronized Path install(String program, String condaPackage) throws IOException {
-    Path tools = checkout().resolve(".tools").resolve(condaPackage);
-    if (Files.isExecutable(tools.resolve("bin").resolve(program))) {
-      return tools.resolve("bin").resolve(program).toRealPath();
+  public static Path install(String program, String condaPackage) throws IOException {
+    Installer micromamba =
+        folder -> {
+          try {
+            run(
+                checkout(),
+                List.of(
+                    "micromamba",
+                    "create",
+                    "-y",
+                    "-p",
+                    folder.toString(),
+                    "-c",
+                    "conda-forge",
+                    condaPackage));
+          } catch (IOException e) {
+            throw new IOException("these tests need " + program + ": install it, or micromamba", e);
+          }
+        };
+    return once(condaPackage, micromamba).resolve("bin").resolve(program).toRealPath();
+  }
+
+  /** Makes a folder and fills it. */
+  public interface Installer {
+    void fill(Path folder) throws IOException;
+  }
+
+  /**
+   * A folder under {@code .tools} that an installer has filled to the end. Test JVMs run side by
+   * side, and only one of them installs at a time.
+   */
+  public static synchronized Path once(String name, Installer installer) throws IOException {
+    Path tools = Files.createDirectories(checkout().resolve(".tools"));
+    Path folder = tools.resolve(name);
+    Path done = folder.resolve(".installed");
+    if (!Files.exists(done)) {
+      try (FileChannel turns = FileChannel.open(tools.resolve("install.lock"), CREATE, WRITE);
+          var _ = turns.lock()) {
+        if (!Files.exists(done)) {
+          // An attempt that was cut short may have left something.
+          run(tools, List.of("rm", "-rf", name));
+          installer.fill(folder);
+          Files.createFile(done);
+        }
+      }
     }
-    try {
-      run(
-          checkout(),
-          List.of(
-              "micromamba",
-              "create",
-              "-y",
-              "-p",
-              tools.toString(),
-              "-c",
-              "conda-forge",
-              condaPackage));
-    } catch (IOException e) {
-      throw new IOException("these tests need " + program + ": install it, or micromamba", e);
-    }
-    return tools.resolve("bin").resolve(program);
+    return folder;
   }
 
   /** The root of the source tree. */

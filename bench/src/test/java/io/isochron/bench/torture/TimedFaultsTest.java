@@ -1,0 +1,35 @@
+package io.isochron.bench.torture;
+
+import org.junit.jupiter.api.Test;
+
+class TimedFaultsTest extends TortureRuns {
+  @Test
+  void aDeltaThatAnEngineHadHalfAppliedIsFinishedAfterItsCrash() {
+    assertPasses("--case=half-applied", SMALL_TABLE, FEW_READS);
+  }
+
+  @Test
+  void lookupsSeeADeltaWhileItsStageDrains() {
+    assertPasses("--case=drain", SMALL_TABLE, FEW_READS);
+  }
+
+  @Test
+  void theCommitEntryAloneDecidesADeadGatewaysWrite() {
+    assertPasses("--case=gateway-at-commit");
+  }
+
+  @Test
+  void aWriteCannotCommitWithoutTheRestOfADeadStream() {
+    assertPasses("--case=joined-stream");
+  }
+
+  @Test
+  void aWipedSealerDoesNotCountAsADisk() {
+    assertPasses("--case=sealer-wiped");
+  }
+
+  @Test
+  void aDeposedLeaderGivesNoStaleDelta() {
+    assertPasses("--case=deposed-leader");
+  }
+}
