@@ -2,15 +2,16 @@ package io.isochron.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.formats.CopyOptions;
 import io.isochron.gateway.change.Alterations;
 import io.isochron.gateway.change.Changes;
 import io.isochron.gateway.change.CopyLoad;
 import io.isochron.gateway.change.Definitions;
+import io.isochron.gateway.change.Granting;
 import io.isochron.gateway.change.Tags;
 import io.isochron.gateway.change.Undo;
+import io.isochron.gateway.change.UserDefinitions;
 import io.isochron.gateway.change.ViewDefinitions;
 import io.isochron.gateway.read.CompiledPlan;
 import io.isochron.gateway.read.Parameters;
@@ -108,11 +109,11 @@ final class Dispatch {
       case Statement.Deallocate(String name) ->
           done(new Result.Deallocate(name, name == null ? "DEALLOCATE ALL" : "DEALLOCATE"));
 
-      case Statement.CreateUser _,
-          Statement.SetPassword _,
-          Statement.DropUser _,
-          Statement.Grant _ ->
-          throw unsupported("managing users and rights");
+      case Statement.CreateUser create -> blocking(() -> UserDefinitions.create(session, create));
+      case Statement.AlterUser alter -> blocking(() -> UserDefinitions.alter(session, alter));
+      case Statement.DropUser drop -> blocking(() -> UserDefinitions.drop(session, drop));
+      case Statement.Grant grant -> blocking(() -> Granting.grant(session, grant));
+      case Statement.SetOwner set -> blocking(() -> Granting.setOwner(session, set));
     };
   }
 
@@ -131,9 +132,5 @@ final class Dispatch {
   private CompletableFuture<Result> done(Result result) {
     session.awaitClient();
     return completedFuture(result);
-  }
-
-  private static IsochronException unsupported(String what) {
-    return SqlState.NOT_SUPPORTED.error(what + " is not supported");
   }
 }

@@ -12,6 +12,7 @@ import io.isochron.gateway.read.PlanCache;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.traffic.Traffic;
+import io.isochron.gateway.users.Evictions;
 import io.isochron.gateway.users.Logins;
 import io.isochron.pgwire.Backend;
 import io.isochron.pgwire.Client;
@@ -91,12 +92,14 @@ public final class Gateway implements AutoCloseable {
     private final GatewaySettings settings;
     private final Cluster cluster;
     private final Logins logins;
+    private final Evictions evictions;
     private final PlanCache plans = new PlanCache();
 
     Sessions(GatewaySettings settings, Cluster cluster) {
       this.settings = settings;
       this.cluster = cluster;
       logins = new Logins(cluster.catalog(), settings.password());
+      evictions = new Evictions(cluster.catalog(), cluster.scheduler());
     }
 
     @Override
@@ -112,7 +115,9 @@ public final class Gateway implements AutoCloseable {
             "database \"%s\" does not exist; this cluster's is \"%s\""
                 .formatted(startup.database(), settings.database()));
       }
-      return new SqlSession(new SessionState(cluster, startup, user, client), plans);
+      SessionState session = new SessionState(cluster, startup, user, client);
+      evictions.watch(client, session.identity());
+      return new SqlSession(session, plans);
     }
   }
 }

@@ -9,4 +9,7 @@ public interface Client {
 
   /** Sends a fatal error and closes the connection. Any thread may call it. */
   void terminate(IsochronException reason);
+
+  /** Runs an action on the connection's event loop, once it has closed. */
+  void onClose(Runnable action);
 }

@@ -131,6 +131,11 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
     Hangups.fatal(channel, new Replies(), reason);
   }
 
+  @Override
+  public void onClose(Runnable action) {
+    channel.closeFuture().addListener(_ -> action.run());
+  }
+
   /** The client said goodbye. */
   void hangUp() {
     inbox.forEach(ReferenceCountUtil::release);

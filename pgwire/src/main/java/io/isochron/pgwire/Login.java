@@ -12,6 +12,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.EventExecutor;
 import java.security.GeneralSecurityException;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -157,16 +159,18 @@ final class Login extends SimpleChannelInboundHandler<Message> {
     }
     startup = Startup.of(parameters);
     frames.beginAuthentication();
+    EventExecutor loop = context.executor();
+    Executor atOnce = task -> (loop.inEventLoop() ? (Executor) Runnable::run : loop).execute(task);
     var _ =
         backend
             .verifier(startup.user())
-            .thenAcceptAsync(verifier -> askForPassword(context, verifier, tls), context.executor())
+            .thenAcceptAsync(verifier -> askForPassword(context, verifier, tls), atOnce)
             .exceptionallyAsync(
                 failure -> {
                   exceptionCaught(context, Futures.unwrap(failure));
                   return null;
                 },
-                context.executor());
+                atOnce);
   }
 
   private void askForPassword(

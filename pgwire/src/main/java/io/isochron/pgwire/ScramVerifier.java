@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.StringPreparation;
 import io.isochron.core.error.SqlState;
-import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
@@ -20,7 +19,7 @@ public record ScramVerifier(byte[] salt, int iterations, byte[] storedKey, byte[
   /** PostgreSQL's default. */
   private static final int ITERATIONS = 4096;
 
-  /** More would let a user who sets their own password keep a gateway busy with each check. */
+  /** A client works through them all at each login. */
   private static final int MOST_ITERATIONS = 100_000;
 
   private static final String PREFIX = "SCRAM-SHA-256$";
@@ -33,20 +32,17 @@ public record ScramVerifier(byte[] salt, int iterations, byte[] storedKey, byte[
 
   /** Derives a verifier under a new salt. The password must not be empty. */
   public static ScramVerifier of(String password) {
-    return of(password, ScramFunctions.salt(SALT_BYTES, new SecureRandom()), ITERATIONS);
-  }
-
-  private static ScramVerifier of(String password, byte[] salt, int iterations) {
+    byte[] salt = ScramFunctions.salt(SALT_BYTES, new SecureRandom());
     byte[] salted =
         ScramFunctions.saltedPassword(
             SCRAM_SHA_256,
             StringPreparation.POSTGRESQL_PREPARATION,
             password.toCharArray(),
             salt,
-            iterations);
+            ITERATIONS);
     return new ScramVerifier(
         salt,
-        iterations,
+        ITERATIONS,
         ScramFunctions.storedKey(SCRAM_SHA_256, ScramFunctions.clientKey(SCRAM_SHA_256, salted)),
         ScramFunctions.serverKey(SCRAM_SHA_256, salted));
   }
@@ -82,12 +78,6 @@ public record ScramVerifier(byte[] salt, int iterations, byte[] storedKey, byte[
             base64.encodeToString(salt),
             base64.encodeToString(storedKey),
             base64.encodeToString(serverKey));
-  }
-
-  /** Checks a password that came in the clear. It takes milliseconds, whatever the answer. */
-  public boolean isMetBy(String password) {
-    return !password.isEmpty()
-        && MessageDigest.isEqual(storedKey, of(password, salt, iterations).storedKey);
   }
 
   /**

@@ -9,13 +9,15 @@ import io.isochron.sql.statement.TableName;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Where the planner finds tables. */
 @FunctionalInterface
 public interface Tables {
   /**
    * The table that a name means, with the columns of the last delta that the reference reads, or an
-   * error such as 42P01. For a parameter whose value is not known yet, give today's columns.
+   * error such as 42P01 or 42501. For a parameter whose value is not known yet, give today's
+   * columns.
    */
   Relation resolve(Reference reference);
 
@@ -23,8 +25,15 @@ public interface Tables {
    * A table as a statement names it.
    *
    * @param arguments those of the period
+   * @param written whether it is named as what a change writes to, and not in order to be read
+   * @param view the one whose query names it, or null if the statement itself does
    */
-  record Reference(TableName name, TableRef.Period period, List<Operand> arguments) {
+  record Reference(
+      TableName name,
+      TableRef.Period period,
+      List<Operand> arguments,
+      boolean written,
+      @Nullable String view) {
     public boolean hasParameter() {
       return arguments.stream().anyMatch(Operand.Parameter.class::isInstance);
     }
@@ -35,7 +44,11 @@ public interface Tables {
     }
 
     public static Reference current(TableName name) {
-      return new Reference(name, TableRef.Period.CURRENT, List.of());
+      return new Reference(name, TableRef.Period.CURRENT, List.of(), false, null);
+    }
+
+    public static Reference written(TableName name) {
+      return new Reference(name, TableRef.Period.CURRENT, List.of(), true, null);
     }
   }
 
@@ -49,9 +62,17 @@ public interface Tables {
    *
    * @param columns their names and types; none if the query alone decides them
    * @param seen by name, what the query's tables and views were when it was made
+   * @param barrier whether the rows that it leaves out must be kept from the reader's conditions,
+   *     whose errors could show their values
    */
-  record View(String name, String query, List<Column> columns, Map<String, Relation> seen)
-      implements Relation {}
+  record View(
+      String name, String query, List<Column> columns, Map<String, Relation> seen, boolean barrier)
+      implements Relation {
+    /** One that says only what columns it has, or that anyone may see through. */
+    public View(String name, String query, List<Column> columns) {
+      this(name, query, columns, Map.of(), false);
+    }
+  }
 
   /** Rows that the gateway makes. Only the names and types of the columns matter. */
   record SystemView(String name, List<Column> columns) implements Relation {

@@ -67,6 +67,10 @@ public final class Rights {
     return controls(write.user(), write.openedAt()) || seesAll(write.tables());
   }
 
+  public boolean sees(User other) {
+    return superuser || other.equals(user);
+  }
+
   public boolean sees(Tag tag) {
     return controls(tag.user(), tag.createdAt())
         || tag.tables().stream().map(Securable::table).anyMatch(this::sees);

@@ -2,9 +2,11 @@ package io.isochron.core.error;
 
 /** Why a request failed, as the five-character code that PostgreSQL clients know. */
 public enum SqlState {
+  WARNING("01000"),
   NODE_UNREACHABLE("08006"),
   PROTOCOL_VIOLATION("08P01"),
   NOT_SUPPORTED("0A000"),
+  INVALID_GRANT("0LP01"),
   CARDINALITY_VIOLATION("21000"),
   STRING_TOO_LONG("22001"),
   NUMBER_OUT_OF_RANGE("22003"),

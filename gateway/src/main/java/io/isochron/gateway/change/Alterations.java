@@ -3,6 +3,7 @@ package io.isochron.gateway.change;
 import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.core.batch.BatchCursor;
@@ -41,8 +42,9 @@ public final class Alterations {
     CatalogState state = session.fresh();
     String name = ReadRules.storedName(statement.table());
     if (!statement.ifExists() || state.table(name, state.lastDelta()).isPresent()) {
-      new Alterations(session, ReadRules.latest(state, statement.table()))
-          .run(statement.alteration());
+      Table table = ReadRules.latest(state, statement.table());
+      session.rights(state).require(Right.OWNER, table);
+      new Alterations(session, table).run(statement.alteration());
     }
     return new Result.Completed(TAG);
   }
@@ -119,7 +121,7 @@ public final class Alterations {
     named.addAll(set.keySet());
     Definitions.requireKnown(named);
     boolean anyPolicy = named.removeAll(HistoryStatements.POLICIES);
-    Command policies = HistoryStatements.policies(table, set, reset);
+    Command.Definition policies = HistoryStatements.policies(table, set, reset);
     if (!named.isEmpty()) {
       List<String> engines = Definitions.engines(session.cluster(), set);
       Definitions.submit(session, TAG, new Command.SetEngines(table.id(), engines));

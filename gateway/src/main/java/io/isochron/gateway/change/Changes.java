@@ -1,6 +1,7 @@
 package io.isochron.gateway.change;
 
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.ColumnIds;
@@ -63,13 +64,17 @@ public final class Changes {
         snapshot.knowing(fresh);
       }
       Table table = writer.table();
-      Tables.Reference target = Tables.Reference.current(statement.table());
+      Tables.Reference written = Tables.Reference.written(statement.table());
+      Tables.Reference read = Tables.Reference.current(statement.table());
       CompiledPlan plan =
           planner.apply(
-              name ->
-                  name.equals(target)
-                      ? new Tables.Stored(table.id(), table.name(), table.schema())
-                      : snapshot.resolve(name));
+              name -> {
+                if (!name.equals(written) && !name.equals(read)) {
+                  return snapshot.resolve(name);
+                }
+                session.rights(fresh).require(name.written() ? Right.WRITE : Right.SELECT, table);
+                return new Tables.Stored(table.id(), table.name(), table.schema());
+              });
       Overlay overlay = transaction.overlay();
       Run run =
           new Run(

@@ -7,6 +7,7 @@ import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.EngineList;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.bytes.ByteSink;
@@ -33,7 +34,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** CREATE TABLE and DROP TABLE, each of which is a write of its own. They block. */
@@ -49,7 +49,7 @@ public final class Definitions {
       throw SqlState.NOT_SUPPORTED.error("tables can be created only in the schema public");
     }
     requireKnown(statement.options().keySet());
-    Command create =
+    Command.Definition create =
         new Command.CreateTable(
             statement.table().name(),
             schema(statement, session.settings().zone()),
@@ -79,13 +79,13 @@ public final class Definitions {
     for (TableName name : statement.tables()) {
       // PURGE also reaches a table that has been dropped without it.
       Optional<Table> last =
-          state.tableIds().getOrDefault(ReadRules.storedName(name), List.of()).stream()
-              .flatMap(id -> Stream.ofNullable(state.tables().get(id)))
+          ReadRules.everNamed(state, name)
               .filter(table -> statement.purge() || table.droppedAt() == 0)
               .reduce((_, later) -> later);
       if (last.isEmpty() && !statement.ifExists()) {
         throw SqlState.UNDEFINED_TABLE.error("table \"" + name + "\" does not exist");
       }
+      last.ifPresent(table -> session.rights(state).require(Right.OWNER, table));
       last.ifPresent(table -> ids.add(table.id()));
     }
     String label = session.settings().ifSet(Setting.LABEL);
@@ -108,14 +108,22 @@ public final class Definitions {
   }
 
   /** Runs a command that makes a delta. */
-  static void commit(SessionState session, String what, Command command) {
+  static void commit(SessionState session, String what, Command.Definition command) {
     session.noteCommit(submit(session, what, command).delta());
     session.transaction().forgetSnapshot();
   }
 
-  /** Runs a command that takes effect at once, whatever becomes of the statements after it. */
-  static Accepted submit(SessionState session, String what, Command command) {
-    Accepted accepted = session.cluster().writes().run(command, session.settings().maxWait());
+  /**
+   * Runs a command that takes effect at once, whatever becomes of the statements after it. The
+   * catalog checks the user's right to it.
+   */
+  static Accepted submit(SessionState session, String what, Command.Definition command) {
+    var _ = session.rights(session.cluster().catalog().state());
+    Accepted accepted =
+        session
+            .cluster()
+            .writes()
+            .run(new Command.As(session.user(), command), session.settings().maxWait());
     session.noteDoneAhead(what);
     return accepted;
   }

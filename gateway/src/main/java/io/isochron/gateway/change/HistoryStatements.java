@@ -41,7 +41,8 @@ final class HistoryStatements {
   }
 
   /** The command that sets and resets those of some options that are policies. */
-  static Command policies(Table table, Map<String, String> set, Collection<String> reset) {
+  static Command.Definition policies(
+      Table table, Map<String, String> set, Collection<String> reset) {
     return new Command.SetPolicies(
         table.id(),
         age(set, HOT, reset.contains(HOT) ? null : table.history().hotFor()),

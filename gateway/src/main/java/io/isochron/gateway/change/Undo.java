@@ -2,6 +2,7 @@ package io.isochron.gateway.change;
 
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.ColumnIds;
@@ -87,6 +88,11 @@ public final class Undo {
     Cluster cluster = session.cluster();
     DeltaRecord write =
         cluster.catalog().deltas(delta - 1, 1, cluster.deadline(session.settings())).getFirst();
+    if (!session.rights(state).sees(write)) {
+      throw SqlState.NOT_PERMITTED.error(
+          "permission denied for delta %d; reverting it needs the rights SELECT and WRITE on each of its tables"
+              .formatted(delta));
+    }
     if (write.rowCount() == 0 && !write.tables().isEmpty()) {
       throw SqlState.NOT_SUPPORTED.error(
           "delta %d created, altered or dropped \"%s\"; only changes to rows can be reverted"
@@ -97,6 +103,8 @@ public final class Undo {
 
   private Table stillLiving(String name, long delta) {
     Table table = ReadRules.table(state, name, delta);
+    session.rights(state).require(Right.SELECT, table);
+    session.rights(state).require(Right.WRITE, table);
     if (table.droppedAt() != 0) {
       throw SqlState.UNDEFINED_TABLE.error(
           "the table \"%s\" of delta %d was dropped by delta %d; copy its rows into a new one"

@@ -39,7 +39,7 @@ final class BuiltIns {
       for (Statement statement : Statements.parse(new String(file.readAllBytes(), UTF_8))) {
         Statement.CreateView view = (Statement.CreateView) statement;
         String name = view.view().toString();
-        all.put(name, new Tables.View(name, view.query().source().text(), List.of(), Map.of()));
+        all.put(name, new Tables.View(name, view.query().source().text(), List.of()));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

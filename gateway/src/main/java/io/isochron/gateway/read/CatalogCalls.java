@@ -65,7 +65,7 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
       case FORMAT_TYPE -> typeName(oid, number(in, 1, row)).orElse("???");
       case PG_TABLE_IS_VISIBLE -> objects.get().find(oid).map(Entry::isVisible).orElse(null);
       case PG_TYPE_IS_VISIBLE -> true;
-      case PG_GET_USERBYID -> session.user();
+      case PG_GET_USERBYID -> objects.get().roleName(oid).orElse("unknown (OID=" + oid + ")");
       case PG_GET_EXPR -> text;
       case PG_GET_INDEXDEF ->
           ofKind("i", oid).map(it -> index(it, number(in, 1, row))).orElse(null);

@@ -1,7 +1,11 @@
 package io.isochron.gateway.read;
 
+import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Rights;
+import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
 import io.isochron.core.schema.Column;
 import io.isochron.sql.statement.TableName;
@@ -14,12 +18,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The schemas and relations of one state of the catalog, with the oids that clients know them by.
+ * The schemas, relations and users that one user sees in a state of the catalog, with the oids that
+ * clients know them by.
  */
 final class CatalogObjects {
   static final Map<String, Long> SCHEMAS =
       new TreeMap<>(
           Map.of("pg_catalog", 11L, "public", 2200L, "information_schema", 2201L, "sys", 2202L));
+
+  private static final long ADMIN = 10;
+
+  /** The other users are numbered from here, afresh for each state. */
+  private static final long FIRST_ROLE = 2_000_000_000;
 
   private static final long FIRST_BUILT_IN = 12_000;
 
@@ -30,6 +40,7 @@ final class CatalogObjects {
    * A table, an index or a view.
    *
    * @param kind as in {@code pg_class}: r, i or v
+   * @param owner a user's name
    * @param key of a table, the places of its key's columns, from 1
    * @param definition an index's table, or a view's query
    */
@@ -38,6 +49,7 @@ final class CatalogObjects {
       String schema,
       String name,
       String kind,
+      String owner,
       List<Column> columns,
       List<Integer> key,
       @Nullable String definition) {
@@ -47,10 +59,20 @@ final class CatalogObjects {
     }
   }
 
+  private final Access access;
+  private final Rights rights;
+  private final Map<String, Long> roles = new HashMap<>();
   private final Map<Long, Entry> byOid = new TreeMap<>();
   private final Map<TableName, Entry> byName = new HashMap<>();
 
-  CatalogObjects(CatalogState state) {
+  CatalogObjects(CatalogState state, Rights rights) {
+    this.rights = rights;
+    access = state.access();
+    access
+        .users()
+        .keySet()
+        .forEach(
+            user -> roles.put(user, user.equals(User.ADMIN) ? ADMIN : FIRST_ROLE + roles.size()));
     BuiltIns.columns()
         .forEach(
             (name, columns) -> {
@@ -61,31 +83,41 @@ final class CatalogObjects {
                       parts[0],
                       parts[1],
                       "v",
+                      User.ADMIN,
                       columns,
                       List.of(),
                       null));
             });
-    state.tables().values().stream().filter(it -> it.droppedAt() == 0).forEach(this::add);
+    state.tables().values().stream()
+        .filter(it -> it.droppedAt() == 0 && rights.sees(it))
+        .forEach(this::add);
     for (View view : state.views().values()) {
-      add(
-          new Entry(
-              oid(view.id()) + 2,
-              "public",
-              view.name(),
-              "v",
-              view.columns(),
-              List.of(),
-              view.query()));
+      Securable thing = Securable.view(view.id());
+      if (rights.sees(thing)) {
+        add(
+            new Entry(
+                oid(view.id()) + 2,
+                "public",
+                view.name(),
+                "v",
+                access.on(thing).owner(),
+                view.columns(),
+                List.of(),
+                view.query()));
+      }
     }
   }
 
   private void add(Table table) {
     long oid = oid(table.id());
+    String owner = access.on(Securable.table(table.id())).owner();
     List<Column> columns = table.schema().columns();
     List<Column> key = table.schema().keyColumns();
     List<Integer> places = key.stream().map(it -> columns.indexOf(it) + 1).toList();
-    add(new Entry(oid, "public", table.name(), "r", columns, places, null));
-    add(new Entry(oid + 1, "public", table.name() + "_pkey", "i", key, List.of(), table.name()));
+    add(new Entry(oid, "public", table.name(), "r", owner, columns, places, null));
+    add(
+        new Entry(
+            oid + 1, "public", table.name() + "_pkey", "i", owner, key, List.of(), table.name()));
   }
 
   private static long oid(int id) {
@@ -102,6 +134,21 @@ final class CatalogObjects {
 
   Stream<Entry> all() {
     return byOid.values().stream();
+  }
+
+  Stream<User> users() {
+    return access.users().values().stream().filter(rights::sees);
+  }
+
+  long roleOid(String user) {
+    return roles.getOrDefault(user, ADMIN);
+  }
+
+  /** The name of a user who is seen, or who owns something that is. */
+  Optional<String> roleName(long oid) {
+    return Stream.concat(users().map(User::name), all().map(Entry::owner))
+        .filter(it -> roleOid(it) == oid)
+        .findFirst();
   }
 
   Optional<Entry> find(long oid) {

@@ -31,7 +31,9 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ImmutableEnumChecker") // The lists of columns are immutable.
 enum CatalogTable {
   SCHEMAS("oid name", BIGINT, TEXT),
-  RELATIONS("oid schema name kind width key", BIGINT, BIGINT, TEXT, TEXT, INTEGER, TEXT),
+  RELATIONS(
+      "oid schema name kind width key owner", BIGINT, BIGINT, TEXT, TEXT, INTEGER, TEXT, BIGINT),
+  ROLES("oid name superuser", BIGINT, TEXT, BOOLEAN),
   COLUMNS(
       "relation place name type modifier size not_null default_value",
       BIGINT,
@@ -71,7 +73,13 @@ enum CatalogTable {
           case SCHEMAS ->
               CatalogObjects.SCHEMAS.entrySet().stream()
                   .map(it -> Cells.row(it.getValue(), it.getKey()));
-          case RELATIONS -> objects.get().all().map(CatalogTable::row);
+          case RELATIONS -> objects.get().all().map(it -> row(it, objects.get()));
+          case ROLES ->
+              objects
+                  .get()
+                  .users()
+                  .map(
+                      it -> Cells.row(objects.get().roleOid(it.name()), it.name(), it.superuser()));
           case COLUMNS ->
               objects
                   .get()
@@ -89,7 +97,7 @@ enum CatalogTable {
     return () -> batches.hasNext() ? Cells.rows(columns, batches.next()) : null;
   }
 
-  private static List<@Nullable Object> row(CatalogObjects.Entry it) {
+  private static List<@Nullable Object> row(CatalogObjects.Entry it, CatalogObjects objects) {
     String key = it.key().stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
     return Cells.row(
         it.oid(),
@@ -97,7 +105,8 @@ enum CatalogTable {
         it.name(),
         it.kind(),
         it.columns().size(),
-        key);
+        key,
+        objects.roleOid(it.owner()));
   }
 
   private static List<@Nullable Object> row(CatalogObjects.Entry relation, int index) {

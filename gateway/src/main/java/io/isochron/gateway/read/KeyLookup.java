@@ -139,12 +139,13 @@ public final class KeyLookup {
     return namedDelta.orElse(statementDelta(state));
   }
 
-  /** The table that was planned for, if it is readable with the same name and columns. */
+  /** The table that was planned for, if the user can read it with the same name and columns. */
   private @Nullable Table tableIn(CatalogState state) {
     TableRef planned = read.table();
     Table table = state.tables().get(planned.id());
     long delta = tableDelta(state);
     return table != null
+            && session.identity().mayRead(state, table.id())
             && Math.max(delta, statementDelta(state)) <= state.lastDelta()
             && delta >= table.floor()
             && table.existsAt(delta)

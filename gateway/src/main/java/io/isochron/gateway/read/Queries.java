@@ -1,5 +1,6 @@
 package io.isochron.gateway.read;
 
+import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.coordinator.read.Reads;
@@ -114,6 +115,7 @@ public final class Queries {
         plan.planned().resolved().entrySet().stream()
             .filter(name -> name.getValue() instanceof Tables.Stored)
             .map(name -> describe(snapshot.span(name.getKey()), plan.pointRead() != null))
+            .distinct()
             .sorted()
             .toList();
     List<String> lines =
@@ -126,6 +128,13 @@ public final class Queries {
   private List<String> analyze(CompiledPlan plan, List<String> tables) {
     if (plan.planned() instanceof Planned.Change) {
       throw SqlState.NOT_SUPPORTED.error("EXPLAIN ANALYZE of a change is not supported");
+    }
+    if (plan.planned().resolved().values().stream()
+        .anyMatch(it -> it instanceof Tables.View view && view.barrier())) {
+      snapshot
+          .rights()
+          .requireSuperuser(
+              "EXPLAIN ANALYZE another user's view, as that counts the rows it leaves out");
     }
     LongSupplier clock = session.cluster().scheduler()::nanoTime;
     long began = clock.getAsLong();
@@ -155,6 +164,7 @@ public final class Queries {
   public Result check(Statement.CheckTable statement) {
     long delta = statement.delta() == null ? snapshot.delta() : statement.delta();
     Table table = ReadRules.table(snapshot.state(), ReadRules.storedName(statement.table()), delta);
+    snapshot.rights().require(Right.SELECT, table);
     Query checksum =
         Query.prepare(
             Checksums.ofShards(
@@ -175,7 +185,20 @@ public final class Queries {
   }
 
   private RowCursor start(CompiledPlan plan) {
-    return plan.query().run(begin(plan));
+    RowCursor rows = plan.query().run(begin(plan));
+    // A client may fetch for hours, and a revoke must not wait for that.
+    return new RowCursor() {
+      @Override
+      public @Nullable Rows next() {
+        snapshot.requireRightsKept();
+        return rows.next();
+      }
+
+      @Override
+      public void close() {
+        rows.close();
+      }
+    };
   }
 
   private Run begin(CompiledPlan plan) {

@@ -5,6 +5,8 @@ import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.sql.statement.TableName;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The rules for which tables can be read at which deltas. */
 public final class ReadRules {
@@ -34,6 +36,12 @@ public final class ReadRules {
     return table(state, storedName(name), state.lastDelta());
   }
 
+  /** The tables that have had a name and are not purged, oldest first. */
+  public static Stream<Table> everNamed(CatalogState state, TableName name) {
+    return state.tableIds().getOrDefault(storedName(name), List.of()).stream()
+        .flatMap(id -> Stream.ofNullable(state.tables().get(id)));
+  }
+
   /** The catalog's name for a user's table. Refuses any other schema. */
   public static String storedName(TableName name) {
     if (name.schema() == null) {
@@ -51,7 +59,7 @@ public final class ReadRules {
     return Math.max(table.floor(), table.createdAt());
   }
 
-  private static IsochronException undefined(String name) {
+  public static IsochronException undefined(String name) {
     return SqlState.UNDEFINED_TABLE.error("relation \"" + name + "\" does not exist");
   }
 }

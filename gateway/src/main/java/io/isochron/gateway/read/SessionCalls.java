@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.OpenWrite;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
@@ -35,7 +36,7 @@ final class SessionCalls {
   /** Made once, so that all of a statement sees the same. */
   CatalogObjects objects() {
     if (objects == null) {
-      objects = new CatalogObjects(snapshot.state());
+      objects = new CatalogObjects(snapshot.state(), snapshot.rights());
     }
     return objects;
   }
@@ -65,8 +66,7 @@ final class SessionCalls {
       case LAST_COMMIT_DELTA -> session.lastCommitDelta();
       case WRITE_ID -> session.transaction().share(settings);
       case AWAIT_APPLIED -> awaitApplied(number(in, 0, row), settings);
-      case CANCEL_WRITE ->
-          session.cluster().writes().cancel(number(in, 0, row), settings.maxWait());
+      case CANCEL_WRITE -> cancelWrite(number(in, 0, row), settings);
       case VERSION -> "PostgreSQL " + settings.get(Setting.SERVER_VERSION) + " (Isochron)";
       case CURRENT_SETTING -> {
         String name = requireNonNull(text(in, 0, row));
@@ -87,6 +87,14 @@ final class SessionCalls {
       case CURRENT_SCHEMA -> "public";
       case PG_BACKEND_PID -> session.processId();
     };
+  }
+
+  private boolean cancelWrite(long id, Settings settings) {
+    OpenWrite write = snapshot.state().writes().get(id);
+    if (write != null && !snapshot.rights().controls(write.user(), write.openedAt())) {
+      snapshot.rights().requireSuperuser("cancel another user's write");
+    }
+    return write != null && session.cluster().writes().cancel(id, settings.maxWait());
   }
 
   private long awaitApplied(long delta, Settings settings) {

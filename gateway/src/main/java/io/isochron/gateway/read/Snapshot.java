@@ -3,7 +3,11 @@ package io.isochron.gateway.read;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Rights;
+import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
 import io.isochron.core.error.IsochronException;
@@ -19,19 +23,29 @@ import io.isochron.sql.logical.Relation;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one statement sees of the catalog: a fresh state, fetched when first needed, and the delta
  * that it reads. Looking at them fixes nothing for the transaction. Its calls may block.
+ *
+ * <p>Every plan, new or cached, resolves its names here before it runs, so this is where the rights
+ * to read are checked.
  */
 public final class Snapshot implements Tables {
   /** A table, and the first and last delta that a reference to it reads. */
   record Span(Table table, long first, long last) {}
 
+  /** Something that the statement reads, and by whose right. */
+  private record Read(String user, Securable thing) {}
+
+  private final Set<Read> reads = new HashSet<>();
+  private @Nullable Access checked;
   private final SessionState session;
   private final Settings settings;
   private final @Nullable Parameters parameters;
@@ -62,6 +76,10 @@ public final class Snapshot implements Tables {
       state = session.fresh();
     }
     return state;
+  }
+
+  Rights rights() {
+    return session.rights(state());
   }
 
   long delta() {
@@ -128,10 +146,40 @@ public final class Snapshot implements Tables {
         && (reference.isLatest()
             ? state().table(name, delta()).isEmpty()
             : !state().tableIds().containsKey(name))) {
-      return new View(name, view.query(), view.columns(), seenBy(view));
+      require(reference, Securable.view(view.id()));
+      boolean barrier = !rights().isSuperuser() && !owner(view).equals(session.user());
+      return new View(name, view.query(), view.columns(), seenBy(view), barrier);
     }
     Span span = span(reference);
+    require(reference, Securable.table(span.table.id()));
     return new Stored(span.table.id(), span.table.name(), span.table.schemaAt(span.last));
+  }
+
+  /** A view reads with its owner's rights, so that it can show a part of what they may see. */
+  private void require(Reference reference, Securable thing) {
+    var view = reference.view() == null ? null : state().views().get(reference.view());
+    Rights rights = view == null ? rights() : state().rights(owner(view));
+    rights.require(reference.written() ? Right.WRITE : Right.SELECT, thing);
+    if (!reference.written()) {
+      reads.add(new Read(rights.user(), thing));
+    }
+  }
+
+  /**
+   * Refuses if, by what this gateway has heard so far, a right that was used has since been lost.
+   */
+  @SuppressWarnings("ReferenceEquality") // States share the one object until a right changes.
+  void requireRightsKept() {
+    CatalogState now = session.cluster().catalog().state();
+    if (!reads.isEmpty() && now.access() != checked && now.index() > state().index()) {
+      var _ = session.rights(now);
+      reads.forEach(read -> now.rights(read.user).require(Right.SELECT, read.thing));
+      checked = now.access();
+    }
+  }
+
+  private String owner(io.isochron.catalog.state.View view) {
+    return state().access().on(Securable.view(view.id())).owner();
   }
 
   private Map<String, Relation> seenBy(io.isochron.catalog.state.View view) {
@@ -149,7 +197,7 @@ public final class Snapshot implements Tables {
         .forEach(
             (name, width) -> {
               List<Column> columns = requireNonNull(state().views().get(name)).columns();
-              seen.put(name, new View(name, "", columns.stream().limit(width).toList(), Map.of()));
+              seen.put(name, new View(name, "", columns.stream().limit(width).toList()));
             });
     return seen;
   }

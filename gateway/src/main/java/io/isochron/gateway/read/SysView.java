@@ -15,6 +15,8 @@ import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.Rights;
+import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.Tag;
@@ -41,7 +43,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The views in the schema {@code sys}. They show the present, whatever delta a session reads. */
+/**
+ * The views in the schema {@code sys}. They show the present, whatever delta a session reads, and
+ * only what its user may see.
+ */
 @SuppressWarnings("ImmutableEnumChecker") // The lists of columns are immutable.
 enum SysView {
   DELTAS(
@@ -100,6 +105,14 @@ enum SysView {
       BIGINT,
       BIGINT,
       BIGINT),
+  USERS(
+      "user_name is_superuser may_create has_password created_at",
+      TEXT,
+      BOOLEAN,
+      BOOLEAN,
+      BOOLEAN,
+      TIMESTAMPTZ),
+  GRANTS("object_type object_name user_name privilege dropped_by", TEXT, TEXT, TEXT, TEXT, BIGINT),
   NODES("name role address state is_leader machine", TEXT, TEXT, TEXT, TEXT, BOOLEAN, TEXT);
 
   private static final int LABEL_COLUMN = 2;
@@ -131,32 +144,49 @@ enum SysView {
   /** May leave out rows that differ from the wanted values, which are given by column. */
   RowCursor rows(SessionState session, CatalogState state, Map<Integer, Vector> wanted) {
     Cluster cluster = session.cluster();
+    Rights rights = session.rights(state);
+    Stream<Table> tables = state.tables().values().stream().filter(rights::sees);
     return switch (this) {
       case DELTAS ->
           wanted.get(LABEL_COLUMN) instanceof BytesVector label
               ? labelled(
-                  cluster, session.settings(), new String(label.get(0), UTF_8), state.lastDelta())
-              : deltas(cluster, session.settings(), 0, state.lastDelta());
+                  cluster,
+                  session.settings(),
+                  rights,
+                  new String(label.get(0), UTF_8),
+                  state.lastDelta())
+              : deltas(cluster, session.settings(), rights, 0, state.lastDelta());
       case RECENT_DELTAS ->
           deltas(
               cluster,
               session.settings(),
+              rights,
               Math.max(0, state.lastDelta() - RECENT),
               state.lastDelta());
-      case WRITES -> cursor(state.writes().values().stream().map(write -> row(write, state)));
-      case TABLES ->
-          cursor(state.tables().values().stream().filter(SysView::isLiving).map(SysView::row));
-      case COLD_FILES -> cursor(state.tables().values().stream().flatMap(SysView::coldFiles));
+      case WRITES ->
+          cursor(
+              state.writes().values().stream()
+                  .filter(rights::sees)
+                  .map(write -> row(write, state)));
+      case TABLES -> cursor(tables.filter(SysView::isLiving).map(SysView::row));
+      case COLD_FILES -> cursor(tables.flatMap(SysView::coldFiles));
       case SHARDS ->
           cursor(
               cluster.progress().copies(state).stream()
-                  .filter(copy -> isLiving(copy.table()))
+                  .filter(copy -> isLiving(copy.table()) && rights.sees(copy.table()))
                   .map(SysView::row));
-      case TAGS -> cursor(state.tags().values().stream().map(tag -> row(tag, state)));
+      case TAGS ->
+          cursor(
+              state.tags().values().stream()
+                  .filter(rights::sees)
+                  .map(tag -> row(tag, state, rights)));
+      case USERS -> cursor(new AccessRows(state, rights).users());
+      case GRANTS -> cursor(new AccessRows(state, rights).grants());
       case TRAFFIC -> cursor(cluster.traffic().ofAllGateways(state).stream().map(SysView::row));
       case NODES -> {
         String leader = cluster.catalog().leader().orElse("");
-        yield cursor(cluster.progress().nodes(state).stream().map(node -> row(node, leader)));
+        yield cursor(
+            cluster.progress().nodes(state).stream().map(node -> row(node, leader, rights)));
       }
     };
   }
@@ -165,27 +195,34 @@ enum SysView {
     return RowCursor.of(Cells.rows(columns, rows.toList()));
   }
 
-  private RowCursor labelled(Cluster cluster, Settings settings, String label, long last) {
+  private RowCursor labelled(
+      Cluster cluster, Settings settings, Rights rights, String label, long last) {
     return cursor(
         cluster.catalog().labelled(label, cluster.deadline(settings)).stream()
             .filter(delta -> delta.delta() <= last)
-            .map(SysView::row));
+            .flatMap(delta -> rows(delta, rights)));
   }
 
   /** The deltas are kept for ever, so they come a page at a time. */
-  private RowCursor deltas(Cluster cluster, Settings settings, long after, long last) {
+  private RowCursor deltas(
+      Cluster cluster, Settings settings, Rights rights, long after, long last) {
     return new RowCursor() {
       private long given = after;
 
       @Override
       public @Nullable Rows next() {
-        if (given == last) {
-          return null;
+        while (given < last) {
+          int limit = (int) Math.min(Batch.ROWS, last - given);
+          List<DeltaRecord> page =
+              cluster.catalog().deltas(given, limit, cluster.deadline(settings));
+          given = page.getLast().delta();
+          List<List<@Nullable Object>> seen =
+              page.stream().flatMap(delta -> rows(delta, rights)).toList();
+          if (!seen.isEmpty()) {
+            return Cells.rows(columns, seen);
+          }
         }
-        int limit = (int) Math.min(Batch.ROWS, last - given);
-        List<DeltaRecord> page = cluster.catalog().deltas(given, limit, cluster.deadline(settings));
-        given = page.getLast().delta();
-        return Cells.rows(columns, page.stream().map(SysView::row).toList());
+        return null;
       }
     };
   }
@@ -194,16 +231,22 @@ enum SysView {
     return table.droppedAt() == 0;
   }
 
-  private static List<@Nullable Object> row(DeltaRecord delta) {
-    return Cells.row(
-        delta.delta(),
-        delta.committedAt(),
-        delta.label(),
-        delta.user(),
-        String.join(",", delta.tables()),
-        delta.rowCount(),
-        delta.fingerprint(),
-        delta.write());
+  /** Of a delta that also changed tables that the user does not see, only a part is shown. */
+  private static Stream<List<@Nullable Object>> rows(DeltaRecord delta, Rights rights) {
+    boolean whole = rights.sees(delta);
+    List<String> tables = whole ? delta.tables() : rights.seenTables(delta);
+    return !whole && tables.isEmpty()
+        ? Stream.empty()
+        : Stream.of(
+            Cells.row(
+                delta.delta(),
+                delta.committedAt(),
+                whole ? delta.label() : null,
+                delta.user(),
+                String.join(",", tables),
+                whole ? delta.rowCount() : null,
+                whole ? delta.fingerprint() : null,
+                delta.write()));
   }
 
   private static List<@Nullable Object> row(OpenWrite write, CatalogState state) {
@@ -217,9 +260,10 @@ enum SysView {
         write.streams().size());
   }
 
-  private static List<@Nullable Object> row(Tag tag, CatalogState state) {
-    return Cells.row(
-        tag.name(), tag.delta(), names(tag.tables(), state), tag.user(), tag.createdAt());
+  private static List<@Nullable Object> row(Tag tag, CatalogState state, Rights rights) {
+    List<Integer> seen =
+        tag.tables().stream().filter(id -> rights.sees(Securable.table(id))).toList();
+    return Cells.row(tag.name(), tag.delta(), names(seen, state), tag.user(), tag.createdAt());
   }
 
   private static String names(List<Integer> tables, CatalogState state) {
@@ -285,14 +329,15 @@ enum SysView {
         second.rowsReceived());
   }
 
-  private static List<@Nullable Object> row(Progress.NodeStatus status, String leader) {
+  private static List<@Nullable Object> row(
+      Progress.NodeStatus status, String leader, Rights rights) {
     Node node = status.node();
     return Cells.row(
         node.name(),
         node.role(),
-        node.address(),
+        rights.isSuperuser() ? node.address() : null,
         status.state(),
         node.name().equals(leader),
-        node.machine());
+        rights.isSuperuser() ? node.machine() : null);
   }
 }

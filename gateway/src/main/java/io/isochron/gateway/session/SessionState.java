@@ -3,6 +3,7 @@ package io.isochron.gateway.session;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.User;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class SessionState {
   private final Cluster cluster;
   private final Startup startup;
-  private final User login;
+  private final Identity identity;
   private final Client client;
   private final SessionSettings settings;
   private final Watchdog watchdog;
@@ -33,12 +34,13 @@ public final class SessionState {
   private @Nullable String doneAhead;
 
   public SessionState(Cluster cluster, Startup startup, User login, Client client) {
-    this.login = login;
+    identity = new Identity(login);
     this.cluster = cluster;
     this.startup = startup;
     this.client = client;
     settings =
         new SessionSettings(
+            Settings.initial(login.superuser()),
             startup.settings(),
             cluster::requireEngine,
             tag -> cluster.catalog().state().tag(tag).delta());
@@ -50,7 +52,16 @@ public final class SessionState {
   }
 
   public String user() {
-    return login.name();
+    return identity.name();
+  }
+
+  public Identity identity() {
+    return identity;
+  }
+
+  /** What the user may do in a state, which must be fresh if a revoke is to count at once. */
+  public Rights rights(CatalogState state) {
+    return identity.rights(state);
   }
 
   public String database() {
@@ -83,9 +94,11 @@ public final class SessionState {
     return running == null ? startStatement() : running;
   }
 
-  /** Waits for the catalog's latest state. */
+  /** Waits for the catalog's latest state. Refuses if the user is no longer in it. */
   public CatalogState fresh() {
-    return cancellation().await(cluster.fresh(settings()));
+    CatalogState state = cancellation().await(cluster.fresh(settings()));
+    var _ = rights(state);
+    return state;
   }
 
   /** The open transaction, which begins now if there is none. */

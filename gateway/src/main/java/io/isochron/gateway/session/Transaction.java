@@ -243,7 +243,7 @@ public final class Transaction {
   private void abandon(long id, Settings settings) {
     try {
       OpenWrite open = Futures.join(cluster.fresh(settings)).writes().get(id);
-      if (open != null && open.shared()) {
+      if (open != null && open.shared() && open.user().equals(user)) {
         cluster.writes().cancel(id, settings.maxWait());
       }
     } catch (IsochronException e) {

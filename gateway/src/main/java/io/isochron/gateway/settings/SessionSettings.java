@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 public final class SessionSettings {
   private final Consumer<String> checkEngine;
   private final ToLongFunction<String> taggedDelta;
-  private Settings atConnect = Settings.DEFAULTS;
-  private Settings afterRollback = atConnect;
-  private Settings afterCommit = atConnect;
-  private Settings current = atConnect;
+  private Settings atConnect;
+  private Settings afterRollback;
+  private Settings afterCommit;
+  private Settings current;
 
   /**
    * Begins with the settings that the client connected with, to which RESET returns.
@@ -22,11 +22,16 @@ public final class SessionSettings {
    * @param taggedDelta gives a tag's delta, or throws
    */
   public SessionSettings(
+      Settings initial,
       Map<String, String> startup,
       Consumer<String> checkEngine,
       ToLongFunction<String> taggedDelta) {
     this.taggedDelta = taggedDelta;
     this.checkEngine = checkEngine;
+    atConnect = initial;
+    afterRollback = initial;
+    afterCommit = initial;
+    current = initial;
     startup.forEach(
         (name, value) -> {
           Setting setting = Setting.named(name);

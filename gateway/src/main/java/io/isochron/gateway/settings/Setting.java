@@ -39,6 +39,8 @@ public enum Setting {
   SEARCH_PATH("search_path", "public", SettingValues.only(".*\\bpublic\\b.*", "public")),
   SYNCHRONOUS_COMMIT("synchronous_commit", "on", _ -> "on"),
   CLIENT_MIN_MESSAGES("client_min_messages", "notice", SettingValues::shortText),
+  PASSWORD_ENCRYPTION(
+      "password_encryption", "scram-sha-256", SettingValues.only("scram-sha-256", "scram-sha-256")),
   LOCK_TIMEOUT("lock_timeout", "0", SettingValues::span),
 
   SERVER_VERSION("server_version", "15.0"),

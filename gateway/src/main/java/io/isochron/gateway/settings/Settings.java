@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A value for every setting. Immutable. What statements ask for often is worked out ahead. */
 public final class Settings {
-  public static final Settings DEFAULTS = new Settings(new EnumMap<>(Setting.class));
 
   private final Map<Setting, String> changed;
   private final Map<String, String> reported = new TreeMap<>();
@@ -30,6 +29,11 @@ public final class Settings {
     statementTimeout = span(Setting.STATEMENT_TIMEOUT);
     idleTimeout = span(Setting.IDLE_IN_TRANSACTION);
     zone = SettingValues.parseZone(get(Setting.TIME_ZONE));
+  }
+
+  /** Those of a new connection. */
+  public static Settings initial(boolean superuser) {
+    return new Settings(new EnumMap<>(Map.of(Setting.IS_SUPERUSER, superuser ? "on" : "off")));
   }
 
   public Settings with(Setting setting, String value) {

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.User;
-import io.isochron.core.run.Futures;
 import io.isochron.pgwire.ScramVerifier;
 import java.security.MessageDigest;
 import java.time.Duration;
@@ -40,12 +39,6 @@ public final class Logins {
     CatalogState state = catalog.state();
     return Optional.ofNullable(state.access().users().get(user))
         .filter(_ -> MessageDigest.isEqual(verifier(state, user).storedKey(), met.storedKey()));
-  }
-
-  /** The user, if this is their password. Blocks, and takes milliseconds of a core. */
-  public Optional<User> check(String user, String password) {
-    ScramVerifier verifier = Futures.join(verifier(user));
-    return verifier.isMetBy(password) ? holder(user, verifier) : Optional.empty();
   }
 
   private ScramVerifier verifier(CatalogState state, String name) {

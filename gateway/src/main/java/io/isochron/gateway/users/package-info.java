@@ -1,4 +1,4 @@
-/** Who may log in, the statements that manage users and rights, and what each statement needs. */
+/** Who may log in, and for how long they may stay. */
 @NullMarked
 package io.isochron.gateway.users;
 

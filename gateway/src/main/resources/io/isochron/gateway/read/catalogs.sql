@@ -1,5 +1,5 @@
 -- PostgreSQL's catalogs, as far as its clients read them, over the relations of CatalogTable.
--- An oid is a bigint, and a name or a "char" is text. 10 is the oid of the one role.
+-- An oid is a bigint, and a name or a "char" is text. 10 is the oid of the administrator.
 
 create view pg_catalog.pg_namespace as
   select oid, name as nspname, 10::oid as nspowner, null::text[] as nspacl
@@ -7,7 +7,7 @@ create view pg_catalog.pg_namespace as
 
 create view pg_catalog.pg_class as
   select oid, name as relname, schema as relnamespace, 0::oid as reltype, 0::oid as reloftype,
-    10::oid as relowner, (case kind when 'r' then 2 when 'i' then 403 else 0 end)::oid as relam,
+    owner as relowner, (case kind when 'r' then 2 when 'i' then 403 else 0 end)::oid as relam,
     0::oid as reltablespace, 0 as relpages, -1::float8 as reltuples, 0::oid as reltoastrelid,
     kind = 'r' as relhasindex, false as relisshared, 'p' as relpersistence, kind as relkind,
     width::int2 as relnatts, 0::int2 as relchecks, false as relhasrules, false as relhastriggers,
@@ -66,9 +66,10 @@ create view pg_catalog.pg_database as
     'C' as datcollate, 'C' as datctype, null::text as daticulocale, null::text[] as datacl;
 
 create view pg_catalog.pg_roles as
-  select current_user as rolname, true as rolsuper, true as rolinherit, false as rolcreaterole,
+  select name as rolname, superuser as rolsuper, true as rolinherit, false as rolcreaterole,
     false as rolcreatedb, true as rolcanlogin, false as rolreplication, -1 as rolconnlimit,
-    null::timestamptz as rolvaliduntil, false as rolbypassrls, 10::oid as oid;
+    null::timestamptz as rolvaliduntil, false as rolbypassrls, oid
+  from pg_catalog.isochron_roles;
 
 create view pg_catalog.pg_settings as
   select name, setting from pg_catalog.isochron_settings
@@ -78,13 +79,13 @@ create view pg_catalog.pg_get_keywords as
   select word, 'R' as catcode from pg_catalog.isochron_keywords;
 
 create view pg_catalog.pg_tables as
-  select 'public' as schemaname, name as tablename, current_user as tableowner,
+  select 'public' as schemaname, name as tablename, pg_get_userbyid(owner) as tableowner,
     null::text as tablespace, true as hasindexes, false as hasrules, false as hastriggers,
     false as rowsecurity
   from pg_catalog.isochron_relations where kind = 'r';
 
 create view pg_catalog.pg_views as
-  select nspname as schemaname, relname as viewname, current_user as viewowner,
+  select nspname as schemaname, relname as viewname, pg_get_userbyid(relowner) as viewowner,
     pg_get_viewdef(c.oid) as definition
   from pg_class c join pg_namespace n on n.oid = relnamespace where relkind = 'v';
 
@@ -94,7 +95,8 @@ create view pg_catalog.pg_indexes as
   from pg_catalog.isochron_relations where kind = 'r';
 
 create view information_schema.schemata as
-  select current_database() as catalog_name, nspname as schema_name, current_user as schema_owner
+  select current_database() as catalog_name, nspname as schema_name, 
+    pg_get_userbyid(nspowner) as schema_owner
   from pg_namespace;
 
 create view information_schema.tables as

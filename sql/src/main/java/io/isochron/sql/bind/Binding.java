@@ -31,6 +31,7 @@ public final class Binding {
   private final List<@Nullable DataType> declared;
   private final List<@Nullable DataType> inferred;
   private int depth;
+  private @Nullable String view;
 
   public Binding(Tables tables, List<? extends @Nullable DataType> declared) {
     this.tables = tables;
@@ -70,6 +71,21 @@ public final class Binding {
     T bound = binder.get();
     depth--;
     return bound;
+  }
+
+  /** The view whose query is being bound, or null. */
+  @Nullable String view() {
+    return view;
+  }
+
+  <T> T inView(String name, Supplier<T> binder) {
+    String outer = view;
+    view = name;
+    try {
+      return binder.get();
+    } finally {
+      view = outer;
+    }
   }
 
   Expr parameter(int index) {

@@ -46,7 +46,7 @@ public final class Changes {
   private Changes(Statement.Change change, Binding binding) {
     this.change = change;
     this.binding = binding;
-    if (!(binding.resolve(Tables.Reference.current(change.table()))
+    if (!(binding.resolve(Tables.Reference.written(change.table()))
         instanceof Tables.Stored stored)) {
       throw SqlState.WRONG_OBJECT_TYPE.error("cannot change view \"" + change.table() + '"');
     }
@@ -56,6 +56,14 @@ public final class Changes {
     if (text.hasConflict() && change.verb() != Statement.Verb.INSERT) {
       throw text.conflict().syntaxError();
     }
+    if (text.hasReturning()) {
+      showsRows();
+    }
+  }
+
+  /** What the statement does depends on values in its table, so it names that as read too. */
+  private void showsRows() {
+    var _ = binding.resolve(Tables.Reference.current(change.table()));
   }
 
   public static Planned.Change plan(Statement.Change change, Binding binding) {
@@ -183,7 +191,10 @@ public final class Changes {
     if (text.hasConflict()) {
       OnConflict clause = new OnConflict(text.conflict(), table);
       conflict = clause.doesNothing() ? Planned.Conflict.SKIP : Planned.Conflict.UPDATE;
-      rows = conflict == Planned.Conflict.SKIP ? rows : clause.update(rows, alias, binding);
+      if (conflict == Planned.Conflict.UPDATE) {
+        showsRows();
+        rows = clause.update(rows, alias, binding);
+      }
     }
     return planned(columns, plan(rows, columns), null);
   }
@@ -233,6 +244,9 @@ public final class Changes {
             .stored(alias, TableRef.current(table.id(), table.name(), table.schema()));
     Scope scope = Scope.EMPTY.inner(from.ranges(), from.columns());
     List<Expr> conditions = new ExprBinder(queries, scope, "WHERE").conjuncts(where);
+    if (where != null) {
+      showsRows();
+    }
     return new Target(from.everything().withNode(Node.filter(from.node(), conditions)), scope);
   }
 
@@ -242,7 +256,15 @@ public final class Changes {
     Target target = target(queries, update.getAlias(), update.getCondition());
     ExprBinder binder = new ExprBinder(queries, target.scope(), "UPDATE");
     List<Column> columns = table.schema().columns();
-    List<Expr> values = assigned(update, target.rows().values(), table, binder);
+    List<Expr> before = target.rows().values();
+    List<Expr> values = assigned(update, before, table, binder);
+    if (IntStream.range(0, values.size())
+        .anyMatch(
+            i ->
+                !values.get(i).equals(before.get(i))
+                    && !ExprTrees.inputs(values.get(i)).isEmpty())) {
+      showsRows();
+    }
     return planned(columns, plan(target.rows().withValues(values), columns), null);
   }
 

@@ -107,7 +107,8 @@ final class TableBinder {
         ExprTrees.map(
             binder.bindAll(arguments),
             it -> Constants.fold(Exprs.assign(it, type, "argument of FOR SYSTEM_TIME")));
-    Tables.Reference reference = new Tables.Reference(name, period, operands);
+    Tables.Reference reference =
+        new Tables.Reference(name, period, operands, false, queries.binding.view());
     Tables.Relation relation = queries.binding.resolve(reference);
     From from =
         switch (relation) {

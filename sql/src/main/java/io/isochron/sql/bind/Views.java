@@ -5,6 +5,7 @@ import io.isochron.core.schema.Column;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.sql.Tables;
 import io.isochron.sql.bind.FromBinder.From;
+import io.isochron.sql.logical.Barrier;
 import io.isochron.sql.logical.Relation;
 import io.isochron.sql.statement.Source;
 import io.isochron.sql.syntax.Syntax;
@@ -19,7 +20,8 @@ final class Views {
   static Relation bind(Tables.View view, Binding binding) {
     QueryBinder queries =
         new QueryBinder(binding, new Syntax(new Source(view.query(), 0).tokens()), view.seen());
-    Relation query = queries.bindTyped(queries.syntax.root(), Scope.EMPTY);
+    Relation query =
+        binding.inView(view.name(), () -> queries.bindTyped(queries.syntax.root(), Scope.EMPTY));
     if (view.columns().isEmpty()) {
       return query;
     }
@@ -30,7 +32,9 @@ final class Views {
               .formatted(view.name()));
     }
     return new Relation(
-        query.node(), view.columns().stream().map(Column::name).toList(), query.values());
+        view.barrier() ? Barrier.over(query.node()) : query.node(),
+        view.columns().stream().map(Column::name).toList(),
+        query.values());
   }
 
   /**

@@ -31,6 +31,12 @@ final class Pushdown {
           push(filter.input(), concat(Conditions.factor(filter.conditions()), conditions));
       case Node.Join join when join.kind() == JoinKind.INNER -> inner(join, conditions);
       case Node.Join join -> outer(join, conditions);
+      case Node.Limit barrier when Barrier.is(barrier) -> {
+        List<Expr> above = new ArrayList<>(conditions);
+        List<Expr> below = conditions.stream().filter(Barrier::lets).toList();
+        above.removeIf(Barrier::lets);
+        yield Node.filter(Barrier.over(push(barrier.input(), below)), above);
+      }
       case Node.Sort sort -> new Node.Sort(push(sort.input(), conditions), sort.keys());
       case Node.Extend extend -> through(node, conditions, added(node, extend.input()));
       case Node.Group group when !group.keys().isEmpty() -> {

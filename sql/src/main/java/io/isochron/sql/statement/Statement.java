@@ -86,35 +86,54 @@ public sealed interface Statement {
 
   record Revert(long delta) implements Statement {}
 
-  /** CREATE USER. */
-  record CreateUser(String name, @Nullable String password, boolean superuser)
-      implements Statement {
+  /**
+   * What CREATE USER or ALTER USER says of a user.
+   *
+   * @param superuser null if it does not say
+   * @param password null for PASSWORD NULL, or unless {@code setsPassword}
+   */
+  record UserOptions(@Nullable Boolean superuser, boolean setsPassword, @Nullable String password) {
     @Override
     public String toString() {
-      return "CreateUser[" + name + "]";
+      return "UserOptions[superuser=" + superuser + "]";
     }
   }
 
-  /** ALTER USER ... PASSWORD. */
-  record SetPassword(String name, String password) implements Statement {
-    @Override
-    public String toString() {
-      return "SetPassword[" + name + "]";
-    }
-  }
+  record CreateUser(String name, UserOptions options) implements Statement {}
 
-  record DropUser(String name, boolean ifExists) implements Statement {}
+  record AlterUser(String name, UserOptions options) implements Statement {}
 
-  /** The rights on a table. INSERT, UPDATE, DELETE and TRUNCATE all mean WRITE. */
-  enum Right {
+  record DropUser(List<String> names, boolean ifExists) implements Statement {}
+
+  /** The words for rights. */
+  enum Privilege {
     SELECT,
     WRITE,
-    OWNER
+    INSERT,
+    UPDATE,
+    DELETE,
+    TRUNCATE,
+    OWNER,
+    CREATE,
+    USAGE,
+    ALL
+  }
+
+  /** What a grant is on. The schema is always {@code public}. */
+  sealed interface Granted {
+    record Named(List<TableName> names) implements Granted {}
+
+    record AllTables() implements Granted {}
+
+    record Schema() implements Granted {}
   }
 
   /** GRANT or REVOKE. */
-  record Grant(boolean revoke, List<Right> rights, List<TableName> tables, List<String> users)
+  record Grant(boolean revoke, List<Privilege> privileges, Granted on, List<String> users)
       implements Statement {}
+
+  /** ALTER TABLE or ALTER VIEW with OWNER TO. */
+  record SetOwner(TableName name, boolean ifExists, String owner) implements Statement {}
 
   /**
    * BEGIN or START TRANSACTION. SERIALIZABLE has been refused.

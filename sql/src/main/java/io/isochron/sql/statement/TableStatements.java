@@ -270,7 +270,11 @@ public final class TableStatements {
 
   private Statement alter() {
     boolean ifExists = tokens.accept("if", "exists");
-    Statement statement = new Statement.AlterTable(table(), ifExists, alteration());
+    TableName table = table();
+    Statement statement =
+        tokens.accept("owner", "to")
+            ? new Statement.SetOwner(table, ifExists, tokens.name())
+            : new Statement.AlterTable(table, ifExists, alteration());
     if (tokens.at(",")) {
       throw tokens.unsupported("more than one change in an ALTER TABLE");
     }

@@ -1,0 +1,128 @@
+package io.isochron.gateway.change;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Rights;
+import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.View;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.gateway.read.ReadRules;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.pgwire.Result;
+import io.isochron.sql.statement.Statement;
+import io.isochron.sql.statement.Statement.Granted;
+import io.isochron.sql.statement.Statement.Privilege;
+import io.isochron.sql.statement.TableName;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** GRANT, REVOKE and OWNER TO, which take no delta. They block. */
+public final class Granting {
+  /** What PostgreSQL keeps apart. One COPY can do them all here, so they are one right. */
+  private static final Set<Privilege> CHANGES =
+      Set.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE);
+
+  private Granting() {}
+
+  public static Result grant(SessionState session, Statement.Grant statement) {
+    String tag = statement.revoke() ? "REVOKE" : "GRANT";
+    Definitions.requireOwnWrite(session, tag);
+    List<Right> rights =
+        statement.privileges().stream().flatMap(it -> rights(it, statement)).distinct().toList();
+    CatalogState state = session.fresh();
+    List<Securable> things = things(statement, state, session.rights(state)).distinct().toList();
+    List<String> users = statement.users().stream().distinct().toList();
+    Definitions.submit(session, tag, new Command.Grant(statement.revoke(), rights, things, users));
+    return new Result.Completed(tag, warning(statement.privileges()));
+  }
+
+  public static Result setOwner(SessionState session, Statement.SetOwner statement) {
+    String tag = "ALTER TABLE";
+    Definitions.requireOwnWrite(session, tag);
+    CatalogState state = session.fresh();
+    Optional<Securable> thing = find(state, statement.name());
+    if (thing.isPresent() || !statement.ifExists()) {
+      Securable found = thing.orElseThrow(() -> ReadRules.undefined(statement.name().toString()));
+      Definitions.submit(session, tag, new Command.SetOwner(found, statement.owner()));
+    }
+    return new Result.Completed(tag);
+  }
+
+  private static Stream<Right> rights(Privilege privilege, Statement.Grant statement) {
+    boolean onSchema = statement.on() instanceof Granted.Schema;
+    boolean forSchema = privilege == Privilege.CREATE || privilege == Privilege.USAGE;
+    if (privilege != Privilege.ALL && onSchema != forSchema) {
+      throw SqlState.INVALID_GRANT.error(
+          "invalid privilege type %s for %s".formatted(privilege, onSchema ? "schema" : "table"));
+    }
+    if (privilege == Privilege.USAGE && statement.revoke()) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "every user has USAGE of the schema; revoke the rights on its tables");
+    }
+    return switch (privilege) {
+      case USAGE -> Stream.empty();
+      case CREATE -> Stream.of(Right.CREATE);
+      case SELECT -> Stream.of(Right.SELECT);
+      case WRITE, INSERT, UPDATE, DELETE, TRUNCATE -> Stream.of(Right.WRITE);
+      case OWNER -> Stream.of(Right.OWNER);
+      case ALL ->
+          statement.revoke()
+              ? Stream.of(Right.values())
+              : onSchema ? Stream.of(Right.CREATE) : Stream.of(Right.SELECT, Right.WRITE);
+    };
+  }
+
+  private static @Nullable IsochronException warning(List<Privilege> named) {
+    boolean partly =
+        (!Collections.disjoint(named, CHANGES) || named.contains(Privilege.TRUNCATE))
+            && !named.containsAll(CHANGES);
+    return partly
+        ? SqlState.WARNING.error(
+            "INSERT, UPDATE, DELETE and TRUNCATE are one right, WRITE; naming one means them all")
+        : null;
+  }
+
+  /** A revoke also reaches the dropped tables of a name, since their old deltas stay readable. */
+  private static Stream<Securable> things(
+      Statement.Grant statement, CatalogState state, Rights rights) {
+    return switch (statement.on()) {
+      case Granted.Schema _ -> Stream.of(Securable.SCHEMA);
+      case Granted.AllTables _ ->
+          Stream.concat(
+                  state.tables().values().stream()
+                      .filter(table -> statement.revoke() || table.droppedAt() == 0)
+                      .map(table -> Securable.table(table.id())),
+                  state.views().values().stream().map(view -> Securable.view(view.id())))
+              .filter(thing -> rights.has(Right.OWNER, thing));
+      case Granted.Named(List<TableName> names) ->
+          names.stream()
+              .flatMap(
+                  name ->
+                      Stream.concat(
+                          Stream.of(
+                              find(state, name)
+                                  .orElseThrow(() -> ReadRules.undefined(name.toString()))),
+                          tablesEverNamed(state, name)
+                              .filter(it -> statement.revoke() && rights.has(Right.OWNER, it))));
+    };
+  }
+
+  /** The view of this name, or else the last table that had it, even if that is dropped. */
+  private static Optional<Securable> find(CatalogState state, TableName name) {
+    View view = state.views().get(ReadRules.storedName(name));
+    return view != null
+        ? Optional.of(Securable.view(view.id()))
+        : tablesEverNamed(state, name).reduce((_, later) -> later);
+  }
+
+  private static Stream<Securable> tablesEverNamed(CatalogState state, TableName name) {
+    return ReadRules.everNamed(state, name).map(Table::id).map(Securable::table);
+  }
+}

@@ -1,0 +1,47 @@
+package io.isochron.sql.logical;
+
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.ExprTrees;
+
+/**
+ * Keeps a reader's conditions away from the rows that a view leaves out, since an error such as a
+ * failed cast would show their values. It is a limit with no count: nothing moves below a limit.
+ */
+public final class Barrier {
+  private Barrier() {}
+
+  /** A node with the same rows. One that leaves none out needs no barrier. */
+  public static Node over(Node node) {
+    return keepsEveryRow(node) ? node : new Node.Limit(node, null, null);
+  }
+
+  private static boolean keepsEveryRow(Node node) {
+    return node instanceof Node.Leaf
+        || node instanceof Node.Extend extend && keepsEveryRow(extend.input());
+  }
+
+  static boolean is(Node.Limit limit) {
+    return limit.offset() == null && limit.count() == null;
+  }
+
+  /** Whether a condition cannot fail, and so may pass: a lookup by key stays a lookup. */
+  static boolean lets(Expr condition) {
+    return ExprTrees.walk(condition)
+        .allMatch(
+            it ->
+                switch (it) {
+                  case Expr.Input _,
+                      Expr.Literal _,
+                      Expr.Parameter _,
+                      Expr.Compare _,
+                      Expr.In _,
+                      Expr.IsNull _,
+                      Expr.Not _,
+                      Expr.And _,
+                      Expr.Or _ ->
+                      true;
+                  case Expr.Cast cast -> ExprTrees.inputs(cast).isEmpty();
+                  default -> false;
+                });
+  }
+}
