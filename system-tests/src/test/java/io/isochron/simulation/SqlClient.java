@@ -102,4 +102,8 @@ final class SqlClient implements Client {
   public void terminate(IsochronException reason) {
     throw new AssertionError(reason);
   }
+
+  /** A simulated connection never closes. */
+  @Override
+  public void onClose(Runnable action) {}
 }
