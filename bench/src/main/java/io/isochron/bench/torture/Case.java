@@ -16,6 +16,7 @@ enum Case {
   DEPOSED_LEADER(0, run -> TimedFaults.play(run, TimedFaults::deposedLeader)),
   HISTORY_MOVES(0, HistoryMoves::play),
   MOVES(500_000, Moves::play),
+  BURSTS(750_000, run -> new Bursts(run).play()),
   REAL_ENGINES(0, RealEngines::play),
   STALLS(5_000_000, run -> new Stalls(run).measure()),
   REBUILD(10_000_000, Rebuild::measure);

@@ -62,7 +62,7 @@ public final class Torture extends ScratchCommand {
       names = "--rows",
       paramLabel = "N",
       description =
-          "The table's size. Default: 200,000 for half-applied, 5 million for stalls, and 10 million for drain and rebuild.")
+          "The table's size. Default: 200,000 for half-applied, 750,000 for bursts, 5 million for stalls, and 10 million for drain and rebuild.")
   @Nullable Long rows;
 
   @Option(

@@ -14,6 +14,11 @@ class TimedFaultsTest extends TortureRuns {
   }
 
   @Test
+  void largeWritesInARowSurviveTheDeathOfEveryNode() {
+    assertPasses("--case=bursts", SMALL_TABLE, "--faults=restart_all", "--seconds=0");
+  }
+
+  @Test
   void theCommitEntryAloneDecidesADeadGatewaysWrite() {
     assertPasses("--case=gateway-at-commit");
   }

@@ -11,6 +11,7 @@ import io.isochron.bench.torture.history.Row;
 import io.isochron.cli.client.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +25,9 @@ import org.postgresql.copy.CopyIn;
 public final class Attempt {
   /** The errors after which a connection is in a known state, and worth keeping. */
   private static final Set<String> REFUSALS = Set.of("55P03", "40001", "23505");
+
+  private static final Set<Step.Way> ONE_BY_ONE =
+      Set.of(Step.Way.DELETE, Step.Way.UPDATE, Step.Way.UPDATE_BY_KEY, Step.Way.ALTER);
 
   /** What the transaction does between BEGIN and its end. */
   public interface Body {
@@ -150,15 +154,19 @@ public final class Attempt {
   /** Sends a step on the write's own connection. */
   public void send(Step step) throws SQLException {
     long began = trial.history.now();
-    changes.addAll(step.changes());
     if (step.way() == Step.Way.UPSERT) {
+      changes.addAll(step.changes());
       String rows = step.changes().stream().map(Attempt::sql).collect(Collectors.joining(", "));
       Sql.run(connection, "UPSERT INTO " + step.table() + " (k, v, note) VALUES " + rows);
-    } else if (Set.of(Step.Way.DELETE, Step.Way.UPDATE, Step.Way.ALTER).contains(step.way())) {
+    } else if (ONE_BY_ONE.contains(step.way())) {
       for (Change change : step.changes()) {
-        Sql.run(connection, sql(change));
+        changes.add(change);
+        try (Statement statement = connection.createStatement()) {
+          changes.add(new Change.Count(step.table(), statement.executeUpdate(sql(change))));
+        }
       }
     } else {
+      changes.addAll(step.changes());
       CopyIn stream = beginCopy(connection, step);
       write(stream, step.changes());
       stream.endCopy();
@@ -211,7 +219,7 @@ public final class Attempt {
       case Change.Put put -> put.key() + "," + put.value() + "," + Row.note(put.value()) + ",0\n";
       case Change.Patch patch -> patch.key() + "," + patch.value() + "\n";
       case Change.Delete delete -> delete.key() + ",,,1\n";
-      case Change.Increase _, Change.Alter _ ->
+      case Change.Increase _, Change.Alter _, Change.Count _ ->
           throw new IllegalArgumentException("COPY cannot carry " + change);
     };
   }
@@ -222,11 +230,14 @@ public final class Attempt {
           "(%d, %d, '%s')".formatted(put.key(), put.value(), Row.note(put.value()));
       case Change.Delete delete ->
           "DELETE FROM %s WHERE k = %d".formatted(delete.table(), delete.key());
+      case Change.Increase up when up.from() == up.to() ->
+          "UPDATE %s SET v = v + 1 WHERE k = %d".formatted(up.table(), up.from());
       case Change.Increase up ->
           "UPDATE %s SET v = v + 1 WHERE k BETWEEN %d AND %d"
               .formatted(up.table(), up.from(), up.to());
       case Change.Alter alter -> "ALTER TABLE " + alter.table() + " " + alter.clause();
-      case Change.Patch _ -> throw new IllegalArgumentException("only COPY carries " + change);
+      case Change.Patch _, Change.Count _ ->
+          throw new IllegalArgumentException("no statement carries " + change);
     };
   }
 }

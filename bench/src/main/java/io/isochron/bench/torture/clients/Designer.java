@@ -2,6 +2,8 @@ package io.isochron.bench.torture.clients;
 
 import io.isochron.bench.torture.history.Change;
 import io.isochron.bench.torture.history.Event.Outcome;
+import io.isochron.bench.torture.history.Row;
+import io.isochron.cli.client.Sql;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -26,9 +28,11 @@ final class Designer extends Client {
     if (plan.isEmpty() && planned++ < MOST_COLUMNS) {
       String table = trial.alteredTable();
       String name = "spare_" + trial.newValue();
-      plan.add(new Change.Alter(table, "ADD COLUMN " + name + " TEXT", 1));
-      plan.add(new Change.Alter(table, "RENAME COLUMN " + name + " TO old_" + name, 0));
-      plan.add(new Change.Alter(table, "DROP COLUMN old_" + name, -1));
+      String value = planned % 3 == 0 ? Row.NULL : name;
+      String type = value.equals(Row.NULL) ? " TEXT" : " TEXT DEFAULT " + Sql.literal(value);
+      plan.add(new Change.Alter(table, "ADD COLUMN " + name + type, 1, value));
+      plan.add(new Change.Alter(table, "RENAME COLUMN " + name + " TO old_" + name, 0, value));
+      plan.add(new Change.Alter(table, "DROP COLUMN old_" + name, -1, value));
     }
     if (plan.isEmpty()) {
       return;

@@ -25,6 +25,10 @@ final class Reader extends Client {
     boolean looker = number < LOOKERS;
     long asked = looker || random.nextBoolean() ? NONE : olderDelta();
     Query query = looker ? new Query.Point(Trial.key(random)) : query();
+    if (!looker && random.nextInt(10) == 0) {
+      readChanges(connection, table);
+      return;
+    }
     long began = trial.history.now();
     try {
       if (looker) {
@@ -34,6 +38,19 @@ final class Reader extends Client {
       }
     } catch (SQLException e) {
       trial.failed(table, asked, query instanceof Query.Versions, began, e);
+      backOff();
+    }
+  }
+
+  private void readChanges(Connection connection, String table) {
+    long one = olderDelta();
+    long other = olderDelta();
+    long after = Math.min(one, other);
+    long began = trial.history.now();
+    try {
+      Reading.on(trial, connection, engine()).changes(table, after, Math.max(one, other));
+    } catch (SQLException e) {
+      trial.failed(table, after, began, e);
       backOff();
     }
   }

@@ -54,6 +54,11 @@ public record Reading(Trial trial, Connection connection, String engine) {
         table, query, delta, " FOR SYSTEM_TIME AS OF TIMESTAMPTZ " + Sql.literal(time.getFirst()));
   }
 
+  /** Reads the net changes after one delta and up to another. */
+  void changes(String table, long after, long last) throws SQLException {
+    answer(table, new Query.Changes(after), last, "");
+  }
+
   /** Runs CHECK TABLE, and returns how many engines gave a checksum. */
   int check(String table, long asked) throws SQLException {
     long began = trial.history.now();
@@ -85,20 +90,20 @@ public record Reading(Trial trial, Connection connection, String engine) {
     long delta = NONE;
     long began = trial.history.now();
     Event.Span span;
-    try (PreparedStatement statement = prepare(table + asOf, query);
+    try (PreparedStatement statement = prepare(table + asOf, query, asked);
         ResultSet rows = statement.executeQuery()) {
       span = trial.history.since(began);
       while (rows.next()) {
         delta = rows.getLong(1);
-        lines.add(line(rows));
+        lines.add(line(rows, 2));
       }
     }
-    if (!asOf.isEmpty()) {
+    if (!asOf.isEmpty() || query instanceof Query.Changes) {
       delta = asked;
     } else if (lines.isEmpty()) {
       delta = number(connection, "SELECT last_read_delta()");
     }
-    if (query instanceof Query.Scan) {
+    if (query instanceof Query.Scan || query instanceof Query.Changes) {
       Checksum checksum = Checksum.EMPTY;
       for (String line : lines) {
         checksum = checksum.plus(line);
@@ -111,7 +116,7 @@ public record Reading(Trial trial, Connection connection, String engine) {
     return read;
   }
 
-  private PreparedStatement prepare(String from, Query query) throws SQLException {
+  private PreparedStatement prepare(String from, Query query, long asked) throws SQLException {
     String rows = "k, v, note FROM " + from;
     return switch (query) {
       case Query.Point point -> select(rows + " WHERE k = ?", point.key());
@@ -125,6 +130,10 @@ public record Reading(Trial trial, Connection connection, String engine) {
                   + from
                   + " FOR SYSTEM_TIME ALL WHERE k = ? ORDER BY sys_from",
               of.key());
+      case Query.Changes changes ->
+          select(
+              "k, v, note, sys_op FROM changes(%s, %d, %d)"
+                  .formatted(Sql.literal(from), changes.after(), asked));
       case Query.Check _ -> throw new IllegalArgumentException("CHECK TABLE is no SELECT");
     };
   }
@@ -137,9 +146,9 @@ public record Reading(Trial trial, Connection connection, String engine) {
     return statement;
   }
 
-  private static String line(ResultSet row) throws SQLException {
+  static String line(ResultSet row, int first) throws SQLException {
     StringJoiner line = new StringJoiner("\t");
-    for (int column = 2; column <= row.getMetaData().getColumnCount(); column++) {
+    for (int column = first; column <= row.getMetaData().getColumnCount(); column++) {
       line.add(Objects.requireNonNullElse(row.getString(column), Row.NULL));
     }
     return line.toString();

@@ -18,6 +18,8 @@ public record Step(Way way, List<Change> changes) {
     JOINED_COPIES,
     DELETE,
     UPDATE,
+    /** Scans nothing, so on its own it takes its table only as it commits. */
+    UPDATE_BY_KEY,
     ALTER
   }
 
@@ -41,6 +43,7 @@ public record Step(Way way, List<Change> changes) {
             case COPY_OF_VALUES -> new Change.Patch(table, key, trial.newValue());
             case DELETE -> new Change.Delete(table, key);
             case UPDATE -> new Change.Increase(table, key, key + random.nextInt(30));
+            case UPDATE_BY_KEY -> new Change.Increase(table, key, key);
             case ALTER -> throw new IllegalArgumentException("ALTER has no keys");
           });
     }

@@ -41,12 +41,13 @@ public final class Traffic implements AutoCloseable {
     least.put("reads of the latest delta", 1000);
     least.put("reads of a named delta", 50);
     Trial.ENGINES.forEach(engine -> least.put("reads on " + engine, 20));
-    Stream.of("point", "range", "totals", "scan", "check", "versions")
+    Stream.of("point", "range", "totals", "scan", "check", "versions", "changes")
         .forEach(kind -> least.put(kind + " reads", 5));
     Stream.of(
             "archivals",
             "truncations",
             "changes of columns",
+            "counts of changed rows",
             "errors 72000",
             "writes unknown",
             "writes duplicate",

@@ -40,19 +40,30 @@ final class Writer extends Client {
         tables.stream()
             .flatMap(table -> steps(table).stream())
             .sorted(Comparator.comparing(step -> step.way() == Way.JOINED_COPIES))
+            .flatMap(this::withDeletes)
             .toList();
     Attempt.Body body = attempt -> send(attempt, steps);
-    switch (random.nextInt(10)) {
-      case 0, 1 -> {
-        Step alone = step(random.nextBoolean() ? Way.UPSERT : Way.COPY, tables.getFirst(), 20);
-        retry(attempt -> attempt.runAlone(alone));
-      }
+    switch (random.nextInt(13)) {
+      case 0, 1 -> alone(step(random.nextBoolean() ? Way.UPSERT : Way.COPY, tables.getFirst(), 20));
+      case 5, 6 -> alone(Step.random(trial, random, Way.UPDATE_BY_KEY, tables.getFirst(), 1));
+      case 7 -> alone(Step.random(trial, random, Way.DELETE, tables.getFirst(), 1));
       case 2, 3 -> readThenWrite(tables, body);
       case 4 ->
           newAttempt(trial.newLabel())
               .run(body, random.nextBoolean() ? Ending.ROLLBACK : Ending.HANG_UP);
       default -> retry(attempt -> attempt.run(body, commit()));
     }
+  }
+
+  private void alone(Step step) throws SQLException {
+    retry(attempt -> attempt.runAlone(step));
+  }
+
+  /** A DELETE after joined streams has to read the stage for its count. */
+  private Stream<Step> withDeletes(Step step) {
+    return step.way() == Way.JOINED_COPIES && random.nextBoolean()
+        ? Stream.of(step, step(Way.DELETE, step.table(), 3))
+        : Stream.of(step);
   }
 
   /** What to do to one table. It always changes the table. */

@@ -15,11 +15,15 @@ public sealed interface Change {
   /** Adds one to the value of each row with a key in this closed range. */
   record Increase(String table, long from, long to) implements Change {}
 
+  /** The statement of the change before this one said that it had changed so many rows. */
+  record Count(String table, long rows) implements Change {}
+
   /**
-   * Adds, renames or drops a spare column, which is NULL in every row.
+   * Adds a spare column, or renames or drops the newest. Every row has its default in it.
    *
    * @param clause of the ALTER TABLE
    * @param added how many more columns the table then has: 1, 0 or -1
+   * @param value the column's default, as COPY writes it
    */
-  record Alter(String table, String clause, int added) implements Change {}
+  record Alter(String table, String clause, int added, String value) implements Change {}
 }

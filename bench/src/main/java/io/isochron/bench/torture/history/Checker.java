@@ -116,7 +116,14 @@ public final class Checker {
                 "%s read at delta %d, and committed over the change to %s at delta %d"
                     .formatted(write.brief(), write.snapshot(), name, changed));
           }
-          table(name).apply(commit.delta(), changes);
+          List<String> wrong = table(name).apply(commit.delta(), changes);
+          // Of several tries in doubt, any may be the one whose counts held.
+          if (commit.tries().size() == 1) {
+            changes.stream()
+                .filter(Change.Count.class::isInstance)
+                .forEach(_ -> verdict.count("counts of changed rows"));
+            wrong.forEach(it -> verdict.violate(Rule.COUNTS_ARE_EXACT, write.brief() + ": " + it));
+          }
         });
   }
 
@@ -160,6 +167,7 @@ public final class Checker {
     verdict.count(read.query().getClass().getSimpleName().toLowerCase(Locale.ROOT) + " reads");
     verdict.count("reads on " + read.engine());
     verdict.count(read.asked() == NONE ? "reads of the latest delta" : "reads of a named delta");
+    long oldest = read.query() instanceof Query.Changes changes ? changes.after() : read.delta();
     long newest = seen.before(read.span().began());
     if (read.asked() == NONE && read.delta() < newest) {
       verdict.violate(
@@ -171,7 +179,7 @@ public final class Checker {
           "sys.deltas ends at %d, before %s".formatted(lastDelta, read));
     } else if (read.asked() != NONE && read.delta() != read.asked()) {
       verdict.violate(Rule.READ_IS_EXACT, read + " was answered at another delta");
-    } else if (read.delta() < floor(read.table()).acknowledged().before(read.span().began())) {
+    } else if (oldest < floor(read.table()).acknowledged().before(read.span().began())) {
       verdict.violate(Rule.RETENTION_IS_EXACT, "truncated history answered " + read);
     } else {
       List<String> expected = expected(read);

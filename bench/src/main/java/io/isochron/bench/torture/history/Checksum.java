@@ -19,7 +19,7 @@ public record Checksum(long rows, BigInteger sum) {
     return new Checksum(rows + other.rows, sum.add(other.sum).mod(MODULUS));
   }
 
-  Checksum minus(String line) {
+  public Checksum minus(String line) {
     return new Checksum(rows - 1, sum.subtract(hash(line)).mod(MODULUS));
   }
 

@@ -17,6 +17,9 @@ public sealed interface Query {
   /** The same line, as CHECK TABLE gives it for one engine. */
   record Check() implements Query {}
 
+  /** One line: the {@link Checksum} of the net changes after a delta, each with its sys_op. */
+  record Changes(long after) implements Query {}
+
   /** Each version of one key, oldest first, followed by its sys_from and sys_to. */
   record Versions(long key) implements Query {}
 }

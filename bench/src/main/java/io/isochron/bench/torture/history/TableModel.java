@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,16 +27,24 @@ final class TableModel {
   private final NavigableMap<Long, Summary> summaries =
       new TreeMap<>(Map.of(0L, new Summary(Checksum.EMPTY, 0)));
 
-  /** How many spare columns the table has, from each delta on. */
-  private final NavigableMap<Long, Integer> spares = new TreeMap<>(Map.of(0L, 0));
+  /** What the spare columns hold, from each delta on. */
+  private final NavigableMap<Long, List<String>> spares = new TreeMap<>(Map.of(0L, List.of()));
 
   /** Checksums that count the spare columns, by the last change that they include. */
   private final Map<Long, Checksum> wideChecksums = new HashMap<>();
 
-  /** Applies one write's changes. Deltas must come in order. */
-  void apply(long delta, List<Change> changes) {
+  /** Applies one write's changes, and returns each count that they had wrong. In order of delta. */
+  List<String> apply(long delta, List<Change> changes) {
     Summary summary = summary(delta);
+    List<String> wrong = new ArrayList<>();
+    boolean changed = false;
+    long met = 0;
     for (Change change : changes) {
+      if (change instanceof Change.Count count && count.rows() != met) {
+        wrong.add(count + " should be " + met);
+      }
+      met = rowsMet(change, delta);
+      changed |= met > 0 || !(change instanceof Change.Increase || change instanceof Change.Count);
       switch (change) {
         case Change.Put put ->
             summary = set(summary, delta, put.key(), new Row(put.value(), put.value()));
@@ -45,7 +54,8 @@ final class TableModel {
           long origin = old == null ? Row.NO_NOTE : old.origin();
           summary = set(summary, delta, patch.key(), new Row(patch.value(), origin));
         }
-        case Change.Alter alter -> spares.put(delta, spares(delta) + alter.added());
+        case Change.Count _ -> {}
+        case Change.Alter alter -> alter(delta, alter);
         case Change.Increase increase -> {
           for (long key = increase.from(); key <= increase.to(); key++) {
             Row old = row(key, delta);
@@ -56,7 +66,29 @@ final class TableModel {
         }
       }
     }
-    summaries.put(delta, summary);
+    if (changed) {
+      summaries.put(delta, summary);
+    }
+    return wrong;
+  }
+
+  /** How many rows an UPDATE or a DELETE finds. */
+  private long rowsMet(Change change, long delta) {
+    return switch (change) {
+      case Change.Delete delete -> row(delete.key(), delta) == null ? 0 : 1;
+      case Change.Increase up -> lines(up.from(), up.to(), delta).size();
+      default -> 0;
+    };
+  }
+
+  private void alter(long delta, Change.Alter alter) {
+    List<String> values = new ArrayList<>(spares(delta));
+    if (alter.added() > 0) {
+      values.add(alter.value());
+    } else if (alter.added() < 0) {
+      values.removeLast();
+    }
+    spares.put(delta, values);
   }
 
   private Summary set(Summary summary, long delta, long key, @Nullable Row row) {
@@ -104,17 +136,33 @@ final class TableModel {
       case Query.Totals _ -> List.of(summary.checksum().rows() + "\t" + summary.total());
       case Query.Scan _ -> List.of(summary.checksum().line());
       case Query.Check _ -> List.of(checksumOfEveryColumn(delta).line());
+      case Query.Changes changes -> List.of(changes(changes.after(), delta).line());
       case Query.Versions of -> versions(of.key(), delta).stream().map(Shown::line).toList();
     };
   }
 
-  private int spares(long delta) {
+  private Checksum changes(long after, long delta) {
+    Checksum checksum = Checksum.EMPTY;
+    for (long key : keys.keySet()) {
+      Row row = row(key, delta);
+      if (!Objects.equals(row, row(key, after))) {
+        checksum =
+            checksum.plus(
+                row == null
+                    ? String.join("\t", Long.toString(key), Row.NULL, Row.NULL, "1")
+                    : row.line(key) + "\t0");
+      }
+    }
+    return checksum;
+  }
+
+  private List<String> spares(long delta) {
     return requireNonNull(spares.floorEntry(delta)).getValue();
   }
 
   private Checksum checksumOfEveryColumn(long delta) {
-    String nulls = ("\t" + Row.NULL).repeat(spares(delta));
-    if (nulls.isEmpty()) {
+    List<String> values = spares(delta);
+    if (values.isEmpty()) {
       return summary(delta).checksum();
     }
     return wideChecksums.computeIfAbsent(
@@ -122,7 +170,7 @@ final class TableModel {
         _ -> {
           Checksum checksum = Checksum.EMPTY;
           for (String line : lines(Long.MIN_VALUE, Long.MAX_VALUE, delta)) {
-            checksum = checksum.plus(line + nulls);
+            checksum = checksum.plus(line + "\t" + String.join("\t", values));
           }
           return checksum;
         });

@@ -92,15 +92,33 @@ class CheckerTest {
 
   @Test
   void aChecksumHasTheColumnsOfItsDelta() {
-    commit("c", 3, 50, new Change.Alter(T, "ADD COLUMN spare TEXT", 1));
-    commit("d", 4, 70, new Change.Alter(T, "DROP COLUMN spare", -1));
+    commit("c", 3, 50, new Change.Alter(T, "ADD COLUMN spare TEXT DEFAULT 'x'", 1, "x"));
+    commit("d", 4, 70, new Change.Alter(T, "DROP COLUMN spare", -1, "x"));
     String narrow = Checksum.EMPTY.plus(NEW).line();
     read(new Query.Check(), 2, 90, 2, narrow);
-    read(new Query.Check(), 3, 90, 3, Checksum.EMPTY.plus(NEW + "\t\\N").line());
+    read(new Query.Check(), 3, 90, 3, Checksum.EMPTY.plus(NEW + "\tx").line());
     read(new Query.Check(), 4, 90, 4, narrow);
     assertBreaks();
     read(new Query.Check(), 3, 90, 3, narrow);
     assertBreaks(Rule.READ_IS_EXACT);
+  }
+
+  @Test
+  void findsAChangeThatIsMissingFromChanges() {
+    Checksum upsert = Checksum.EMPTY.plus(NEW + "\t0");
+    read(new Query.Changes(1), 2, 50, 2, upsert.plus("2\t\\N\t\\N\t1").line());
+    assertBreaks();
+    read(new Query.Changes(1), 2, 50, 2, upsert.line());
+    assertBreaks(Rule.READ_IS_EXACT);
+  }
+
+  @Test
+  void findsAWrongCountOfChangedRows() {
+    commit(
+        "c", 3, 50, new Change.Put(T, 2, 5), new Change.Increase(T, 0, 9), new Change.Count(T, 2));
+    assertBreaks();
+    commit("d", 4, 70, new Change.Delete(T, 2), new Change.Delete(T, 2), new Change.Count(T, 1));
+    assertBreaks(Rule.COUNTS_ARE_EXACT);
   }
 
   @Test
