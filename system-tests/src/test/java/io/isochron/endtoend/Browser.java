@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Dimension;
+import org.openqa.selenium.JavascriptException;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.firefox.FirefoxDriver;
@@ -132,12 +133,23 @@ final class Browser implements AutoCloseable {
 
   void await(String what, BooleanSupplier condition) throws InterruptedException {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
-    while (!condition.getAsBoolean()) {
+    while (!holds(condition)) {
       if (System.nanoTime() - deadline > 0) {
         throw new AssertionError(
             "waited in vain for " + what + "; the page says:\n" + text("body"));
       }
       Thread.sleep(50);
+    }
+  }
+
+  private static boolean holds(BooleanSupplier condition) {
+    try {
+      return condition.getAsBoolean();
+    } catch (JavascriptException e) {
+      if (!e.getMessage().contains("Document was unloaded")) {
+        throw e;
+      }
+      return false;
     }
   }
 

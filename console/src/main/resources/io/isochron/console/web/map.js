@@ -118,8 +118,8 @@ function note(matching) {
 }
 
 function heading(engine) {
-  const {state, brief} = summary([...model.keys()].flatMap(table => copiesOf(table, engine)));
-  return el('th', state, el('b', '', engine), el('span', 'word', brief || 'all current'));
+  const {state, brief, applied} = summary([...model.keys()].flatMap(table => copiesOf(table, engine)));
+  return el('th', state, el('b', '', engine), el('span', 'word', brief || `all at delta ${whole(applied)}`));
 }
 
 /** Rows are kept and only recoloured, since 60 tables are 15,000 marks. */

@@ -7,7 +7,7 @@ import {clock, count, list, span, whole} from './words.js';
 const NOTABLE_LAG_MS = 2000;
 
 const text = value => titled(el('td', 'name', value ?? ''), value ?? '');
-const number = value => el('td', 'number', whole(value));
+const number = value => el('td', 'number', value == null ? '' : whole(value));
 
 function table(rows, ifNone, columns) {
   if (rows.length === 0) return el('p', 'empty', ifNone);
@@ -42,7 +42,7 @@ function nodeChip(node) {
   const remark = node.state === 'up' ? node.is_leader && 'leader' : node.state.replace('_', ' ');
   return titled(
     el('li', node.state, el('i'), node.name, remark ? el('span', 'word', remark) : null),
-    `${node.address}, on ${node.machine}`);
+    node.address ? `${node.address}, on ${node.machine}` : '');
 }
 
 export function updatePanels(overview, copies) {

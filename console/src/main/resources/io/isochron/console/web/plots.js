@@ -5,6 +5,7 @@ import {millis, short, span, whole} from './words.js';
 
 const LEAST_MS = 60_000;
 const MOST_MS = 300_000;
+const STEADY_SECONDS = 5;
 
 /** Points further apart than this are not joined. */
 const GAP_MS = 6000;
@@ -13,13 +14,13 @@ const GAP_MS = 6000;
 let copyCounts = [];
 
 /** A path for each run of points, in a box 1000 wide and 100 high. */
-function paths({className, points}, x, top) {
+function paths({className, points}, x, share) {
   const runs = [];
   points.forEach(([time, value], i) => {
     if (value == null) return;
     const [timeBefore, valueBefore] = points[i - 1] ?? [];
     if (valueBefore == null || time - timeBefore > GAP_MS) runs.push([]);
-    runs.at(-1).push([x(time), (98 - (94 * value) / top).toFixed(1)]);
+    runs.at(-1).push([x(time), (98 - 94 * share(value)).toFixed(1)]);
   });
   return runs.flatMap(run => [
     svg('path', {class: `${className} area`, d: `M${run[0][0]},100L${run.join('L')}V100Z`}),
@@ -32,14 +33,25 @@ const frame = (label, marks) => svg('svg',
 const axis = (...texts) => el('div', 'axis', ...texts.map(text => el('span', '', text)));
 const scale = (now, width) => time => (1000 * (1 - (now - time) / width)).toFixed(1);
 
-function plot(time, title, format, unit, ...series) {
-  const peak = Math.max(0, ...series.flatMap(it => it.points.map(([, value]) => value ?? 0)));
-  const last = series[0].points.at(-1)?.[1];
+/** Of a rate, the mean of its last few seconds, which is steady enough to read. */
+const lately = points => points.slice(-STEADY_SECONDS).reduce((sum, [, value], _, all) => sum + value / all.length, 0);
+const latest = points => points.at(-1)?.[1];
+
+const linear = value => value;
+
+/** Keeps one slow second from flattening all the others. */
+const logarithmic = micros => Math.log1p(micros / 100);
+
+function plot(time, {title, format, unit, figure, curve = linear}, ...series) {
+  const peakOf = ({points}) => Math.max(0, ...points.map(([, value]) => value ?? 0));
+  const peak = Math.max(...series.map(peakOf));
+  const last = figure(series[0].points);
+  const share = value => curve(value) / curve(peak);
   const keys = series.length > 1 ? legend(series.map(it => [it.className, it.name])) : [];
   return el('div', 'card',
     el('div', 'heading', el('h2', '', title), el('ul', 'legend', ...keys)),
     el('p', 'figure', last == null ? '–' : format(last), ' ', el('span', 'quiet', unit)),
-    frame(title, series.flatMap(it => paths(it, scale(time.now, time.width), peak || 1))),
+    frame(title, series.filter(peakOf).flatMap(it => paths(it, scale(time.now, time.width), share))),
     axis(`${span(time.width)} ago`, peak ? `peak ${format(peak)}` : '', 'now'));
 }
 
@@ -50,17 +62,20 @@ export function updatePlots(overview, copies) {
   if (seconds.at(-1)?.gateways < seconds.at(-2)?.gateways) seconds.pop();
   const time = {now, width: Math.max(LEAST_MS, now - (seconds[0]?.ended_at ?? now))};
   copyCounts = [...copyCounts.filter(it => now - it.ended_at <= MOST_MS), {...copies, ended_at: now}];
+  const unwell = copies.lagging + copies.rebuilding + copies.fenced + copies.down;
   const series = (rows, className, name, value) =>
     ({className, name, points: rows.map(row => [row.ended_at, value(row)])});
 
   show(byId('plots'),
-    plot(time, 'Point-read latency', millis, 'p99',
+    plot(time, {title: 'Point-read latency', format: millis, unit: 'p99', figure: latest, curve: logarithmic},
       series(seconds, 'second', 'p99', it => it.p99), series(seconds, 'first', 'p50', it => it.p50)),
-    plot(time, 'Point reads', short, 'a second', series(seconds, 'first', '', it => it.reads)),
-    plot(time, 'Load', short, 'rows a second', series(seconds, 'first', '', it => it.received)),
-    plot(time, 'Copies', whole, `behind, of ${whole(copies.all)}`,
+    plot(time, {title: 'Point reads', format: short, unit: 'a second', figure: lately},
+      series(seconds, 'first', '', it => it.reads)),
+    plot(time, {title: 'Load', format: short, unit: 'rows a second', figure: lately},
+      series(seconds, 'first', '', it => it.received)),
+    plot(time, {title: 'Copies', format: whole, unit: `not current, of ${whole(copies.all)}`, figure: () => unwell},
       series(copyCounts, 'lagging', 'behind', it => it.lagging + it.rebuilding + it.fenced),
-      series(copyCounts, 'down', 'down', it => it.down)));
+      series(copyCounts, 'down', 'down', it => it.down || null)));
   drawTimeline(overview.deltas, now);
 }
 
