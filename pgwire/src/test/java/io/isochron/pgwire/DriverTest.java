@@ -140,6 +140,17 @@ class DriverTest extends ServerTest {
   }
 
   @Test
+  void aCancelWithoutTheSecretKeyDoesNothing() throws Exception {
+    try (Connection connection = connect("");
+        RawClient stranger = new RawClient(server)) {
+      int processId = connection.unwrap(PGConnection.class).getBackendPID();
+      stranger.send(Message.UNTYPED, 1234 << 16 | 5678, processId, 0);
+      assertThat(stranger.receive()).isEqualTo(".");
+      assertThat(backend.cancels).hasValue(0);
+    }
+  }
+
+  @Test
   void copyCarriesEveryByteBothWays() throws Exception {
     try (Connection connection = connect("")) {
       CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();

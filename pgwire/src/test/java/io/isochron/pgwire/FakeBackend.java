@@ -33,6 +33,7 @@ final class FakeBackend implements Backend {
   final CompletableFuture<Done> sleeping = new CompletableFuture<>();
   final CompletableFuture<Done> unstall = new CompletableFuture<>();
   final AtomicLong rowsMade = new AtomicLong();
+  final AtomicLong cancels = new AtomicLong();
 
   @Override
   public CompletableFuture<ScramVerifier> verifier(String user) {
@@ -199,6 +200,7 @@ final class FakeBackend implements Backend {
 
     @Override
     public void cancel() {
+      cancels.incrementAndGet();
       sleep.completeExceptionally(SqlState.CANCELLED.error("cancelled"));
     }
 
