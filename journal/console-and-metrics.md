@@ -37,6 +37,9 @@ Metrics, `/ready` and the log's warnings come from one checkup, so they cannot d
 "Ready once every copy is current" would flap under any steady writer. An engine node is therefore unready only for a
 delta from before its start, or one over 30 s old.
 
+At first every node checked its link to the catalog by proving the latest delta. Reading `FreshReads` showed that this
+retries every 10 ms while it fails, so 256 nodes would have crowded a catalog just when it was slow. Engine nodes now ping one member.
+
 The example alerts were loaded into Prometheus 2.34, which scraped a cluster with one node killed and one held to 50 rows
 a second. All 13 rules evaluated, the one for the dead node fired, and the one for the unready node was pending.
 

@@ -143,7 +143,7 @@ public final class Wiring {
     } else {
       vitals = startHost(catalog, disk);
     }
-    health.serving(catalog, vitals);
+    health.serving(catalog, network, vitals);
     OperatorMethods.serve(network, catalog, scheduler);
     LOG.info("{} serves in cluster {}", node.name(), cluster);
   }

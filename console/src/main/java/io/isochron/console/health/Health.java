@@ -1,10 +1,10 @@
 package io.isochron.console.health;
 
 import io.isochron.catalog.Catalog;
-import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.Chore;
-import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
+import io.isochron.protocol.Peers;
+import io.isochron.rpc.Network;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,7 +15,6 @@ import org.slf4j.LoggerFactory;
 public final class Health {
   private static final Logger LOG = LoggerFactory.getLogger(Health.class);
   private static final Duration WATCH_PAUSE = Duration.ofSeconds(5);
-  private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(2);
 
   private final Scheduler scheduler;
   private final File data;
@@ -37,10 +36,11 @@ public final class Health {
   }
 
   /** The node serves. From now on its log tells of troubles that last. */
-  public void serving(Catalog catalog, Vitals role) {
+  public void serving(Catalog catalog, Network network, Vitals role) {
+    Vitals link = new CatalogLink(new Peers(catalog, network, scheduler));
     vitals =
         checkup -> {
-          checkLink(catalog, checkup);
+          link.check(checkup);
           role.check(checkup);
         };
     Complaints complaints = new Complaints(LOG::warn, LOG::info);
@@ -60,14 +60,5 @@ public final class Health {
     checkup.put(Metric.READY, checkup.isReady());
     checkup.put(Metric.TROUBLES, checkup.troubles().size());
     return checkup;
-  }
-
-  private static void checkLink(Catalog catalog, Checkup checkup) {
-    try {
-      Futures.join(catalog.fresh(CATALOG_PATIENCE));
-    } catch (IsochronException e) {
-      checkup.add(new Trouble("The catalog is out of reach", String.valueOf(e.getMessage()), true));
-    }
-    checkup.put(Metric.LAST_DELTA, (double) catalog.state().lastDelta());
   }
 }
