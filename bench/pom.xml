@@ -13,8 +13,7 @@
   <description>The benchmark and the fault test.</description>
 
   <properties>
-    <system-tests.jvms>1</system-tests.jvms>
-    <forkCount>${system-tests.jvms}</forkCount>
+    <forkCount>${cluster-tests.jvms}</forkCount>
   </properties>
 
   <dependencies>
@@ -41,7 +40,6 @@
     <dependency>
       <groupId>io.trino.tpch</groupId>
       <artifactId>tpch</artifactId>
-      <version>1.4</version>
     </dependency>
   </dependencies>
 </project>

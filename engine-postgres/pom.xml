@@ -33,7 +33,6 @@
       <!-- javac warns unless it can see the annotations in pgJDBC's classes. -->
       <groupId>org.checkerframework</groupId>
       <artifactId>checker-qual</artifactId>
-      <version>3.55.1</version>
     </dependency>
     <dependency>
       <groupId>io.isochron</groupId>

@@ -13,8 +13,7 @@
   <description>Tests of the whole: real processes, the simulation and the module rules.</description>
 
   <properties>
-    <system-tests.jvms>1</system-tests.jvms>
-    <forkCount>${system-tests.jvms}</forkCount>
+    <forkCount>${cluster-tests.jvms}</forkCount>
   </properties>
 
   <dependencies>

@@ -1,20 +1,19 @@
-package io.isochron.cli;
+package io.isochron.endtoend;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.cli.Main;
 import io.isochron.cli.cluster.LocalCluster;
+import io.isochron.cli.kestrel.FreePorts;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -79,29 +78,13 @@ class CommandLineTest {
     return LocalCluster.open(folder.resolve("db"));
   }
 
-  /** The first of twenty free ports, below those that the system hands to clients. */
-  private static int freePorts() {
-    return IntStream.iterate(11_800, port -> port + 20)
-        .filter(first -> IntStream.range(first, first + 20).allMatch(CommandLineTest::isFree))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException taken) {
-      return false;
-    }
-  }
-
   @BeforeAll
   static void up() throws Exception {
     isochron(
             "cluster",
             "up",
             "--port",
-            String.valueOf(freePorts()),
+            String.valueOf(FreePorts.claim()),
             "--nodes",
             "catalog=1,row=0,memory=0,analytic=0")
         .succeeded();
