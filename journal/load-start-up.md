@@ -46,7 +46,7 @@ A better cache did nothing for pgJDBC, which stretches the password for each of 
 way to share the result. Our own client alone did little either, against our guess. A log of class
 initialisation showed why: `Mac.getInstance` loads every security provider (60 ms), `SocketChannel.open`
 searches every jar (35 ms), and each record's `equals` and each type switch spins classes that the cache does
-not hold. So `Hmac` is forty lines over the JDK's SHA-256, tested against the library. In the last row's log the
+not hold. So `Hmac` was then forty lines over the JDK's SHA-256, tested against the library. In the last row's log the
 first chunk was read 0.31 s after the JVM began, on the overloaded machine. It was not timed on an idle one.
 
 The cache is now recorded by `Rehearsal`, a load into a stand-in gateway, in the background after a build. That
@@ -55,3 +55,10 @@ also ends the objection above, since the recording's output goes to a log.
 The streams used to begin one after another, each a catalog entry, so that a later file was a later COPY. A
 stated rank would have needed a new order key in the catalog and in every chunk. Instead they all begin at once,
 the gateway reports the order that each got, and the files are dealt out by it.
+
+## Back to the library's HMAC
+
+Cryptography should come from a well-kept library, so the login now uses the SCRAM library and `Hmac` is gone.
+A program that only stretches a password (4,096 rounds, with an ahead-of-time cache and the first-tier compiler, five
+runs on the overloaded machine) took 0.06 to 0.12 s of user CPU with `Hmac` and 0.14 to 0.20 s with the library. The
+cache does not hide the difference, about 0.07 s for each load. A whole load was not measured again.

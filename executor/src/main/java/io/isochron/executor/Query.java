@@ -1,5 +1,6 @@
 package io.isochron.executor;
 
+import io.isochron.core.run.ClientMemory.Account.Hold;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.context.QueryContext;
 import io.isochron.executor.plan.Plan;
@@ -7,6 +8,7 @@ import io.isochron.executor.rows.Cursors;
 import io.isochron.executor.rows.RowCursor;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A plan made ready to run. Thread-safe, so a plan cache can keep it and run it many times. */
 public final class Query {
@@ -31,13 +33,18 @@ public final class Query {
    * The caller closes the result, also after an error.
    */
   public RowCursor run(QueryContext context) {
-    return Cursors.lazy(() -> new Run(context, null).open(root));
+    return run(context, null);
+  }
+
+  private RowCursor run(QueryContext context, @Nullable Trace trace) {
+    Hold hold = context.memory().hold("a query's sorts, groups and joins");
+    return Cursors.lazy(() -> new Run(context, trace, hold).open(root)).onClose(hold::close);
   }
 
   /** Runs the query, drops its rows, and gives the lines of EXPLAIN ANALYZE. */
   public List<String> analyze(QueryContext context, LongSupplier nanoTime) {
     Trace trace = new Trace(nanoTime);
-    new Run(context, trace).open(root).drain(_ -> {});
+    run(context, trace).drain(_ -> {});
     return trace.lines();
   }
 

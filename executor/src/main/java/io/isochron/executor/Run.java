@@ -2,6 +2,7 @@ package io.isochron.executor;
 
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.ClientMemory.Account.Hold;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.aggregate.SingleValue;
 import io.isochron.executor.context.QueryContext;
@@ -43,10 +44,10 @@ final class Run implements Scope {
   private final @Nullable Trace trace;
   private final Evaluators evaluators = new Evaluators(this);
 
-  Run(QueryContext context, @Nullable Trace trace) {
+  Run(QueryContext context, @Nullable Trace trace, Hold hold) {
     this.trace = trace;
     this.context = context;
-    memory = new Memory(context.memoryLimit());
+    memory = new Memory(context.memoryLimit(), hold);
     sessionValues = new HashMap<>();
     subqueries = new IdentityHashMap<>(0);
     outerValues = List.of();

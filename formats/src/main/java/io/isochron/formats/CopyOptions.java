@@ -9,10 +9,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The options of one COPY, checked as PostgreSQL checks them.
  *
+ * @param defaultText the field that stands for its column's default, if any does
+ * @param rejectLimit how many rows with a bad value may be skipped
  * @param endMarker whether a line that is just {@code \.} ends the data; not a PostgreSQL option
  * @param strict whether to refuse what PostgreSQL would read by a guess, or with a loss; not its
  *     option either
@@ -25,6 +28,9 @@ public record CopyOptions(
     byte delimiter,
     String nullText,
     Header header,
+    @Nullable String defaultText,
+    long rejectLimit,
+    CopyEncoding encoding,
     boolean endMarker,
     boolean strict,
     boolean quotedEmpty,
@@ -90,24 +96,10 @@ public record CopyOptions(
     if (format == Format.BINARY) {
       refuse(given.containsKey("delimiter"), SqlState.SYNTAX_ERROR, notInBinary("DELIMITER"));
       refuse(given.containsKey("null"), SqlState.SYNTAX_ERROR, notInBinary("NULL"));
+      refuse(given.containsKey("default"), SqlState.SYNTAX_ERROR, notInBinary("DEFAULT"));
       refuse(header != Header.ABSENT, SqlState.NOT_SUPPORTED, notInBinary("HEADER"));
     }
-    refuse(
-        !single(given, "on_error", "stop").equalsIgnoreCase("stop")
-            || given.containsKey("reject_limit"),
-        SqlState.NOT_SUPPORTED,
-        "COPY cannot skip bad rows, since a write is saved whole or not at all; correct them");
-    refuse(
-        given.containsKey("default"),
-        SqlState.NOT_SUPPORTED,
-        "COPY DEFAULT is not supported; leave the column out for new rows to get its default");
-    String encoding = single(given, "encoding", "utf8");
-    refuse(
-        !encoding.matches("(?i)utf[-_]?8|unicode"),
-        SqlState.NOT_SUPPORTED,
-        "COPY encoding \""
-            + encoding
-            + "\" is not supported; convert the data to UTF-8, or use isochron load --encoding");
+    CopyEncoding encoding = CopyEncoding.named(single(given, "encoding", "utf8"));
     byte quote = character(given, "quote", '"');
     CopyOptions options =
         new CopyOptions(
@@ -115,6 +107,9 @@ public record CopyOptions(
             character(given, "delimiter", csv ? ',' : '\t'),
             single(given, "null", csv ? "" : "\\N"),
             header,
+            given.containsKey("default") ? single(given, "default", "") : null,
+            rejectLimit(given, format),
+            format == Format.BINARY ? CopyEncoding.named("utf8") : encoding,
             flag(given, "end_marker", true),
             flag(given, "strict", false),
             flag(given, "quoted_empty", true),
@@ -127,11 +122,33 @@ public record CopyOptions(
     return options;
   }
 
-  private void requireUnambiguous() {
+  private static long rejectLimit(Map<String, List<String>> given, Format format) {
+    String onError = single(given, "on_error", "stop");
+    boolean ignores = onError.equalsIgnoreCase("ignore");
     refuse(
-        nullText.contains("\r") || nullText.contains("\n"),
+        !ignores && !onError.equalsIgnoreCase("stop"),
         SqlState.INVALID_PARAMETER,
-        "COPY null representation cannot use newline or carriage return");
+        "COPY ON_ERROR \"" + onError + "\" not recognized");
+    refuse(
+        ignores && format == Format.BINARY,
+        SqlState.SYNTAX_ERROR,
+        "only ON_ERROR STOP is allowed in BINARY mode");
+    if (!given.containsKey("reject_limit")) {
+      return ignores ? Long.MAX_VALUE : 0;
+    }
+    String limit = single(given, "reject_limit", "");
+    refuse(
+        !limit.matches("0*[1-9][0-9]{0,17}"),
+        SqlState.INVALID_PARAMETER,
+        "REJECT_LIMIT (" + limit + ") must be greater than zero");
+    refuse(
+        !ignores,
+        SqlState.INVALID_PARAMETER,
+        "COPY REJECT_LIMIT requires ON_ERROR to be set to IGNORE");
+    return Long.parseLong(limit);
+  }
+
+  private void requireUnambiguous() {
     refuse(
         format == Format.TEXT && "\\.abcdefghijklmnopqrstuvwxyz0123456789".indexOf(delimiter) >= 0,
         SqlState.INVALID_PARAMETER,
@@ -140,14 +157,41 @@ public record CopyOptions(
         isCsv() && delimiter == quote,
         SqlState.INVALID_PARAMETER,
         "COPY delimiter and quote must be different");
+    requireBare("NULL", nullText);
+    if (defaultText != null) {
+      requireBare("DEFAULT", defaultText);
+      refuse(
+          defaultText.equals(nullText),
+          SqlState.NOT_SUPPORTED,
+          "NULL specification and DEFAULT specification cannot be the same");
+    }
+  }
+
+  private void requireBare(String option, String marker) {
     refuse(
-        nullText.indexOf(delimiter) >= 0,
-        SqlState.NOT_SUPPORTED,
-        "COPY delimiter must not appear in the NULL specification");
+        marker.contains("\r") || marker.contains("\n"),
+        SqlState.INVALID_PARAMETER,
+        "COPY "
+            + option.toLowerCase(Locale.ROOT)
+            + " representation cannot use newline or carriage return");
     refuse(
-        isCsv() && nullText.indexOf(quote) >= 0,
+        marker.indexOf(delimiter) >= 0,
         SqlState.NOT_SUPPORTED,
-        "CSV quote character must not appear in the NULL specification");
+        "COPY delimiter must not appear in the " + option + " specification");
+    refuse(
+        isCsv() && marker.indexOf(quote) >= 0,
+        SqlState.NOT_SUPPORTED,
+        "CSV quote character must not appear in the " + option + " specification");
+  }
+
+  /** Refuses once more rows have been skipped than may be. */
+  public void requireFewSkipped(long rows) {
+    if (rows > rejectLimit) {
+      throw SqlState.INVALID_TEXT.error(
+          "skipped more than REJECT_LIMIT ("
+              + rejectLimit
+              + ") rows due to data type incompatibility");
+    }
   }
 
   public boolean isBinary() {

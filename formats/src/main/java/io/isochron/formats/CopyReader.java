@@ -2,6 +2,7 @@ package io.isochron.formats;
 
 import static io.isochron.core.error.Invariants.invariant;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;
@@ -10,8 +11,11 @@ import io.isochron.core.run.Spares;
 import io.isochron.core.schema.DataType;
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,15 +32,23 @@ public final class CopyReader {
   private final ValueFormat[] formats;
   private final boolean[] forceNotNull;
   private final byte[] nullText;
+  private final byte @Nullable [] defaultText;
+  private final Map<String, Vector> defaults;
   private final Spares<byte[]> spares = new Spares<>(16L * CopySplitter.SEGMENT_BYTES);
 
   /**
    * A reader of one or more columns, in the order of the stream.
    *
    * @param table named in errors
+   * @param defaults by name, one row with the default of each column that has one
    */
   public CopyReader(
-      CopyOptions options, String table, List<String> names, List<DataType> types, ZoneId zone) {
+      CopyOptions options,
+      String table,
+      List<String> names,
+      List<DataType> types,
+      Map<String, Vector> defaults,
+      ZoneId zone) {
     invariant(!names.isEmpty() && names.size() == types.size(), "each column has a name and type");
     CopyOptions.refuse(
         !options.forceQuote().isEmpty(),
@@ -50,6 +62,8 @@ public final class CopyReader {
     this.forceNull = CopyOptions.flags("FORCE_NULL", options.forceNull(), names);
     this.forceNotNull = CopyOptions.flags("FORCE_NOT_NULL", options.forceNotNull(), names);
     this.nullText = options.nullText().getBytes(UTF_8);
+    this.defaultText = options.defaultText() == null ? null : options.defaultText().getBytes(UTF_8);
+    this.defaults = defaults;
   }
 
   /** A splitter for one stream. It calls the sink in stream order, on the thread that feeds it. */
@@ -62,7 +76,7 @@ public final class CopyReader {
         options.isBinary()
             ? new TupleCutter(names.size(), context)
             : new LineCutter(options, this::checkHeader);
-    return new CopySplitter(cutter, context, segmentBytes, spares, sink);
+    return new CopySplitter(cutter, options.encoding(), context, segmentBytes, spares, sink);
   }
 
   /**
@@ -85,49 +99,109 @@ public final class CopyReader {
       columns[column].truncate(0);
     }
     int[] lines = new int[capacity];
+    BitSet bad = new BitSet(0);
     Fields fields =
         options.isBinary() ? new TupleFields(segment, width) : new LineFields(segment, this);
     for (int done = 0; fields.position < segment.to; ) {
-      int rows = fields.next();
+      int rows = beforeStrayMarker(fields, fields.next());
       for (int column = 0; column < width; column++) {
-        rows = convert(fields, rows, column, columns[column]);
+        rows = convert(fields, rows, column, columns[column], bad);
       }
       if (fields.failure != null) {
+        options.requireFewSkipped(bad.get(0, done + rows).cardinality());
         throw fields.failure;
       }
       System.arraycopy(fields.lines, 0, lines, done, rows);
       done += rows;
     }
     spares.give(segment.bytes, segment.bytes.length);
-    return new CopyRows(columns, segment.firstLine(), lines, context);
+    CopyRows all = new CopyRows(columns, segment.firstLine(), lines, context, bad.cardinality());
+    return bad.isEmpty()
+        ? all
+        : all.select(IntStream.range(0, all.rows()).filter(row -> !bad.get(row)).toArray());
   }
 
-  /** Returns how many rows were good. Later columns stop there, so the earliest error wins. */
-  private int convert(Fields fields, int rows, int column, Vector out) {
+  /** Lets go of the buffers that parsed segments have left for later ones. */
+  public void dropSpares() {
+    while (spares.take() != null) {}
+  }
+
+  /**
+   * Returns how many rows were good, or have been marked as bad. Later columns stop there, so the
+   * earliest error wins.
+   */
+  private int convert(Fields fields, int rows, int column, Vector out, BitSet bad) {
     ValueFormat format = formats[column];
     byte[] bytes = fields.segment.bytes;
     int nullLength = options.isBinary() || forceNotNull[column] ? -1 : nullText.length;
-    int row = 0;
-    int field = column;
-    try {
-      for (; row < rows; row++, field += fields.columns) {
-        int from = fields.starts[field];
-        int to = fields.ends[field];
+    int first = out.size();
+    for (int row = 0, field = column; row < rows; row++, field += fields.columns) {
+      int from = fields.starts[field];
+      int to = fields.ends[field];
+      try {
         if (from == Fields.NULL
             || from >= 0 && to - from == nullLength && isNull(bytes, from, to)) {
           out.appendNull();
+        } else if (isDefault(fields, field)) {
+          out.append(requireNonNull(defaults.get(names.get(column))), 0);
         } else if (from >= 0) {
           format.parse(bytes, from, to, out);
         } else {
           format.parse(fields.decoded.array(), ~from, to, out);
         }
+      } catch (IsochronException error) {
+        if (!skips(error)) {
+          long line = fields.segment.firstLine() + fields.lines[row];
+          String value = options.isBinary() ? null : fields.read(field, Utf8::excerpt);
+          fields.failure = context.atColumn(error, line, names.get(column), value);
+          return row;
+        }
+        out.truncate(first + row);
+        out.appendNull();
+        bad.set(first + row);
       }
-    } catch (IsochronException error) {
-      long line = fields.segment.firstLine() + fields.lines[row];
-      String value = options.isBinary() ? null : fields.read(field, Utf8::excerpt);
-      fields.failure = context.atColumn(error, line, names.get(column), value);
     }
-    return row;
+    return rows;
+  }
+
+  boolean isDefault(byte[] bytes, int from, int to) {
+    return defaultText != null
+        && Arrays.equals(bytes, from, to, defaultText, 0, defaultText.length);
+  }
+
+  private boolean isDefault(Fields fields, int field) {
+    int from = fields.starts[field];
+    return from >= 0
+        ? isDefault(fields.segment.bytes, from, fields.ends[field])
+        : from == Fields.DEFAULT;
+  }
+
+  /**
+   * The rows before the first that asks for a default which is not there. PostgreSQL checks that
+   * ahead of a row's values.
+   */
+  private int beforeStrayMarker(Fields fields, int rows) {
+    for (int field = 0; defaultText != null && field < rows * fields.columns; field++) {
+      String name = names.get(field % fields.columns);
+      if (isDefault(fields, field) && !defaults.containsKey(name)) {
+        int row = field / fields.columns;
+        fields.failure =
+            context.atLine(
+                SqlState.BAD_COPY_FORMAT
+                    .error("unexpected default marker in COPY data")
+                    .with(
+                        IsochronException.Field.DETAIL,
+                        "Column \"" + name + "\" has no default value."),
+                fields.segment.firstLine() + fields.lines[row]);
+        return row;
+      }
+    }
+    return rows;
+  }
+
+  /** As in PostgreSQL, only a value that does not fit its type lets a row be skipped. */
+  private boolean skips(IsochronException error) {
+    return options.rejectLimit() > 0 && error.state() != SqlState.INVALID_UTF8;
   }
 
   boolean isNull(byte[] bytes, int from, int to) {

@@ -2,6 +2,8 @@ package io.isochron.formats;
 
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** The rows of one segment, as a vector for each of the COPY's columns. */
 public final class CopyRows {
@@ -9,8 +11,10 @@ public final class CopyRows {
   private final long firstLine;
   private final int[] lines;
   private final CopyContext context;
+  private final int skipped;
 
-  CopyRows(Vector[] columns, long firstLine, int[] lines, CopyContext context) {
+  CopyRows(Vector[] columns, long firstLine, int[] lines, CopyContext context, int skipped) {
+    this.skipped = skipped;
     this.columns = columns;
     this.firstLine = firstLine;
     this.lines = lines;
@@ -19,6 +23,19 @@ public final class CopyRows {
 
   public int rows() {
     return columns[0].size();
+  }
+
+  /** How many of the segment's rows were left out for a bad value. */
+  public int skipped() {
+    return skipped;
+  }
+
+  /** Only the rows at these places. */
+  public CopyRows select(int[] rows) {
+    Vector[] kept = new Vector[columns.length];
+    Arrays.setAll(kept, column -> columns[column].select(rows, rows.length));
+    return new CopyRows(
+        kept, firstLine, IntStream.of(rows).map(row -> lines[row]).toArray(), context, skipped);
   }
 
   /** In the order of the reader's columns. They are the caller's to keep. */

@@ -23,6 +23,7 @@ public final class CopySplitter {
   private static final int SLACK = 2 + Segment.PADDING;
 
   private final RowCutter cutter;
+  private final CopyEncoding encoding;
   private final CopyContext context;
   private final Consumer<Segment> sink;
   private final int segmentBytes;
@@ -33,12 +34,14 @@ public final class CopySplitter {
 
   CopySplitter(
       RowCutter cutter,
+      CopyEncoding encoding,
       CopyContext context,
       int segmentBytes,
       Spares<byte[]> spares,
       Consumer<Segment> sink) {
     this.spares = spares;
     this.cutter = cutter;
+    this.encoding = encoding;
     this.context = context;
     this.sink = sink;
     this.segmentBytes = segmentBytes;
@@ -50,7 +53,8 @@ public final class CopySplitter {
   }
 
   /** Copies the remaining bytes, and passes on each segment that they fill. */
-  public void feed(ByteBuffer source) {
+  public void feed(ByteBuffer bytes) {
+    ByteBuffer source = encoding.read(bytes);
     while (source.hasRemaining()) {
       if (size == capacity()) {
         makeRoom();
@@ -66,7 +70,8 @@ public final class CopySplitter {
     cutter.cut(buffer, size, true, sink);
   }
 
-  private int capacity() {
+  /** The bytes that it holds, which grow with the longest row. */
+  public int capacity() {
     return buffer.length - SLACK;
   }
 

@@ -34,6 +34,14 @@ public final class CopyWriter {
         options.header() == CopyOptions.Header.MATCH,
         SqlState.NOT_SUPPORTED,
         "cannot use \"match\" with HEADER in COPY TO");
+    CopyOptions.refuse(
+        options.defaultText() != null,
+        SqlState.NOT_SUPPORTED,
+        "COPY DEFAULT cannot be used with COPY TO");
+    CopyOptions.refuse(
+        options.rejectLimit() > 0,
+        SqlState.INVALID_PARAMETER,
+        "COPY ON_ERROR cannot be used with COPY TO");
     this.options = options;
     this.names = List.copyOf(names);
     this.formats = options.valueFormats(types, zone);
@@ -51,6 +59,7 @@ public final class CopyWriter {
       out.write(TupleCutter.SIGNATURE);
       out.writeLong(0); // No flags and no header extension.
     } else if (options.header() == CopyOptions.Header.PRESENT) {
+      int line = out.size();
       for (int column = 0; column < names.size(); column++) {
         separate(column, out);
         int start = out.size();
@@ -58,6 +67,7 @@ public final class CopyWriter {
         protect(start, false, out);
       }
       out.writeByte('\n');
+      options.encoding().rewrite(out, line);
     }
   }
 
@@ -67,6 +77,7 @@ public final class CopyWriter {
       tuple(columns, row, out);
       return;
     }
+    int line = out.size();
     for (int column = 0; column < formats.length; column++) {
       separate(column, out);
       if (columns[column].isNull(row)) {
@@ -78,6 +89,7 @@ public final class CopyWriter {
       }
     }
     out.writeByte('\n');
+    options.encoding().rewrite(out, line);
   }
 
   /** Writes the trailer, which only the binary format has. */

@@ -12,6 +12,9 @@ abstract sealed class Fields permits LineFields, TupleFields {
   /** In {@link #starts}: the field is NULL. */
   static final int NULL = Integer.MIN_VALUE;
 
+  /** In {@link #starts}: the field has escapes, and stands for its column's default. */
+  static final int DEFAULT = NULL + 1;
+
   /** Few enough that their places and their bytes stay in the processor's nearest caches. */
   private static final int FIELDS_AT_ONCE = 2048;
 
@@ -55,7 +58,7 @@ abstract sealed class Fields permits LineFields, TupleFields {
   /** A field as a string, empty if it is NULL. */
   String read(int field, Decoder decoder) {
     int from = starts[field];
-    if (from == NULL) {
+    if (from == NULL || from == DEFAULT) {
       return "";
     }
     return from >= 0

@@ -154,7 +154,10 @@ final class LineFields extends Fields {
       line--;
       return fail(badFormat("COPY data ends in a backslash"), segment.to);
     }
-    starts[field] = reader.isNull(bytes, start, at) ? NULL : ~first;
+    starts[field] =
+        reader.isNull(bytes, start, at)
+            ? NULL
+            : reader.isDefault(bytes, start, at) ? DEFAULT : ~first;
     ends[field] = decoded.size();
     return at;
   }

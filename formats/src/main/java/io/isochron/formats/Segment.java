@@ -29,6 +29,12 @@ public final class Segment {
     return firstLine;
   }
 
+  /** About the most that it takes together with its rows, once parsed and put into shards. */
+  public long footprint(int columns) {
+    long fields = Math.min((long) lines * columns, byteSize());
+    return bytes.length + 2L * byteSize() + 20 * fields + 32L * Math.min(lines, fields);
+  }
+
   public int byteSize() {
     return to - from;
   }

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -212,7 +213,7 @@ class CopyTest {
   }
 
   private static CopyReader reader(String options, List<DataType> types) {
-    return new CopyReader(options(options), "t", names(types), types, ZONE);
+    return new CopyReader(options(options), "t", names(types), types, Map.of(), ZONE);
   }
 
   private static List<String> names(List<DataType> types) {

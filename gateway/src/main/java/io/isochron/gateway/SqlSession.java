@@ -19,6 +19,7 @@ import io.isochron.pgwire.Prepared;
 import io.isochron.pgwire.Result;
 import io.isochron.pgwire.Session;
 import io.isochron.sql.Template;
+import io.isochron.sql.statement.Footprint;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.Statements;
 import java.util.List;
@@ -41,6 +42,11 @@ public final class SqlSession implements Session {
     this.plans = plans;
     dispatch = new Dispatch(session);
     session.cluster().traffic().sessions().increment();
+  }
+
+  @Override
+  public long footprint(String sql) {
+    return Footprint.of(sql);
   }
 
   @Override

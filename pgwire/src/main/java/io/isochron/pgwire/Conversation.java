@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.ClientMemory.Account;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
@@ -37,6 +38,7 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
   private final Replies replies;
   private final Session session;
   private final Queries queries;
+  private final Frames frames;
   private final ArrayDeque<Object> inbox = new ArrayDeque<>();
   private long inboxBytes;
   private @Nullable CopyInput copy;
@@ -52,6 +54,7 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
       Replies replies,
       Function<Client, Session> open) {
     this.channel = channel;
+    frames = channel.pipeline().get(Frames.class);
     this.processId = processId;
     this.scheduler = scheduler;
     this.replies = replies;
@@ -119,6 +122,11 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     Hangups.handle(channel, cause, scheduler, this::terminate);
+  }
+
+  @Override
+  public Account memory() {
+    return frames.memory();
   }
 
   @Override
@@ -203,7 +211,12 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
         _ -> {
           copy = null;
           input.release();
-          next.accept(Futures.join(loaded));
+          long rows = Futures.join(loaded);
+          IsochronException warning = input.warning();
+          if (warning != null) {
+            replies.warning(warning);
+          }
+          next.accept(rows);
         });
   }
 
@@ -255,6 +268,9 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
     }
     Object next = inbox.removeFirst();
     inboxBytes -= weight(next);
+    if (next instanceof Message message) {
+      frames.taken(message);
+    }
     if (copy != null) {
       feed(copy, next);
     } else if (next instanceof Message message) {

@@ -27,6 +27,7 @@ public final class CopyInput {
   private volatile int arrivedBytes;
   private volatile @Nullable IsochronException failure;
   private boolean ended;
+  private volatile @Nullable IsochronException warning;
 
   CopyInput(Runnable onRoom) {
     this.onRoom = onRoom;
@@ -69,6 +70,15 @@ public final class CopyInput {
   public void abort(IsochronException reason) {
     failure = reason;
     end();
+  }
+
+  /** Something to tell the client once the COPY has succeeded. */
+  public void warn(IsochronException told) {
+    warning = told;
+  }
+
+  @Nullable IsochronException warning() {
+    return warning;
   }
 
   boolean isFull() {

@@ -1,7 +1,10 @@
 package io.isochron.pgwire;
 
 import io.isochron.core.bytes.Bytes;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.ClientMemory.Account;
+import io.isochron.core.run.ClientMemory.Account.Hold;
 import io.isochron.rpc.Lobby;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -18,7 +21,7 @@ final class Frames extends ByteToMessageDecoder {
   private static final int MAX_LOGIN_BYTES = 10_000;
 
   /** Any session may be midway through a message of this size. Larger ones share a budget. */
-  private static final int SMALL_BYTES = 16 << 10;
+  static final int SMALL_BYTES = 16 << 10;
 
   private enum Phase {
     STARTUP,
@@ -28,12 +31,28 @@ final class Frames extends ByteToMessageDecoder {
   }
 
   private final Lobby arriving;
+  private final Account memory;
+  private final Hold unread;
   private Lobby.@Nullable Place place;
   private Phase phase = Phase.STARTUP;
   private int copyBytesLeft;
 
-  Frames(Lobby arriving) {
+  Frames(Lobby arriving, Account memory) {
     this.arriving = arriving;
+    this.memory = memory;
+    unread = memory.hold("a message");
+  }
+
+  /** The connection's account. Only a session ever holds anything in it, and must close it. */
+  Account memory() {
+    return memory;
+  }
+
+  /** A message has left the queue, and whatever is made from it now counts for itself. */
+  void taken(Message message) {
+    if (message.body().length > SMALL_BYTES) {
+      unread.add(-message.body().length);
+    }
   }
 
   void beginAuthentication() {
@@ -77,9 +96,7 @@ final class Frames extends ByteToMessageDecoder {
       throw SqlState.PROTOCOL_VIOLATION.error(
           "invalid message length " + length + "; the limit is " + limit + " bytes");
     } else if (in.readableBytes() >= header + length) {
-      byte[] body = length == 0 ? Bytes.EMPTY : new byte[(int) length];
-      in.skipBytes(header).readBytes(body);
-      out.add(new Message(type, body));
+      out.add(message(type, in.skipBytes(header).readSlice((int) length)));
       leave();
     } else if (length > SMALL_BYTES && place == null) {
       place =
@@ -90,6 +107,20 @@ final class Frames extends ByteToMessageDecoder {
                       SqlState.OUT_OF_MEMORY.error(
                           "too many large messages are arriving at once, and this one has taken longest; retry, or use COPY")));
     }
+  }
+
+  private Message message(char type, ByteBuf bytes) {
+    int length = bytes.readableBytes();
+    if (length > SMALL_BYTES) {
+      try {
+        unread.add(length);
+      } catch (IsochronException refusal) {
+        return new Message(type, refusal);
+      }
+    }
+    byte[] body = length == 0 ? Bytes.EMPTY : new byte[length];
+    bytes.readBytes(body);
+    return new Message(type, body);
   }
 
   private void leave() {

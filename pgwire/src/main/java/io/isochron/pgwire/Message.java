@@ -1,9 +1,11 @@
 package io.isochron.pgwire;
 
 import io.isochron.core.bytes.Bytes;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.formats.Utf8;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A message from the client, read from front to back. A malformed one is a protocol violation. */
 final class Message {
@@ -12,11 +14,18 @@ final class Message {
 
   private final char type;
   private final byte[] body;
+  private @Nullable IsochronException refusal;
   private int position;
 
   Message(char type, byte[] body) {
     this.type = type;
     this.body = body;
+  }
+
+  /** A message that was dropped for want of memory. Reading it gives that error. */
+  Message(char type, IsochronException refusal) {
+    this(type, new byte[0]);
+    this.refusal = refusal;
   }
 
   char type() {
@@ -29,6 +38,9 @@ final class Message {
 
   /** Passes over {@code count} bytes; returns where they begin in {@link #body}. */
   int skip(int count) {
+    if (refusal != null) {
+      throw refusal;
+    }
     if (count < 0 || count > body.length - position) {
       throw SqlState.PROTOCOL_VIOLATION.error("insufficient data left in message");
     }

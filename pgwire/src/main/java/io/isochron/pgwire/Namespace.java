@@ -22,7 +22,7 @@ final class Namespace {
   /** Checks that a statement can be given this name. */
   void makeRoomForStatement(String name) {
     if (name.isEmpty()) {
-      statements.remove(name);
+      closeStatement(name);
     } else if (statements.containsKey(name)) {
       throw SqlState.DUPLICATE_STATEMENT.error(
           "prepared statement \"" + name + "\" already exists");
@@ -44,10 +44,14 @@ final class Namespace {
   }
 
   void closeStatement(String name) {
-    statements.remove(name);
+    ParsedStatement statement = statements.remove(name);
+    if (statement != null) {
+      statement.memory().close();
+    }
   }
 
   void closeStatements() {
+    statements.values().forEach(statement -> statement.memory().close());
     statements.clear();
   }
 

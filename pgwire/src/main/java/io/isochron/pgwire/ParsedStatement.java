@@ -4,6 +4,7 @@ import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.ClientMemory.Account.Hold;
 import io.isochron.core.schema.DataType;
 import io.isochron.formats.PgTypes;
 import java.util.List;
@@ -19,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * @param told the columns that the client last had described, for it or for a portal of it
  */
 record ParsedStatement(
-    Prepared prepared, int[] oids, AtomicReference<@Nullable List<ResultColumn>> told) {
+    Prepared prepared,
+    int[] oids,
+    AtomicReference<@Nullable List<ResultColumn>> told,
+    Hold memory) {
   private static final int UNSPECIFIED = 0;
   private static final int UNKNOWN = 705;
 
@@ -28,12 +32,12 @@ record ParsedStatement(
   private static final int FLOAT4 = 700;
   private static final int BPCHAR = 1042;
 
-  static ParsedStatement of(Prepared prepared, int[] declared) {
+  static ParsedStatement of(Prepared prepared, int[] declared, Hold memory) {
     int[] oids = prepared.parameterTypes().stream().mapToInt(PgTypes::oid).toArray();
     for (int i = 0; i < Math.min(oids.length, declared.length); i++) {
       oids[i] = declaredType(declared[i]) == null ? oids[i] : declared[i];
     }
-    return new ParsedStatement(prepared, oids, new AtomicReference<>(prepared.columns()));
+    return new ParsedStatement(prepared, oids, new AtomicReference<>(prepared.columns()), memory);
   }
 
   /** The type that a client declared for a parameter, or null if it left that to the server. */
@@ -54,7 +58,7 @@ record ParsedStatement(
   }
 
   /** Reads the rest of a Bind message, after the two names. */
-  CompletableFuture<Portal> bind(Message message, Session session) {
+  CompletableFuture<Portal> bind(Message message, Session session, Hold held) {
     FormatCodes formats = FormatCodes.read(message);
     int count = message.readShort();
     formats.requireFit(count, "parameters");
@@ -73,10 +77,10 @@ record ParsedStatement(
     }
     FormatCodes resultFormats = FormatCodes.read(message);
     message.end();
-    return prepared.boundTo(values).thenApply(bound -> portal(bound, values, resultFormats));
+    return prepared.boundTo(values).thenApply(bound -> portal(bound, values, resultFormats, held));
   }
 
-  private Portal portal(Prepared bound, Vector[] values, FormatCodes formats) {
+  private Portal portal(Prepared bound, Vector[] values, FormatCodes formats, Hold held) {
     List<ResultColumn> columns = bound.columns();
     if (columns != null && !formats.fit(columns.size()) && !columns.equals(told.get())) {
       throw Prepared.columnsChanged();
@@ -91,7 +95,7 @@ record ParsedStatement(
           }
           return bound.execute(values);
         };
-    return new Portal(step, columns, formats, () -> told.set(columns));
+    return new Portal(step, columns, formats, () -> told.set(columns), held);
   }
 
   void describe(Replies replies) {

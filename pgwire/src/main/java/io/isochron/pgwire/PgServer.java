@@ -1,6 +1,7 @@
 package io.isochron.pgwire;
 
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.ClientMemory;
 import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Lobby;
 import io.isochron.rpc.Transport;
@@ -52,6 +53,7 @@ public final class PgServer implements AutoCloseable {
     Roster roster = new Roster(settings.maxConnections());
     Lobby logins = new Lobby(MAX_LOGINS);
     Lobby arriving = new Lobby(Math.max(MAX_MESSAGE_BYTES, Runtime.getRuntime().maxMemory() / 8));
+    ClientMemory memory = new ClientMemory(Runtime.getRuntime().maxMemory() / 8 * 3);
     ChannelGroup connections = new DefaultChannelGroup(loops.next(), true);
     ChannelFuture bound =
         Transport.server(loops)
@@ -64,7 +66,7 @@ public final class PgServer implements AutoCloseable {
                   @Override
                   protected void initChannel(Channel channel) {
                     connections.add(channel);
-                    Frames frames = new Frames(arriving);
+                    Frames frames = new Frames(arriving, memory.open());
                     Login login = new Login(settings, backend, roster, scheduler, frames, logins);
                     channel.pipeline().addLast(frames, login);
                   }

@@ -2,6 +2,7 @@ package io.isochron.pgwire;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.core.run.ClientMemory.Account.Hold;
 import io.isochron.formats.ValueFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,9 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a statement, whose rows the client may fetch a few at a time. */
 final class Portal {
+  /** Smaller blocks are part of what any connection costs. */
+  private static final int COUNTED_BYTES = 32 << 10;
+
   private final @Nullable List<ResultColumn> columns;
   private final FormatCodes codes;
   private final Runnable onDescribed;
+  private final Hold memory;
+  private long blockBytes;
   private Session.@Nullable Step unstarted;
   private @Nullable RowSource source;
   private ValueFormat[] formats = {};
@@ -24,7 +30,9 @@ final class Portal {
       Session.Step step,
       @Nullable List<ResultColumn> columns,
       FormatCodes codes,
-      Runnable onDescribed) {
+      Runnable onDescribed,
+      Hold memory) {
+    this.memory = memory;
     this.onDescribed = onDescribed;
     this.unstarted = step;
     this.columns = columns;
@@ -75,12 +83,24 @@ final class Portal {
       } else {
         block = source.next();
         nextRow = 0;
+        countBlock();
         if (block == null) {
-          close();
+          closeSource();
         }
       }
     }
     return count;
+  }
+
+  /** A block counts twice, since a slow client leaves it waiting as replies too. */
+  private void countBlock() {
+    long bytes = 0;
+    for (int i = 0; block != null && i < block.columns().length; i++) {
+      bytes += 2 * block.columns()[i].byteSize();
+    }
+    bytes = bytes < COUNTED_BYTES ? 0 : bytes;
+    memory.add(bytes - blockBytes);
+    blockBytes = bytes;
   }
 
   String tag(long rows) {
@@ -88,6 +108,11 @@ final class Portal {
   }
 
   void close() {
+    closeSource();
+    memory.close();
+  }
+
+  private void closeSource() {
     if (source != null) {
       source.close();
       source = null;

@@ -2,6 +2,7 @@ package io.isochron.pgwire;
 
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.ClientMemory.Account.Hold;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.schema.DataType;
 import java.util.ArrayList;
@@ -14,6 +15,13 @@ import org.jspecify.annotations.Nullable;
 /** The simple and the extended query protocol. Runs on the connection's event loop. */
 final class Queries {
   private static final long ALL_ROWS = Long.MAX_VALUE;
+
+  /** Up to this length, a text is weighed by it alone, and counts only if it is kept by name. */
+  private static final int SHORT_CHARACTERS = 4096;
+
+  private static final int SHORT_CHARACTER_BYTES = 32;
+  private static final int PARAMETER_BYTES = 160;
+  private static final int OBJECT_BYTES = 1024;
 
   /** What is under way, which decides what follows a statement or an error. */
   private enum Mode {
@@ -31,6 +39,11 @@ final class Queries {
   private final Session session;
   private final Replies replies;
   private final Namespace names;
+  private final Scheduler scheduler;
+
+  /** For the simple query that is running, or the statement or portal that has no name yet. */
+  private @Nullable Hold pending;
+
   private Mode mode = Mode.EXTENDED;
   private Iterator<Session.Step> script = Collections.emptyIterator();
   private Map<String, String> reported = Map.of();
@@ -39,6 +52,7 @@ final class Queries {
     this.conversation = conversation;
     this.session = session;
     this.replies = replies;
+    this.scheduler = scheduler;
     this.names = new Namespace(scheduler);
   }
 
@@ -51,7 +65,13 @@ final class Queries {
     if (mode == Mode.SYNCING || !script.hasNext()) {
       conversation.await(session.sync(), _ -> readyForQuery());
     } else {
-      Portal portal = new Portal(script.next(), null, FormatCodes.TEXT, () -> {});
+      Portal portal =
+          new Portal(
+              script.next(),
+              null,
+              FormatCodes.TEXT,
+              () -> {},
+              conversation.memory().hold("a result"));
       names.addPortal("", portal);
       run(portal, ALL_ROWS);
     }
@@ -89,6 +109,7 @@ final class Queries {
     session.notUndone().ifPresent(replies::warning);
     replies.error(error);
     conversation.flush();
+    dropPending();
     names.closePortals();
     session.sent(error);
     session.fail();
@@ -98,12 +119,14 @@ final class Queries {
   void close() {
     names.closePortals();
     session.close();
+    conversation.memory().close();
   }
 
   @SuppressWarnings("ReferenceEquality") // The session keeps its map until a setting changes.
   void readyForQuery() {
     mode = Mode.EXTENDED;
     script = Collections.emptyIterator();
+    dropPending();
     Map<String, String> settings = session.reportedSettings();
     if (settings != reported) {
       settings.forEach(
@@ -124,9 +147,43 @@ final class Queries {
 
   private void query(Message message) {
     mode = Mode.SCRIPT;
+    Hold held = reserve("a statement", message);
     String sql = message.readString();
     message.end();
     names.closeStatement("");
+    weigh(sql, held, () -> runScript(sql));
+  }
+
+  /** A hold for what a message will become, which for now covers the copies that reading makes. */
+  private Hold reserve(String purpose, Message message) {
+    Hold held = conversation.memory().hold(purpose);
+    pending = held;
+    held.set(message.body().length > SHORT_CHARACTERS ? 3L * message.body().length : 0);
+    return held;
+  }
+
+  private void dropPending() {
+    if (pending != null) {
+      pending.close();
+      pending = null;
+    }
+  }
+
+  /** Takes the memory for a long text before anything is made of it. */
+  private void weigh(String sql, Hold held, Runnable next) {
+    if (sql.length() <= SHORT_CHARACTERS) {
+      next.run();
+      return;
+    }
+    conversation.await(
+        scheduler.spawn(() -> session.footprint(sql)),
+        bytes -> {
+          held.set(bytes);
+          next.run();
+        });
+  }
+
+  private void runScript(String sql) {
     conversation.await(
         session.script(sql),
         steps -> {
@@ -139,6 +196,7 @@ final class Queries {
   }
 
   private void parse(Message message) {
+    Hold held = reserve("a prepared statement", message);
     String name = message.readString();
     String sql = message.readString();
     int[] declared = new int[message.readShort()];
@@ -149,20 +207,41 @@ final class Queries {
     }
     message.end();
     names.makeRoomForStatement(name);
-    conversation.await(
-        session.prepare(sql, types),
-        prepared -> {
-          names.addStatement(name, ParsedStatement.of(prepared, declared));
-          replies.parseComplete();
-        });
+    if (!name.isEmpty() && sql.length() <= SHORT_CHARACTERS) {
+      held.add(OBJECT_BYTES + (long) SHORT_CHARACTER_BYTES * sql.length());
+    }
+    weigh(
+        sql,
+        held,
+        () ->
+            conversation.await(
+                session.prepare(sql, types),
+                prepared -> {
+                  held.add(PARAMETER_BYTES * beyondFew(prepared.parameterTypes().size()));
+                  names.addStatement(name, ParsedStatement.of(prepared, declared, held));
+                  pending = null;
+                  replies.parseComplete();
+                }));
+  }
+
+  private static long beyondFew(int parameters) {
+    return Math.max(0, parameters - 100);
   }
 
   private void bind(Message message) {
+    Hold held = reserve("a portal", message);
     String portal = message.readString();
+    ParsedStatement statement = names.statement(message.readString());
+    held.add(PARAMETER_BYTES * beyondFew(statement.oids().length));
+    if (!portal.isEmpty()) {
+      // It keeps its statement's plan alive, even once that is closed.
+      held.add(OBJECT_BYTES + message.body().length + statement.memory().bytes());
+    }
     conversation.await(
-        names.statement(message.readString()).bind(message, session),
+        statement.bind(message, session, held),
         bound -> {
           names.addPortal(portal, bound);
+          pending = null;
           replies.bindComplete();
         });
   }

@@ -31,6 +31,11 @@ public interface Session {
     CompletableFuture<Result> run();
   }
 
+  /** The bytes that a long text will take once it is read and planned. It may block. */
+  default long footprint(String sql) {
+    return sql.length();
+  }
+
   /** Splits a simple query into its statements, of which there may be none. */
   CompletableFuture<List<Step>> script(String sql);
 

@@ -4,6 +4,10 @@ import io.isochron.catalog.state.Node;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Backoff;
+import io.isochron.core.run.ClientMemory;
+import io.isochron.core.run.ClientMemory.Account;
+import io.isochron.core.run.ClientMemory.Account.Hold;
+import io.isochron.core.run.ClientMemory.Need;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Futures;
 import io.isochron.engine.Scan;
@@ -20,12 +24,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's part of a scan, from whichever copies can give it. It starts at once, and reads a
- * little ahead.
+ * little ahead. While memory is short, an ordered scan reads only when it is asked.
  *
  * <p>If a copy fails part-way, an ordered scan carries on elsewhere after the last key it got. An
  * unordered one cannot, so it hands over nothing until one copy has given it everything.
  */
 public final class ShardScan implements PageCursor {
+  private static final String PURPOSE = "the rows of a scan";
   private static final long MOST_HELD_BYTES = 256 << 20;
 
   /** Shards are read in turn, so each must get on with its work while it has little to show. */
@@ -33,6 +38,15 @@ public final class ShardScan implements PageCursor {
 
   /** Counted for each page, so that empty ones are bounded too. */
   private static final int PAGE_BYTES = 100;
+
+  /** What a reply usually takes at most. */
+  private static final long REPLY_BYTES = 1 << 20;
+
+  private final Account account;
+  private final Hold memory;
+
+  /** The size of the page that was last handed over, which its reader holds until the next. */
+  private long lent;
 
   private final Peers peers;
   private final Route route;
@@ -58,6 +72,13 @@ public final class ShardScan implements PageCursor {
   private record Stretch(List<Page> pages, @Nullable CompletableFuture<Stretch> next) {}
 
   public ShardScan(Peers peers, Route route, Scan scan, Program program) {
+    this(peers, route, scan, program, ClientMemory.unlimited());
+  }
+
+  /** A scan whose pages count against a client's memory. */
+  public ShardScan(Peers peers, Route route, Scan scan, Program program, Account account) {
+    this.account = account;
+    memory = account.hold(PURPOSE);
     this.peers = peers;
     this.route = route;
     this.rest = scan;
@@ -75,15 +96,26 @@ public final class ShardScan implements PageCursor {
     while (ready.isEmpty() && ahead != null && ahead.state() == Future.State.SUCCESS) {
       take(ahead.resultNow());
     }
-    return !ready.isEmpty() || ahead == null;
+    return !ready.isEmpty() || isExhausted();
+  }
+
+  private boolean isExhausted() {
+    return ahead == null && ended;
   }
 
   @Override
   public @Nullable Page next() {
-    while (ready.isEmpty() && ahead != null) {
+    memory.add(-lent);
+    lent = 0;
+    while (ready.isEmpty() && !isExhausted()) {
+      if (ahead == null) {
+        ahead = readStretch(0, account.hold(PURPOSE));
+      }
       take(Futures.join(ahead));
     }
-    return ready.poll();
+    Page page = ready.poll();
+    lent = page == null ? 0 : page.bytes().length;
+    return page;
   }
 
   private void take(Stretch stretch) {
@@ -94,7 +126,10 @@ public final class ShardScan implements PageCursor {
   @Override
   public void close() {
     closed = true;
-    if (ahead != null) {
+    memory.close();
+    if (ahead == null) {
+      abandonSource();
+    } else {
       abandonAfter(ahead);
     }
   }
@@ -113,12 +148,23 @@ public final class ShardScan implements PageCursor {
         });
   }
 
-  private CompletableFuture<Stretch> readAhead(long room) {
+  /** Null if there is no memory to spare. An unordered scan's few rows are worth the risk. */
+  private @Nullable CompletableFuture<Stretch> readAhead(long room) {
+    Hold expected = account.hold(PURPOSE);
+    return !rest.ordered() || expected.trySet(REPLY_BYTES, Need.SPARE)
+        ? readStretch(room, expected)
+        : null;
+  }
+
+  private CompletableFuture<Stretch> readStretch(long room, Hold expected) {
     return peers
         .scheduler()
         .spawn(
             () -> {
-              List<Page> pages = read();
+              List<Page> pages;
+              try (expected) {
+                pages = read();
+              }
               long left =
                   room - pages.stream().mapToLong(page -> PAGE_BYTES + page.bytes().length).sum();
               return new Stretch(pages, ended || closed || left <= 0 ? null : readAhead(left));
@@ -164,6 +210,15 @@ public final class ShardScan implements PageCursor {
   }
 
   private List<Page> readFrom(Node node) {
+    List<Page> pages;
+    try (Hold arriving = account.hold(PURPOSE)) {
+      pages = gather(node, arriving);
+    }
+    memory.add(pages.stream().mapToLong(page -> page.bytes().length).sum());
+    return pages;
+  }
+
+  private List<Page> gather(Node node, Hold arriving) {
     List<Page> pages = new ArrayList<>();
     long bytes = 0;
     while (!ended && (pages.isEmpty() || !rest.ordered())) {
@@ -185,6 +240,7 @@ public final class ShardScan implements PageCursor {
       source = ended ? null : new Source(node, new ReadCalls.NextPage(reply.cursor(), received));
       pages.addAll(reply.pages());
       bytes += reply.pages().stream().mapToLong(page -> page.bytes().length).sum();
+      arriving.set(bytes);
       if (bytes > MOST_HELD_BYTES) {
         throw SqlState.OUT_OF_MEMORY.error(
             "one shard's partial result is over 256 MB; group or sort fewer rows at a time");

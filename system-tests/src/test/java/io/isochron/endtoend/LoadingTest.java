@@ -109,6 +109,12 @@ class LoadingTest extends OnCluster {
     assertThatThrownBy(() -> load("feed", true, late)).hasMessageContaining("b.csv is empty");
     Files.writeString(late, "id,price\n1,1\n");
     assertThatThrownBy(() -> load("feed", true, late)).hasMessageContaining("exactly the table's");
+    Files.writeString(late, "id,price,note\n1,1,a\n2,,b\n");
+    assertThatThrownBy(() -> load("feed", true, late))
+        .hasMessageContaining("b.csv, line 3, column price");
+    Files.writeString(late, "id,price,note\n1,1,a\n2,2," + "x".repeat(9 << 20) + "\n");
+    assertThatThrownBy(() -> load("feed", true, late))
+        .hasMessageContaining("b.csv, line 3, column note");
   }
 
   @Test

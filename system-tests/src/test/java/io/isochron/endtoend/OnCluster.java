@@ -38,9 +38,13 @@ abstract class OnCluster {
     ClusterConfig usual = ClusterConfig.local(port != null ? port : freePorts(), Map.of());
     cluster = LocalCluster.create(folder, configure(usual, folder));
     for (String node : usual.names()) {
-      cluster.configure(node, it -> it.withMemoryMb(Long.getLong("endtoend.memoryMb", 600)));
+      cluster.configure(node, it -> it.withMemoryMb(memoryMb(node)));
     }
     cluster.up();
+  }
+
+  long memoryMb(String node) {
+    return Long.getLong("endtoend.memoryMb", 600);
   }
 
   /** The configuration of the cluster that is about to be made in a folder. */

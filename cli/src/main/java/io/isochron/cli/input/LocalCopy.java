@@ -34,6 +34,7 @@ public final class LocalCopy implements Sink {
             table,
             TableColumns.names(fields),
             fields.stream().map(Field::type).toList(),
+            Map.of(),
             zone);
     splitter = reader.splitter(segment -> rows.accept(reader.parse(segment)));
   }

@@ -144,7 +144,11 @@ final class Attempt implements AutoCloseable {
         owner.run(
             "SELECT column_name FROM information_schema.key_column_usage WHERE table_name = "
                 + Sql.literal(load.tableName()));
-    Differences differences = new Differences(connections, columns, key, scratch);
+    List<String> required =
+        owner.run(
+            "SELECT column_name FROM information_schema.columns WHERE table_schema = 'public' AND is_nullable = 'NO' AND table_name = "
+                + Sql.literal(load.tableName()));
+    Differences differences = new Differences(connections, columns, key, required, scratch);
     long[] digests = differences.read(joined(files), load.dialect().zone(), turn, progress);
     streams.send(share(owner), differences.changes());
     return digests;

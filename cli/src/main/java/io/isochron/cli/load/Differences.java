@@ -18,7 +18,6 @@ import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.error.SqlState;
 import io.isochron.formats.CopyOptions;
-import io.isochron.formats.CopyRows;
 import io.isochron.formats.CopyWriter;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -47,12 +46,18 @@ final class Differences {
   private final Connections connections;
   private final TableColumns table;
   private final int keyColumns;
+  private final RowChecks checks;
   private final List<Field> fields;
   private final List<String> names;
   private final Scratch scratch;
   private final Buckets buckets;
 
-  Differences(Connections connections, TableColumns table, List<String> key, Scratch scratch) {
+  Differences(
+      Connections connections,
+      TableColumns table,
+      List<String> key,
+      List<String> notNull,
+      Scratch scratch) {
     this.connections = connections;
     this.table = table;
     this.scratch = scratch;
@@ -63,6 +68,7 @@ final class Differences {
             .toList();
     invariant(keyColumns > 0, "every table has a key");
     names = TableColumns.names(fields);
+    checks = new RowChecks(names, keyColumns, notNull);
     buckets = new Buckets(scratch, 0);
   }
 
@@ -127,7 +133,7 @@ final class Differences {
                       .map(name -> rows.columns()[given.indexOf(name)])
                       .toArray(Vector[]::new);
               for (int row = 0; row < rows.rows(); row++) {
-                requireKey(columns, rows, row);
+                checks.require(columns, rows, row);
                 line.truncate(0);
                 speller.row(columns, row, line);
                 add(writer, origin, line.array(), 0, line.size());
@@ -140,15 +146,6 @@ final class Differences {
       return digest;
     } catch (ServerError e) {
       throw e.line(table.table()) == 0 ? e : piece.explain(e, e.line(table.table()));
-    }
-  }
-
-  private void requireKey(Vector[] columns, CopyRows rows, int row) {
-    for (int column = 0; column < keyColumns; column++) {
-      if (columns[column].isNull(row)) {
-        throw rows.locate(
-            SqlState.NOT_NULL_VIOLATION.error("a key may not be NULL"), row, names.get(column));
-      }
     }
   }
 

@@ -12,11 +12,12 @@ import io.isochron.cli.input.Piece;
 import io.isochron.cli.input.Scratch;
 import io.isochron.cli.input.Source;
 import io.isochron.cli.wire.Connections;
-import io.isochron.cli.wire.Hmac;
 import io.isochron.cli.wire.Login;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -237,6 +238,11 @@ public final class Loader {
             load.dialect().signature(),
             String.valueOf(load.replace()),
             Arrays.toString(fileDigests));
-    return HexFormat.of().formatHex(Hmac.sha256().digest(input.getBytes(UTF_8)), 0, 16);
+    try {
+      byte[] digest = MessageDigest.getInstance("SHA-256").digest(input.getBytes(UTF_8));
+      return HexFormat.of().formatHex(digest, 0, 16);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
   }
 }

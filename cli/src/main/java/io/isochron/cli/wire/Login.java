@@ -2,6 +2,8 @@ package io.isochron.cli.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.ongres.scram.common.ScramFunctions;
+import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.ServerFirstMessage;
 import com.ongres.scram.common.StringPreparation;
 import com.ongres.scram.common.exception.ScramParseException;
@@ -28,6 +30,7 @@ import org.postgresql.ssl.PGjdbcHostnameVerifier;
  * once for all of them. Thread-safe.
  */
 public final class Login {
+  private static final ScramMechanism SCRAM = ScramMechanism.SCRAM_SHA_256;
   private static final int PROTOCOL_3 = 3 << 16;
   private static final int TLS_REQUEST = 80_877_103;
   private static final int NONCE_BYTES = 18;
@@ -115,22 +118,35 @@ public final class Login {
             .array());
 
     String challenge = expect(messages, SASL_CONTINUE);
+    // The library's parser fails an assertion on an attribute that has no value.
+    if (!challenge.matches("r=[^,]+,s=[^,]+,i=[0-9]+")) {
+      throw SqlState.PROTOCOL_VIOLATION.error("the server's SCRAM challenge is malformed");
+    }
     ServerFirstMessage parsed;
+    byte[] salted;
     try {
       parsed = ServerFirstMessage.parseFrom(challenge, nonce);
-    } catch (ScramParseException e) {
+      salted =
+          stretched.computeIfAbsent(
+              parsed.getSalt() + " " + parsed.getIterationCount(), _ -> stretch(parsed));
+    } catch (ScramParseException | IllegalArgumentException e) {
       throw SqlState.PROTOCOL_VIOLATION.error("the server's SCRAM challenge is malformed", e);
     }
-    byte[] salted =
-        stretched.computeIfAbsent(
-            parsed.getSalt() + " " + parsed.getIterationCount(), _ -> stretch(parsed));
+
     String last = "c=biws,r=" + parsed.getNonce(); // "biws" is "n,," in Base64.
     String signed = first + "," + challenge + "," + last;
-    byte[] proof = new Hmac(salted).of("Client Key");
-    Hmac.xor(proof, new Hmac(Hmac.sha256().digest(proof)).of(signed));
+    byte[] key = ScramFunctions.clientKey(SCRAM, salted);
+    byte[] proof =
+        ScramFunctions.clientProof(
+            key,
+            ScramFunctions.clientSignature(SCRAM, ScramFunctions.storedKey(SCRAM, key), signed));
     messages.send('p', (last + ",p=" + base64(proof)).getBytes(UTF_8));
 
-    String due = "v=" + base64(new Hmac(new Hmac(salted).of("Server Key")).of(signed));
+    String due =
+        "v="
+            + base64(
+                ScramFunctions.serverSignature(
+                    SCRAM, ScramFunctions.serverKey(SCRAM, salted), signed));
     if (!expect(messages, SASL_FINAL).equals(due)) {
       throw SqlState.INVALID_AUTHORIZATION.error(
           "the server does not know the password; check PGHOST and PGPORT");
@@ -146,18 +162,16 @@ public final class Login {
     if (challenge.getIterationCount() > MOST_ITERATIONS) {
       throw SqlState.PROTOCOL_VIOLATION.error("the server asks for too many SCRAM iterations");
     }
-    boolean ascii = password.getBytes(UTF_8).length == password.length();
-    String prepared =
-        ascii
-            ? password
-            : new String(
-                StringPreparation.POSTGRESQL_PREPARATION.normalize(password.toCharArray()));
-    return new Hmac(prepared.getBytes(UTF_8))
-        .stretch(Base64.getDecoder().decode(challenge.getSalt()), challenge.getIterationCount());
+    return ScramFunctions.saltedPassword(
+        SCRAM,
+        StringPreparation.POSTGRESQL_PREPARATION,
+        password.toCharArray(),
+        Base64.getDecoder().decode(challenge.getSalt()),
+        challenge.getIterationCount());
   }
 
   private static String expect(Messages messages, int step) throws IOException, SQLException {
-    if (messages.receive() != 'R' || messages.content().getInt() != step) {
+    if (messages.receive() != 'R' || messages.next(Integer.BYTES).getInt() != step) {
       throw SqlState.PROTOCOL_VIOLATION.error("the server does not log in with SCRAM-SHA-256");
     }
     return messages.string(messages.content().remaining());

@@ -2,6 +2,7 @@ package io.isochron.cli.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -67,10 +68,18 @@ final class Messages {
     }
     int length = in.readInt() - Integer.BYTES;
     if (length < 0 || length > MOST_BYTES) {
-      throw SqlState.PROTOCOL_VIOLATION.error("the server does not speak PostgreSQL's protocol");
+      throw malformed();
     }
-    body = length <= body.length ? body : new byte[length];
-    in.readFully(body, 0, length);
+    if (length <= body.length) {
+      in.readFully(body, 0, length);
+    } else {
+      // Grows as the bytes come, so that a wrong length costs nothing.
+      byte[] longer = in.readNBytes(length);
+      if (longer.length < length) {
+        throw new EOFException("the gateway closed it");
+      }
+      body = longer;
+    }
     content = ByteBuffer.wrap(body, 0, length);
     if (type == 'E') {
       throw error();
@@ -83,22 +92,34 @@ final class Messages {
     return content;
   }
 
+  private static IsochronException malformed() {
+    return SqlState.PROTOCOL_VIOLATION.error("the server does not speak PostgreSQL's protocol");
+  }
+
+  /** The content, which must have so many bytes left. */
+  ByteBuffer next(int bytes) {
+    if (bytes > content.remaining()) {
+      throw malformed();
+    }
+    return content;
+  }
+
   /** Reads a string that ends in a zero byte. */
   String string() {
     int start = content.position();
-    while (content.get() != 0) {}
+    while (next(1).get() != 0) {}
     return new String(body, start, content.position() - 1 - start, UTF_8);
   }
 
   String string(int length) {
-    byte[] bytes = new byte[length];
-    content.get(bytes);
-    return new String(bytes, UTF_8);
+    int start = next(length).position();
+    content.position(start + length);
+    return new String(body, start, length, UTF_8);
   }
 
   private ServerError error() {
     Map<Character, String> fields = new HashMap<>();
-    for (byte code = content.get(); code != 0; code = content.get()) {
+    for (byte code = next(1).get(); code != 0; code = next(1).get()) {
       fields.put((char) code, string());
     }
     String hint = fields.containsKey('H') ? "\n  Hint: " + fields.get('H') : "";

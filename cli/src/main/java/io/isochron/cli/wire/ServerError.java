@@ -43,9 +43,9 @@ public final class ServerError extends SQLException {
   /** The line of a COPY into this table that was refused, or 0 if the error is not of a line. */
   public long line(String table) {
     String prefix = "COPY " + table + ", line ";
-    return context.startsWith(prefix)
-        ? Long.parseLong(context.substring(prefix.length()).split("\\D", 2)[0])
-        : 0;
+    String digits =
+        context.startsWith(prefix) ? context.substring(prefix.length()).split("\\D", 2)[0] : "";
+    return digits.matches("\\d{1,18}") ? Long.parseLong(digits) : 0;
   }
 
   public String column() {

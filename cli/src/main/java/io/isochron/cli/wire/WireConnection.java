@@ -39,7 +39,7 @@ public final class WireConnection implements AutoCloseable {
   private final Messages messages;
   private long streamOrder;
 
-  private WireConnection(Address gateway, SocketChannel channel, Messages messages) {
+  WireConnection(Address gateway, SocketChannel channel, Messages messages) {
     this.gateway = gateway;
     this.channel = channel;
     this.messages = messages;
@@ -92,8 +92,8 @@ public final class WireConnection implements AutoCloseable {
   public List<String> answer() throws SQLException {
     List<String> values = new ArrayList<>();
     for (char type = receive(); type != 'Z'; type = receive()) {
-      for (int left = type == 'D' ? messages.content().getShort() : 0; left > 0; left--) {
-        values.add(messages.string(Math.max(0, messages.content().getInt())));
+      for (int left = type == 'D' ? messages.next(Short.BYTES).getShort() : 0; left > 0; left--) {
+        values.add(messages.string(Math.max(0, messages.next(Integer.BYTES).getInt())));
       }
     }
     return values;
@@ -107,10 +107,10 @@ public final class WireConnection implements AutoCloseable {
     List<Field> fields = new ArrayList<>();
     for (char type = receive(); type != 'Z'; type = receive()) {
       ByteBuffer content = messages.content();
-      for (int left = type == 'T' ? content.getShort() : 0; left > 0; left--) {
+      for (int left = type == 'T' ? messages.next(Short.BYTES).getShort() : 0; left > 0; left--) {
         String name = messages.string();
         // After the name: table 4, column 2, type 4, size 2, modifier 4, format 2.
-        int at = content.position();
+        int at = messages.next(18).position();
         DataType known = PgTypes.fromOid(content.getInt(at + 6), content.getInt(at + 12));
         fields.add(new Field(name, Objects.requireNonNullElse(known, DataType.TEXT)));
         content.position(at + 18);
@@ -168,6 +168,8 @@ public final class WireConnection implements AutoCloseable {
         streamOrder = Long.parseLong(messages.string());
       }
       return type;
+    } catch (NumberFormatException e) {
+      throw SqlState.PROTOCOL_VIOLATION.error("the server's stream_order is not a number", e);
     } catch (IOException e) {
       throw lost(gateway, e);
     }

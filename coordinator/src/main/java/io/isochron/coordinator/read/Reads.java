@@ -10,6 +10,7 @@ import io.isochron.core.batch.Shards;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.ClientMemory.Account;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.schema.Backfill;
@@ -81,16 +82,19 @@ public final class Reads {
   }
 
   /** Starts one shard's part of a scan, with the executor's program run beside the data. */
-  public ShardScan scan(Table table, int shard, Scan scan, byte[] program, ReadOptions options) {
+  public ShardScan scan(
+      Table table, int shard, Scan scan, byte[] program, ReadOptions options, Account memory) {
     Route route = route(table, shard, scan.last(), preference(scan.keys()), options);
     return new ShardScan(
-        peers, route, scan, new Program.Fragment(program, table.backfillsAt(scan.last())));
+        peers, route, scan, new Program.Fragment(program, table.backfillsAt(scan.last())), memory);
   }
 
   /** Starts fetching one shard's rows as they are; see {@link Program.Versions}. */
-  public ShardScan versions(Table table, int shard, Scan scan, ReadOptions options) {
+  public ShardScan versions(
+      Table table, int shard, Scan scan, ReadOptions options, Account memory) {
     Route route = route(table, shard, scan.last(), preference(scan.keys()), options);
-    return new ShardScan(peers, route, scan, new Program.Versions(table.backfillsAt(scan.last())));
+    return new ShardScan(
+        peers, route, scan, new Program.Versions(table.backfillsAt(scan.last())), memory);
   }
 
   /** The engine that a lookup asks first. */

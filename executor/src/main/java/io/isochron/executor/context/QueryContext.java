@@ -1,6 +1,8 @@
 package io.isochron.executor.context;
 
 import io.isochron.core.batch.Vector;
+import io.isochron.core.run.ClientMemory;
+import io.isochron.core.run.ClientMemory.Account;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.rows.RowCursor;
@@ -42,4 +44,9 @@ public interface QueryContext extends Workers {
 
   /** The bytes that the query may hold for sorts, groups and joins before it fails with 53200. */
   long memoryLimit();
+
+  /** Where those bytes count too, together with those of other statements. */
+  default Account memory() {
+    return ClientMemory.unlimited();
+  }
 }

@@ -31,8 +31,12 @@ import org.jspecify.annotations.Nullable;
  * @param zone the session's
  */
 public record Arguments(Rows rows, List<DataType> types, DataType result, ZoneId zone) {
-  /** The most that the values of one expression may take for one batch. */
-  public static final int MAX_BYTES = 128 << 20;
+  /**
+   * The most that the values of one expression may take for one batch. Making them takes several
+   * copies.
+   */
+  public static final int MAX_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 24, 16 << 20, 128 << 20);
 
   /** Appends one row's result. */
   @FunctionalInterface

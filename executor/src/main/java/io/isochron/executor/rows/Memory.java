@@ -1,6 +1,8 @@
 package io.isochron.executor.rows;
 
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.ClientMemory;
+import io.isochron.core.run.ClientMemory.Account.Hold;
 
 /** What one query may hold at a time. One thread at a time. */
 public final class Memory {
@@ -8,10 +10,17 @@ public final class Memory {
   private static final long MAX_SHARE = 1900L << 20;
 
   private final long limit;
+  private final Hold hold;
   private long used;
 
   public Memory(long limit) {
+    this(limit, ClientMemory.unlimited().hold("a query"));
+  }
+
+  /** Memory that also counts against what all queries share. */
+  public Memory(long limit, Hold hold) {
     this.limit = limit;
+    this.hold = hold;
   }
 
   /** A share that holds nothing yet. The purpose, such as "a sort", goes into the error. */
@@ -36,6 +45,7 @@ public final class Memory {
                     + " columns, or split the query by sys_shard")
                 .formatted(purpose, Math.min(limit, MAX_SHARE) >> 20));
       }
+      hold.set(used - held + bytes);
       used += bytes - held;
       held = bytes;
     }

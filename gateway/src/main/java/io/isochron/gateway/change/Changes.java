@@ -56,6 +56,9 @@ public final class Changes {
         !inBlock
             && transaction.expectBrief(
                 ReadRules.latest(fresh, statement.table()), fresh, session.settings());
+    Returned returned =
+        new Returned(
+            session.cluster().queryMemoryBytes(), session.memory().hold("the rows of RETURNING"));
     TableWriter writer = new TableWriter(session, statement.table(), fresh);
     try {
       // Taken after the lock, so that a statement on its own never finds its table changed.
@@ -85,7 +88,7 @@ public final class Changes {
               it ->
                   new LockingScans(
                       overlaid(it, overlay, () -> mayReadSysFrom(statement, plan)), transaction));
-      Returned returned = new Returned(session.cluster().queryMemoryBytes());
+
       write(plan, run, writer, returned);
       long rows = writer.finish();
       String tag =
@@ -98,6 +101,7 @@ public final class Changes {
           ? new Result.Completed(tag)
           : new Result.Rows(plan.columns(), returned.source(tag));
     } catch (IsochronException e) {
+      returned.drop();
       if (brief && session.settings().ifSet(Setting.LABEL) != null) {
         // A repeat of a write that has committed must hear that, and not of the rows that it left.
         transaction.takeLock();

@@ -10,6 +10,9 @@ import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.ClientMemory.Account.Hold;
+import io.isochron.core.run.ClientMemory.Need;
+import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
@@ -26,14 +29,19 @@ import io.isochron.gateway.session.Transaction;
 import io.isochron.pgwire.CopyInput;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.statement.Statement;
+import java.time.Duration;
+import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One COPY FROM STDIN. The connection's thread cuts the stream into segments, the WRITE pool parses
@@ -45,11 +53,27 @@ public final class CopyLoad {
   /** The segments that may be on their way at once, which bounds a stream's memory. */
   private static final int WINDOW = 8;
 
+  /** What the buffers and vectors that wait to be used again may take. */
+  private static final long SPARE_BYTES = 32 << 20;
+
+  /** Counted for the bytes that wait in the connection, which lie outside the heap. */
+  private static final long INPUT_BYTES = 2 << 20;
+
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
+  private static final Duration PAUSE = Duration.ofMillis(5);
+
   private final SessionState session;
+  private final Hold buffers;
+  private final Hold spareMemory;
+  private volatile boolean keepsSpares;
+  private long received;
   private final TableWriter writer;
   private final ChangeLayout layout;
   private final CopyReader reader;
   private final int width;
+  private final @Nullable CopyFilter filter;
+  private final CopyOptions options;
+  private long skipped;
   private final Spares<CopyRows> spares = new Spares<>(WINDOW * CopySplitter.SEGMENT_BYTES);
 
   /** The position of {@code sys_op} among the columns, or -1. */
@@ -62,9 +86,12 @@ public final class CopyLoad {
   private final AtomicLong turns = new AtomicLong();
 
   private CopyLoad(
-      SessionState session, TableWriter writer, List<String> given, CopyOptions options) {
+      SessionState session, TableWriter writer, Statement.CopyIn statement, CopyOptions options) {
+    List<String> given = statement.columns();
     this.session = session;
     this.writer = writer;
+    buffers = session.memory().hold("a COPY");
+    spareMemory = session.memory().hold("a COPY");
     Table table = writer.table();
     List<String> names =
         given.isEmpty() ? table.schema().columns().stream().map(Column::name).toList() : given;
@@ -76,7 +103,21 @@ public final class CopyLoad {
     if (opColumn >= 0) {
       types.add(opColumn, DataType.INTEGER);
     }
-    reader = new CopyReader(options, table.name(), names, types, session.settings().zone());
+    Map<String, Vector> defaults = new HashMap<>();
+    for (Column column : columns) {
+      if (column.defaultValue() != null) {
+        defaults.put(
+            column.name(),
+            ChangeLayout.defaultOf(column.type(), column.defaultValue(), ZoneOffset.UTC));
+      }
+    }
+    reader =
+        new CopyReader(options, table.name(), names, types, defaults, session.settings().zone());
+    this.options = options;
+    filter =
+        statement.where() == null
+            ? null
+            : new CopyFilter(session, statement.where(), table.name(), names, types);
   }
 
   /** Opens the stream before the client is told to send, which is what orders repeated keys. */
@@ -85,7 +126,7 @@ public final class CopyLoad {
     CopyOptions options = CopyOptions.of(statement.options());
     TableWriter writer = new TableWriter(session, statement.table(), session.fresh());
     try {
-      CopyLoad load = new CopyLoad(session, writer, statement.columns(), options);
+      CopyLoad load = new CopyLoad(session, writer, statement, options);
       return new Result.CopyIn(options.isBinary(), load.width, writer.order(), load::load);
     } catch (IsochronException e) {
       writer.fail();
@@ -108,7 +149,8 @@ public final class CopyLoad {
   }
 
   private long load(CopyInput input) {
-    try {
+    try (buffers;
+        spareMemory) {
       session.cancellation().onCancel(input::abort);
       session
           .watchdog()
@@ -120,7 +162,9 @@ public final class CopyLoad {
         input.forEach(
             bytes -> {
               turns.incrementAndGet();
+              received += bytes.remaining();
               splitter.feed(bytes);
+              buffers.set(splitter.capacity() + Math.min(received, INPUT_BYTES));
               turns.incrementAndGet();
             });
         session.watchdog().stopIdling();
@@ -130,6 +174,12 @@ public final class CopyLoad {
         Futures.join(newest);
       }
       long rows = writer.finish();
+      if (skipped > 0) {
+        input.warn(
+            SqlState.INVALID_TEXT.error(
+                (skipped == 1 ? "1 row was" : skipped + " rows were")
+                    + " skipped due to data type incompatibility"));
+      }
       session.awaitClient();
       return rows;
     } finally {
@@ -141,6 +191,8 @@ public final class CopyLoad {
     if (inFlight.size() == WINDOW) {
       Futures.join(inFlight.remove());
     }
+    Runnable repay = borrow(segment.footprint(width));
+    reserveSpares();
     Scheduler scheduler = session.cluster().scheduler();
     CompletableFuture<Runnable> parsing =
         scheduler.compute(Scheduler.Pool.WRITE, () -> parse(segment));
@@ -153,12 +205,64 @@ public final class CopyLoad {
               return Done.DONE;
             });
     inFlight.add(newest);
+    Futures.always(newest, repay);
     Futures.onFailure(newest, _ -> input.abort(SqlState.CANCELLED.error("the COPY has failed")));
+  }
+
+  /** Holds up the client until a segment fits: first for this stream's own, then for others'. */
+  private Runnable borrow(long bytes) {
+    Scheduler scheduler = session.cluster().scheduler();
+    Deadline deadline = scheduler.deadline(LONGEST_WAIT);
+    while (true) {
+      Runnable repay = session.memory().borrow(bytes, inFlight.isEmpty());
+      if (repay != null) {
+        return repay;
+      }
+      session.cancellation().check();
+      if (!inFlight.isEmpty()) {
+        Futures.join(inFlight.remove());
+        deadline = scheduler.deadline(LONGEST_WAIT);
+      } else if (deadline.hasPassed() || buffers.isHopeless(bytes)) {
+        throw buffers.refusal(bytes);
+      } else {
+        scheduler.sleep(PAUSE);
+      }
+    }
+  }
+
+  /** Spares are kept only where as much again is to spare. */
+  private void reserveSpares() {
+    if (!keepsSpares
+        && received >= CopySplitter.SEGMENT_BYTES
+        && spareMemory.trySet(2 * SPARE_BYTES, Need.SPARE)) {
+      spareMemory.set(SPARE_BYTES);
+      keepsSpares = true;
+    }
   }
 
   /** Returns what passes the segment's rows on to the write. */
   private Runnable parse(Segment segment) {
     CopyRows rows = reader.parse(segment, spares.take());
+    if (!keepsSpares) {
+      reader.dropSpares();
+    }
+    int bad = rows.skipped();
+    int bytes = segment.byteSize();
+    CopyFilter where = filter;
+    // A condition may ask the session, so it is tested in the stream's order.
+    Runnable send =
+        where == null ? arrange(rows, bytes) : () -> arrange(where.apply(rows), bytes).run();
+    return () -> {
+      skipped += bad;
+      options.requireFewSkipped(skipped);
+      send.run();
+    };
+  }
+
+  private Runnable arrange(CopyRows rows, int bytes) {
+    if (rows.rows() == 0) {
+      return () -> {};
+    }
     List<Vector> columns = new ArrayList<>(List.of(rows.columns()));
     LongVector ops =
         opColumn < 0
@@ -169,7 +273,9 @@ public final class CopyLoad {
       return () -> writer.upsert(changes, layout, rows::locate);
     }
     ShardedBatch sharded = session.cluster().writes().shard(changes);
-    spares.give(rows, segment.byteSize());
+    if (keepsSpares) {
+      spares.give(rows, bytes);
+    }
     return () -> writer.upsert(sharded);
   }
 

@@ -2,6 +2,7 @@ package io.isochron.gateway.change;
 
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.ClientMemory.Account.Hold;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Set;
@@ -13,9 +14,11 @@ final class KeySet {
 
   private final Set<ByteBuffer> keys = new HashSet<>();
   private final String wayOut;
+  private final Hold memory;
   private long bytesLeft;
 
-  KeySet(long maxBytes, String wayOut) {
+  KeySet(long maxBytes, Hold memory, String wayOut) {
+    this.memory = memory;
     this.bytesLeft = maxBytes;
     this.wayOut = wayOut;
   }
@@ -23,11 +26,13 @@ final class KeySet {
   /** Returns whether the key is new. */
   boolean add(byte[] key) {
     boolean added = keys.add(ByteBuffer.wrap(key));
-    bytesLeft -= added ? key.length + KEY_OVERHEAD : 0;
+    long bytes = added ? key.length + KEY_OVERHEAD : 0;
+    bytesLeft -= bytes;
     if (bytesLeft < 0) {
       throw SqlState.NOT_SUPPORTED.error(
           "this statement cannot keep track of more than " + keys.size() + " keys; " + wayOut);
     }
+    memory.add(bytes);
     return added;
   }
 

@@ -1,6 +1,7 @@
 package io.isochron.gateway.change;
 
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.ClientMemory.Account.Hold;
 import io.isochron.executor.rows.Rows;
 import io.isochron.pgwire.RowSource;
 import java.util.ArrayDeque;
@@ -10,9 +11,11 @@ import org.jspecify.annotations.Nullable;
 /** The rows of a RETURNING, which wait in memory until their statement has succeeded. */
 final class Returned {
   private final Deque<Rows> batches = new ArrayDeque<>();
+  private final Hold memory;
   private long bytesLeft;
 
-  Returned(long maxBytes) {
+  Returned(long maxBytes, Hold memory) {
+    this.memory = memory;
     bytesLeft = maxBytes;
   }
 
@@ -25,7 +28,13 @@ final class Returned {
       throw SqlState.OUT_OF_MEMORY.error(
           "the rows of RETURNING do not fit in a query's memory; return fewer, or read changes() afterwards");
     }
+    memory.add(rows.byteSize());
     batches.add(rows);
+  }
+
+  /** The statement has failed. */
+  void drop() {
+    memory.close();
   }
 
   RowSource source(String tag) {
@@ -49,6 +58,7 @@ final class Returned {
       @Override
       public void close() {
         batches.clear();
+        memory.close();
       }
     };
   }

@@ -11,6 +11,7 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.ClientMemory.Account.Hold;
 import io.isochron.executor.context.OpenTable;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.read.TableAccess;
@@ -34,6 +35,8 @@ final class TableWriter {
   /** The keys that this statement has inserted, or has deleted ahead of partial rows. */
   private final KeySet keys;
 
+  private final Hold keyMemory;
+
   private long rows;
 
   /** Takes the table. The caller must end with {@link #finish} or {@link #fail}. */
@@ -52,9 +55,11 @@ final class TableWriter {
     }
     ReadOptions anyEngine = new ReadOptions(null, settings.maxWait());
     committed = new TableAccess(session, table, locked.lastDelta(), locked.lastDelta(), anyEngine);
+    keyMemory = session.memory().hold("the keys of a statement");
     keys =
         new KeySet(
             session.cluster().queryMemoryBytes(),
+            keyMemory,
             "send whole rows by COPY or UPSERT, or fewer rows");
   }
 
@@ -188,6 +193,7 @@ final class TableWriter {
 
   /** Ends the statement, and returns how many rows it changed. */
   long finish() {
+    keyMemory.close();
     stream.finish();
     overlay.endStatement(table().id());
     return rows;
@@ -195,6 +201,7 @@ final class TableWriter {
 
   /** Rolls the write back, unless the statement has finished. */
   void fail() {
+    keyMemory.close();
     stream.fail();
   }
 }

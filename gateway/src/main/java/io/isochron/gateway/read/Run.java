@@ -2,6 +2,7 @@ package io.isochron.gateway.read;
 
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.ClientMemory.Account;
 import io.isochron.core.run.Scheduler;
 import io.isochron.executor.context.OpenTable;
 import io.isochron.executor.context.QueryContext;
@@ -21,7 +22,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** One run of one statement, as the executor sees it. */
-public final class Run implements QueryContext {
+public class Run implements QueryContext {
   private final SessionState session;
   private final Settings settings;
   private final Snapshot snapshot;
@@ -121,5 +122,10 @@ public final class Run implements QueryContext {
   @Override
   public long memoryLimit() {
     return session.cluster().queryMemoryBytes();
+  }
+
+  @Override
+  public Account memory() {
+    return session.memory();
   }
 }

@@ -50,7 +50,8 @@ public record TableAccess(
 
   @Override
   public PageCursor scan(int shard, Scan scan, byte[] program) {
-    return cancellable(session.cluster().reads().scan(table, shard, scan, program, options));
+    return cancellable(
+        session.cluster().reads().scan(table, shard, scan, program, options, session.memory()));
   }
 
   /**
@@ -58,7 +59,8 @@ public record TableAccess(
    */
   public BatchCursor rows(int shard, Scan scan) {
     return new VersionScan(
-        cancellable(session.cluster().reads().versions(table, shard, scan, options)));
+        cancellable(
+            session.cluster().reads().versions(table, shard, scan, options, session.memory())));
   }
 
   private PageCursor cancellable(ShardScan pages) {

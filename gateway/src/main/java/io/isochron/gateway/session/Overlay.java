@@ -8,6 +8,9 @@ import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.ClientMemory.Account;
+import io.isochron.core.run.ClientMemory.Account.Hold;
+import io.isochron.core.run.ClientMemory.Need;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -42,6 +45,7 @@ public final class Overlay {
     final List<Batch> unindexed = new ArrayList<>();
     final NavigableMap<byte[], StoredRow> rows = new TreeMap<>(Arrays::compareUnsigned);
     long bytes;
+    long runningBytes;
   }
 
   private final Map<Integer, Changes> tables = new HashMap<>();
@@ -50,8 +54,13 @@ public final class Overlay {
   private final Map<Integer, String> hidden = new HashMap<>();
 
   private final Set<Integer> overflowing = new HashSet<>();
+  private final Hold memory;
   private @Nullable String allHidden;
   private long bytes;
+
+  Overlay(Account account) {
+    memory = account.hold("a write's own changes");
+  }
 
   /** Notes changes of the running statement, which sees them no more than in PostgreSQL. */
   public void add(int table, Batch batch) {
@@ -69,13 +78,22 @@ public final class Overlay {
     }
     Changes changes = tables.computeIfAbsent(table, _ -> new Changes());
     long size = batch.byteSize() + BATCH_OVERHEAD + (long) ROW_OVERHEAD * batch.rows();
-    if (bytes + size > MAX_BYTES) {
+    if (bytes + size > MAX_BYTES || !memory.trySet(bytes + size, Need.LASTING)) {
       overflowing.add(table);
+      changes.running.clear();
+      forget(changes, changes.runningBytes);
     } else {
       changes.running.add(kept.get());
       changes.bytes += size;
+      changes.runningBytes += size;
       bytes += size;
     }
+  }
+
+  private void forget(Changes changes, long size) {
+    changes.bytes -= size;
+    bytes -= size;
+    memory.set(bytes);
   }
 
   /** Shows the running statement's changes to a table to the statements after it. */
@@ -85,11 +103,14 @@ public final class Overlay {
       return;
     }
     changes.unindexed.addAll(changes.running);
+    changes.runningBytes = 0;
     changes.running.clear();
     if (overflowing.remove(table)) {
-      hidden.put(table, "this write has changed too many of its rows to keep track of");
+      hidden.put(
+          table,
+          "the gateway has too little memory to keep track of all that this write has changed");
       tables.remove(table);
-      bytes -= changes.bytes;
+      forget(changes, changes.bytes);
     }
   }
 
@@ -97,6 +118,12 @@ public final class Overlay {
   synchronized void share() {
     allHidden = "other connections may have changed it in this write";
     tables.clear();
+    close();
+  }
+
+  /** Nothing more will be kept. */
+  void close() {
+    memory.close();
   }
 
   public synchronized boolean isComplete(int table) {

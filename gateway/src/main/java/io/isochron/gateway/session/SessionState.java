@@ -7,6 +7,7 @@ import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.User;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.ClientMemory.Account;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.gateway.settings.SessionSettings;
@@ -64,6 +65,10 @@ public final class SessionState {
     return identity.rights(state);
   }
 
+  public Account memory() {
+    return client.memory();
+  }
+
   public String database() {
     return startup.database();
   }
@@ -104,7 +109,7 @@ public final class SessionState {
   /** The open transaction, which begins now if there is none. */
   public Transaction transaction() {
     if (transaction == null) {
-      transaction = new Transaction(cluster, user());
+      transaction = new Transaction(cluster, memory(), user());
     }
     return transaction;
   }

@@ -11,6 +11,7 @@ import io.isochron.coordinator.write.ChangeStream;
 import io.isochron.coordinator.write.Write;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.ClientMemory.Account;
 import io.isochron.core.run.Futures;
 import io.isochron.gateway.settings.Setting;
 import io.isochron.gateway.settings.Settings;
@@ -29,6 +30,7 @@ public final class Transaction {
   private static final Logger LOG = LoggerFactory.getLogger(Transaction.class);
 
   private final Cluster cluster;
+  private final Account memory;
   private final String user;
   private final Instant startedAt;
   private boolean explicit;
@@ -45,8 +47,9 @@ public final class Transaction {
   /** Another connection's write, which has to roll back if this transaction does. */
   private @Nullable Long joined;
 
-  Transaction(Cluster cluster, String user) {
+  Transaction(Cluster cluster, Account memory, String user) {
     this.cluster = cluster;
+    this.memory = memory;
     this.user = user;
     startedAt = cluster.scheduler().now();
   }
@@ -96,7 +99,7 @@ public final class Transaction {
 
   public Overlay overlay() {
     if (overlay == null) {
-      overlay = new Overlay();
+      overlay = new Overlay(memory);
     }
     return overlay;
   }
@@ -237,6 +240,13 @@ public final class Transaction {
     write = null;
     brief = null;
     joined = null;
+    dropOverlay();
+  }
+
+  private void dropOverlay() {
+    if (overlay != null) {
+      overlay.close();
+    }
     overlay = null;
   }
 

@@ -7,6 +7,7 @@ import io.isochron.sql.lex.Tokens;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Reads COPY, with its options in today's syntax or in that from before PostgreSQL 9. */
@@ -26,8 +27,8 @@ final class CopyStatements {
     return new Statement.CopyOut(query, new CopyStatements(tokens).rest());
   }
 
-  /** Reads what follows the word COPY. */
-  static Statement ofTable(Tokens tokens) {
+  /** Reads what follows the word COPY; {@code condition} reads what follows WHERE. */
+  static Statement ofTable(Tokens tokens, Supplier<Source> condition) {
     CopyStatements copy = new CopyStatements(tokens);
     if (tokens.accept("binary")) {
       copy.put("format", List.of("binary"));
@@ -36,7 +37,9 @@ final class CopyStatements {
     List<String> columns = tokens.at("(") ? tokens.enclosedList(tokens::name) : List.of();
     TableStatements.requireDistinct(columns);
     if (tokens.accept("from")) {
-      return new Statement.CopyIn(table, columns, copy.rest());
+      Map<String, List<String>> options = copy.rest();
+      return new Statement.CopyIn(
+          table, columns, options, tokens.accept("where") ? condition.get() : null);
     }
     tokens.expect("to");
     String items =
@@ -70,9 +73,7 @@ final class CopyStatements {
         oldOption();
       }
     }
-    if (tokens.at("where")) {
-      throw tokens.unsupported("COPY with WHERE");
-    }
+
     return options;
   }
 

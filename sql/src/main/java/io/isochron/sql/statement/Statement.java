@@ -40,7 +40,11 @@ public sealed interface Statement {
    * @param options by their lower-case names in today's syntax, whichever syntax was used. An
    *     option without a value has {@code ["true"]}; {@code *} is {@code ["*"]}.
    */
-  record CopyIn(TableName table, List<String> columns, Map<String, List<String>> options)
+  record CopyIn(
+      TableName table,
+      List<String> columns,
+      Map<String, List<String>> options,
+      @Nullable Source where)
       implements Statement {}
 
   /** COPY TO STDOUT. A table and its columns come as the query that selects them. */

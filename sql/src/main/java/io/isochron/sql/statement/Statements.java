@@ -103,7 +103,7 @@ public final class Statements {
     if (tokens.accept("copy")) {
       return tokens.accept("(")
           ? CopyStatements.ofQuery(query(), tokens)
-          : CopyStatements.ofTable(tokens);
+          : CopyStatements.ofTable(tokens, () -> rest(tokens.peek().start()));
     }
     if (tokens.accept("explain")) {
       return explain();

@@ -1,5 +1,7 @@
 package io.isochron.testkit.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.testkit.tools.RealServer;
 import io.isochron.testkit.tools.Tools;
 import java.io.IOException;
@@ -20,7 +22,7 @@ public final class PostgresServer extends RealServer {
   /** PostgreSQL refuses to run as root. */
   private static final boolean AS_NOBODY = "root".equals(System.getProperty("user.name"));
 
-  private final Path programs = PostgresPrograms.folder();
+  private final Path programs;
   private final List<String> settings;
 
   /** Starts a server on any free port. */
@@ -34,7 +36,18 @@ public final class PostgresServer extends RealServer {
    * @param settings each as {@code name=value}; without one that says so, it never syncs
    */
   public PostgresServer(int port, List<String> settings) throws IOException {
+    this(PostgresPrograms.folder(), port, settings);
+  }
+
+  /** Starts conda-forge's release on any free port, for what the machine's own may be too old. */
+  public static PostgresServer recent() throws IOException {
+    return new PostgresServer(
+        requireNonNull(Tools.install("initdb", "postgresql").getParent()), 0, List.of());
+  }
+
+  private PostgresServer(Path programs, int port, List<String> settings) throws IOException {
     super(port);
+    this.programs = programs;
     this.settings = settings;
     Files.writeString(folder.resolve("password"), password);
     if (AS_NOBODY) {

@@ -1,0 +1,177 @@
+package io.isochron.core.run;
+
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory that all of a server's clients may make it hold. It counts estimates, and allocates
+ * nothing. Thread-safe.
+ */
+public final class ClientMemory {
+  /** Only clients that hold no more than this may fill it, so that they are always served. */
+  private static final long MODEST_BYTES = 256 << 10;
+
+  /** How full the budget may get for a request. */
+  public enum Need {
+    /** It only makes the work faster. */
+    SPARE(4),
+    /** It stays for as long as the client likes. */
+    LASTING(6);
+
+    private final int eighths;
+
+    Need(int eighths) {
+      this.eighths = eighths;
+    }
+  }
+
+  private final long capacity;
+  private final AtomicLong used = new AtomicLong();
+
+  /** Counted apart, so that what soon comes back never has a hold refused. Guarded by this. */
+  private long lent;
+
+  public ClientMemory(long capacity) {
+    this.capacity = capacity;
+  }
+
+  /** An account for work that is bounded in some other way. */
+  public static Account unlimited() {
+    return new ClientMemory(Long.MAX_VALUE).new Account();
+  }
+
+  public Account open() {
+    return new Account();
+  }
+
+  private boolean take(long bytes, long ceiling) {
+    while (true) {
+      long before = used.get();
+      if (bytes > 0 && bytes > ceiling - before) {
+        return false;
+      }
+      if (used.compareAndSet(before, before + bytes)) {
+        return true;
+      }
+    }
+  }
+
+  private synchronized boolean lend(long bytes, boolean urgent) {
+    long eighth = capacity / 8;
+    boolean fits =
+        used.get() + lent + bytes <= (urgent ? 7 * eighth : ceiling(Need.SPARE))
+            && (lent == 0 || lent + bytes <= 3 * eighth);
+    lent += fits ? bytes : 0;
+    return fits;
+  }
+
+  private synchronized void repay(long bytes) {
+    lent -= bytes;
+  }
+
+  private long ceiling(Need need) {
+    return capacity / 8 * need.eighths;
+  }
+
+  /** What one client holds. Closing it ends all its holds. */
+  public final class Account implements AutoCloseable {
+    private long total;
+    private boolean closed;
+
+    private Account() {}
+
+    /** A hold on nothing yet. The purpose, such as "a sort", goes into its error. */
+    public Hold hold(String purpose) {
+      return new Hold(purpose);
+    }
+
+    /**
+     * Lends memory for work that ends whatever the client does, so that others can wait for it.
+     *
+     * @param urgent whether the client can get no further without it
+     * @return what repays it, to be run once; null if there is no room now
+     */
+    public @Nullable Runnable borrow(long bytes, boolean urgent) {
+      return lend(bytes, urgent) ? () -> repay(bytes) : null;
+    }
+
+    @Override
+    public synchronized void close() {
+      used.addAndGet(-total);
+      total = 0;
+      closed = true;
+    }
+
+    /** What one thing holds. Once it or its account is closed, it counts nothing. */
+    public final class Hold implements AutoCloseable {
+      private final String purpose;
+      private long held;
+      private boolean ended;
+
+      private Hold(String purpose) {
+        this.purpose = purpose;
+      }
+
+      public long bytes() {
+        synchronized (Account.this) {
+          return held;
+        }
+      }
+
+      /** Says how much the thing holds now, or is about to; throws 53200 if there is no room. */
+      public void set(long bytes) {
+        if (!trySet(bytes, Need.LASTING)) {
+          throw refusal(bytes);
+        }
+      }
+
+      /** As {@link #set}, by the difference, which may be negative. */
+      public void add(long bytes) {
+        synchronized (Account.this) {
+          set(held + bytes);
+        }
+      }
+
+      public boolean trySet(long bytes, Need need) {
+        synchronized (Account.this) {
+          if (ended || closed || bytes == held) {
+            return true;
+          }
+          long more = bytes - held;
+          if (!take(more, total + more <= MODEST_BYTES ? capacity : ceiling(need))) {
+            return false;
+          }
+          total += more;
+          held = bytes;
+          return true;
+        }
+      }
+
+      /** Whether so many bytes would be too many even with no other client. */
+      public boolean isHopeless(long bytes) {
+        return bytes > ceiling(Need.LASTING);
+      }
+
+      /** The error for not getting so many bytes. */
+      public IsochronException refusal(long bytes) {
+
+        return SqlState.OUT_OF_MEMORY.error(
+            isHopeless(bytes)
+                ? "%s needs about %d MB, and this gateway has %d MB for all its clients; split it up, or give the gateway more memory"
+                    .formatted(purpose, bytes >> 20, ceiling(Need.LASTING) >> 20)
+                : "there is no memory for %s, as this gateway's clients hold %d MB; retry, use another gateway, or keep less open at once"
+                    .formatted(purpose, used.get() >> 20));
+      }
+
+      @Override
+      public void close() {
+        synchronized (Account.this) {
+          set(0);
+          ended = true;
+        }
+      }
+    }
+  }
+}
