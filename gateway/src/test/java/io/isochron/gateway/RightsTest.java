@@ -92,6 +92,19 @@ final class RightsTest extends WithUsers {
   }
 
   @Test
+  void aWriterMayLearnAQuerysColumnsButNotRunIt() throws SQLException {
+    for (String query : List.of("SELECT * FROM " + table + " WHERE id = 1", "TABLE " + table)) {
+      one.run("REVOKE ALL ON # FROM #_ann");
+      try (PreparedStatement read = ann.connection().prepareStatement(query)) {
+        Sql.refused(NOT_PERMITTED, read::getMetaData);
+        one.run("GRANT WRITE ON # TO #_ann");
+        assertThat(read.getMetaData().getColumnCount()).isEqualTo(3);
+        Sql.refused(NOT_PERMITTED, read::executeQuery);
+      }
+    }
+  }
+
+  @Test
   void rightsOnADroppedTableCanStillBeRevoked() throws SQLException {
     String old = "SELECT count(*) FROM # FOR SYSTEM_TIME AS OF DELTA " + loaded;
     one.run("GRANT SELECT ON # TO #_ann; DROP TABLE #; CREATE TABLE # (id INT PRIMARY KEY)");

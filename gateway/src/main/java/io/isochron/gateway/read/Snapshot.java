@@ -159,6 +159,9 @@ public final class Snapshot implements Tables {
   private void require(Reference reference, Securable thing) {
     var view = reference.view() == null ? null : state().views().get(reference.view());
     Rights rights = view == null ? rights() : state().rights(owner(view));
+    if (parameters == null && rights.sees(thing)) {
+      return; // Preparing shows only columns, which is how a writer learns them.
+    }
     rights.require(reference.written() ? Right.WRITE : Right.SELECT, thing);
     if (!reference.written()) {
       reads.add(new Read(rights.user(), thing));
