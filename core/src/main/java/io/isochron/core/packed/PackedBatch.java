@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
  * trusted, so whoever stores or sends them must verify them first.
  */
 public final class PackedBatch {
+  private static final int CACHE_LINE_BYTES = 64;
+
   private final byte[] bytes;
   private final int rows;
   private final int[] ids;
@@ -102,6 +104,22 @@ public final class PackedBatch {
     Vector[] vectors = new Vector[ids.length];
     Arrays.setAll(vectors, i -> column(i).select(selection, 1));
     return new Batch(1, ids, vectors);
+  }
+
+  /**
+   * Loads about the bytes of some rows into the cache, all misses at once. The result means nothing.
+   */
+  int touch(int from, int to) {
+    int sum = 0;
+    for (int start : starts) {
+      long length = Bytes.getInt(bytes, start);
+      int end = start + (int) (length * to / rows);
+      for (int at = start + (int) (length * from / rows); at < end; at += CACHE_LINE_BYTES) {
+        sum += bytes[at];
+      }
+      sum += bytes[end];
+    }
+    return sum;
   }
 
   private int indexOf(int id) {

@@ -25,6 +25,7 @@ public final class PackedMerge implements BatchCursor {
 
   /** One input, and its part of the window in hand. */
   private static final class Part {
+    final PackedBatch batch;
     final PackedVector[] columns;
 
     /** For each column, how many values that are not NULL lie before the window. */
@@ -37,6 +38,7 @@ public final class PackedMerge implements BatchCursor {
     int present;
 
     Part(PackedBatch batch) {
+      this.batch = batch;
       columns = new PackedVector[batch.ids().length];
       Arrays.setAll(columns, batch::column);
       passed = new int[columns.length];
@@ -56,6 +58,10 @@ public final class PackedMerge implements BatchCursor {
   private final BytesVector nearBytes = new BytesVector(0);
   private int[] numbers = new int[0];
   private int[] places = new int[0];
+
+  /** Written so that the compiler keeps the loads whose only purpose is to fill the cache. */
+  @SuppressWarnings("unused")
+  private int touched;
 
   private PackedMerge(List<Input> inputs) {
     ids = inputs.getFirst().batch.ids();
@@ -111,9 +117,10 @@ public final class PackedMerge implements BatchCursor {
       part.to = ends[i];
       if (part.from < part.to) {
         active.add(part);
-        part.columns[keyColumn].unpackPresent(part.from, part.to, keys);
+        touched += part.batch.touch(part.from, part.to);
       }
     }
+    active.forEach(part -> part.columns[keyColumn].unpackPresent(part.from, part.to, keys));
     int[] order = KeySort.order(keys);
     int rows = KeySort.keepLast(keys, order, 0, order.length);
     if (numbers.length < order.length) {

@@ -22,6 +22,7 @@ final class Stage {
   private final Map<CopyId, ShardStage> shards = new ConcurrentSkipListMap<>();
   private final Signal arrived = new Signal();
   private volatile @Nullable Long lastArrival;
+  private volatile boolean urgent;
 
   Stage(Scheduler scheduler, StageFiles files, AtomicLong cacheRoom) {
     this.scheduler = scheduler;
@@ -51,6 +52,17 @@ final class Stage {
     if (files.isDeleted()) {
       forgetShards();
     }
+  }
+
+  /** Keeps the disk nearly up to date from now on, since the commit is likely to wait for it. */
+  void syncAhead() {
+    urgent = true;
+    files.syncAhead();
+  }
+
+  /** Whether sealing it now would hold up the nodes that have synced ahead. */
+  boolean wouldCrowdTheDisk() {
+    return !urgent && files.isFarBehind();
   }
 
   /** Notes that a gateway is still sending. */

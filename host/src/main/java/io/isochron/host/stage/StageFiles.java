@@ -58,7 +58,7 @@ final class StageFiles {
   private final List<String> files = new ArrayList<>();
   private final Set<String> unsynced = new TreeSet<>();
   private boolean hasUnsyncedNames;
-  private long unsyncedBytes;
+  private volatile long unsyncedBytes;
   private @Nullable OpenLog log;
 
   StageFiles(Scheduler scheduler, Disk disk, Supplier<String> names) {
@@ -94,7 +94,8 @@ final class StageFiles {
               locations.add(
                   new Location(open.file, open.writer.append(encoded.array(), 0, encoded.size())));
               unsynced.add(open.file);
-              unsyncedBytes += encoded.size();
+              long behind = unsyncedBytes + encoded.size();
+              unsyncedBytes = behind;
               bytes.addAndGet(encoded.size());
             }
             if (log != null) {
@@ -109,11 +110,20 @@ final class StageFiles {
             }
             throw e;
           }
-          if (unsyncedBytes >= SYNC_AHEAD_BYTES) {
-            syncAhead.wake();
-          }
         });
     return locations;
+  }
+
+  /** Whether a seal would have much to wait for. */
+  boolean isFarBehind() {
+    return unsyncedBytes >= SYNC_AHEAD_BYTES;
+  }
+
+  /** Syncs in the background, if there is much to sync. */
+  void syncAhead() {
+    if (isFarBehind()) {
+      syncAhead.wake();
+    }
   }
 
   Chunk read(Location location) {

@@ -1,4 +1,9 @@
 package io.isochron.host.stage;
+import io.isochron.protocol.Peers;
+import io.isochron.catalog.state.Node;
+import java.util.HashSet;
+import java.util.Set;
+import java.time.Duration;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.Staged;
@@ -22,6 +27,9 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class StageServer {
   /** A message of this size is part of a large write. */
   private static final long BULK_BYTES = 256 << 10;
+
+  /** How long the likely sealers of a large write have to commit it before the others sync. */
+  private static final Duration HEAD_START = Duration.ofMillis(300);
 
   private final Catalog catalog;
   private final Scheduler scheduler;
@@ -71,14 +79,38 @@ public final class StageServer {
     stages.admit();
     Stage stage = stages.obtain(request.write());
     stage.store(request.chunks(), fetcher::isOwn);
+    if (request.chunks().stream().anyMatch(chunk -> isLikelySealer(chunk.shard()))) {
+      stage.syncAhead();
+    }
     stage.noteArrival();
     return Done.DONE;
+  }
+
+  /** Whether fewer than two other machines come before this one among a shard's live holders. */
+  private boolean isLikelySealer(CopyId shard) {
+    Set<String> machines = new HashSet<>();
+    for (Node holder : Peers.holders(catalog.state(), shard)) {
+      if (holder.name().equals(catalog.boot().node())) {
+        return machines.size() < 2;
+      }
+      if (holder.up()) {
+        machines.add(holder.machine());
+      }
+    }
+    return true; // It stands in.
   }
 
   /** A shard is confirmed only after it was seen whole and a later sync has ended. */
   private StageCalls.Sealed seal(StageCalls.Seal request) {
     Stage stage = stages.obtain(request.write());
     stage.noteArrival(); // The last chunks may be just behind, on another connection.
+    if (stage.wouldCrowdTheDisk()) {
+      catalog
+          .changed()
+          .await(
+              () -> !catalog.state().writes().containsKey(request.write()),
+              scheduler.deadline(HEAD_START));
+    }
     Map<CopyId, CompletableFuture<Done>> sealing = new TreeMap<>();
     List<CopyId> whole = new ArrayList<>();
     for (Staged staged : request.shards()) {
