@@ -151,6 +151,7 @@ final class HeldFile {
   private void sync() {
     if (size > STEP_BYTES && pages != null) {
       Locks.holding(syncing, () -> Locks.holding(changing, () -> writeOut(true)));
+      pool.prepare(size);
     }
     writeOut();
     Disk.Input file = written;

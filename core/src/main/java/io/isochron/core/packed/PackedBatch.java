@@ -107,7 +107,8 @@ public final class PackedBatch {
   }
 
   /**
-   * Loads about the bytes of some rows into the cache, all misses at once. The result means nothing.
+   * Loads about the bytes of some rows into the cache, all misses at once. The result means
+   * nothing.
    */
   int touch(int from, int to) {
     int sum = 0;

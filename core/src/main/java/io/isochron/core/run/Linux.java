@@ -50,6 +50,8 @@ public final class Linux {
     static final MethodHandle CLOSE = function("close", JAVA_INT);
     static final MethodHandle ADVISE_FILE =
         function("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+    static final MethodHandle FILL =
+        function("memset", FunctionDescriptor.of(ADDRESS, ADDRESS, JAVA_INT, JAVA_LONG));
     static final MethodHandle UNMAP = function("munmap", ADDRESS, JAVA_LONG);
     static final MethodHandle MAP =
         function(
@@ -81,6 +83,8 @@ public final class Linux {
       return null;
     }
     call(C.ADVISE, mapped, bytes, MADV_HUGEPAGE);
+    // Faulting the pages in from C holds up no safepoint.
+    invoke(C.FILL, mapped, 0, bytes);
     return mapped.reinterpret(bytes, arena, memory -> call(C.UNMAP, memory, bytes));
   }
 

@@ -9,9 +9,9 @@ import java.util.BitSet;
  * Keeps bulk work out of the way of lookups, which Java's own priorities do not do on Linux. A
  * lookup wakes five threads in turn, and each would wait out another's time slice on a busy core.
  *
- * <p>So bulk threads are nicer, or in the {@link IdleClass}, and stay off the first few cores.
- * Every node on a machine spares the same ones. Elsewhere than on Linux, and where the system
- * refuses, nothing changes.
+ * <p>So bulk threads are nicer, or in the {@link IdleClass}, and stay off the first third of the
+ * cores. Every node on a machine spares the same ones. Elsewhere than on Linux, and where the
+ * system refuses, nothing changes.
  */
 public final class Processors {
   /** With fewer cores than this, none can be spared. */
@@ -25,7 +25,7 @@ public final class Processors {
   private static final boolean USES_IDLE_CLASS = IS_SPLIT && IdleClass.canBeLeft();
 
   static {
-    ALL.stream().limit(ALL.cardinality() / (USES_IDLE_CLASS ? 4 : 3)).forEach(BULK::clear);
+    ALL.stream().limit(IS_SPLIT ? (ALL.cardinality() + 1) / 3 : 0).forEach(BULK::clear);
   }
 
   private Processors() {}

@@ -118,7 +118,11 @@ final class MemoryCopy implements Copy {
         writing.unlock();
       }
     }
-    return runs.maintain() || cleared;
+    boolean more = runs.maintain() || cleared;
+    while (!more && memory.prepareOne()) {
+      // A write then finds its pages ready, which in a virtual machine can halve its time.
+    }
+    return more;
   }
 
   @Override

@@ -17,11 +17,17 @@ import org.jspecify.annotations.Nullable;
  * The native memory of one engine, within a budget. Thread-safe.
  *
  * <p>Giving memory back to the system makes every thread check in, and fresh memory faults on each
- * page. So small regions that are released wait here for their next use.
+ * page. So small regions that are released wait here for their next use, and more are made ahead of
+ * need.
  */
 final class OffHeap {
   /** Regions up to this size come in powers of two, and are reused. */
   static final int POOLED_BYTES = NativeMemory.HUGE_PAGE_BYTES;
+
+  private static final long MOST_IDLE_BYTES = 4L << 30;
+
+  /** With less than this in use, nothing is made ahead. */
+  private static final long SMALL_BYTES = 256 << 20;
 
   /** Some native memory, which is released when the last of its users has done with it. */
   final class Region {
@@ -53,7 +59,7 @@ final class OffHeap {
 
   OffHeap(long budget) {
     this.budget = budget;
-    idleLimit = budget / 8;
+    idleLimit = Math.min(budget / 2, MOST_IDLE_BYTES);
   }
 
   boolean isShort() {
@@ -78,6 +84,20 @@ final class OffHeap {
       }
     }
     return new Region(size);
+  }
+
+  /** Makes a region for later writes, unless enough are waiting. Returns whether it did. */
+  boolean prepareOne() {
+    synchronized (this) {
+      long wanted =
+          Math.min(2 * (usedBytes - SMALL_BYTES), Math.min(idleLimit, budget - usedBytes));
+      if (idleBytes + POOLED_BYTES > wanted) {
+        return false;
+      }
+      usedBytes += POOLED_BYTES;
+    }
+    new Region(POOLED_BYTES).release();
+    return true;
   }
 
   Region allocate(long atLeast) {
