@@ -9,13 +9,16 @@ import java.util.BitSet;
  * Keeps bulk work out of the way of lookups, which Java's own priorities do not do on Linux. A
  * lookup wakes five threads in turn, and each would wait out another's time slice on a busy core.
  *
- * <p>So bulk threads are nicer, or in the {@link IdleClass}, and stay off the first third of the
- * cores. Every node on a machine spares the same ones. Elsewhere than on Linux, and where the
- * system refuses, nothing changes.
+ * <p>So bulk threads are nicer, or in the {@link IdleClass}, and stay off the first few cores.
+ * Every node on a machine spares the same ones. Elsewhere than on Linux, and where the system
+ * refuses, nothing changes.
  */
 public final class Processors {
   /** With fewer cores than this, none can be spared. */
   private static final int FEWEST_TO_SPLIT = 8;
+
+  /** A machine with this many is likely to run every node of a read, and so spares more. */
+  private static final int MANY = 16;
 
   /** The cores that this process was given. */
   private static final BitSet ALL = Linux.IS_RUNNING ? Linux.affinity() : new BitSet();
@@ -25,7 +28,10 @@ public final class Processors {
   private static final boolean USES_IDLE_CLASS = IS_SPLIT && IdleClass.canBeLeft();
 
   static {
-    ALL.stream().limit(IS_SPLIT ? (ALL.cardinality() + 1) / 3 : 0).forEach(BULK::clear);
+    int cores = ALL.cardinality();
+    ALL.stream()
+        .limit(!IS_SPLIT ? 0 : cores < MANY ? cores / 4 : cores * 3 / 8)
+        .forEach(BULK::clear);
   }
 
   private Processors() {}
@@ -62,6 +68,11 @@ public final class Processors {
     if (Linux.IS_RUNNING) {
       Linux.setNiceness(niceness);
     }
+  }
+
+  /** As {@link #demoteThisThread}, and has it give way to those threads too if it safely can. */
+  static void sidelineThisThread(int niceness) {
+    demoteThisThread(niceness);
     if (USES_IDLE_CLASS) {
       IdleClass.join();
     }

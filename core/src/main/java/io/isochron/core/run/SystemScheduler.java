@@ -56,8 +56,9 @@ public final class SystemScheduler implements Scheduler {
           switch (pool) {
             case LOOKUP -> Processors::favourThisThread;
             case SYNC -> Processors::confineThisThread;
-            case QUERY, WRITE, COLD -> () -> Processors.demoteThisThread(5);
-            case BACKGROUND -> () -> Processors.demoteThisThread(12);
+            case QUERY, COLD -> () -> Processors.demoteThisThread(5);
+            case WRITE -> () -> Processors.sidelineThisThread(5);
+            case BACKGROUND -> () -> Processors.sidelineThisThread(12);
           };
       pools.put(
           pool,
