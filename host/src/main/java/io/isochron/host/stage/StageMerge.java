@@ -1,4 +1,6 @@
 package io.isochron.host.stage;
+import io.isochron.core.batch.KeySort;
+import io.isochron.core.batch.Batch;
 
 import io.isochron.catalog.state.Manifest;
 import io.isochron.core.batch.BatchCursor;
@@ -48,7 +50,7 @@ public final class StageMerge {
       for (ShardStage.Entry entry : stage.entries(manifest)) {
         Chunk chunk = stage.read(entry);
         if (!group.isEmpty() && groupBytes + chunk.packed().length > memoryBytes) {
-          runs.add(spill(PackedMerge.lastOfEachKey(group)));
+          runs.add(spill(merge(group)));
           group.clear();
           groupBytes = 0;
         }
@@ -60,8 +62,23 @@ public final class StageMerge {
       runs.forEach(BatchCursor::close);
       throw e;
     }
-    runs.add(PackedMerge.lastOfEachKey(group));
+    runs.add(merge(group));
     return KeyMerge.lastOfEachKey(runs);
+  }
+
+  private static BatchCursor merge(List<PackedMerge.Input> group) {
+    if (!Chunk.SORTED_BY_HOLDERS) {
+      return PackedMerge.lastOfEachKey(group);
+    }
+    Batch all = Batch.concat(group.stream().map(it -> it.batch().unpack()).toList());
+    int[] order = KeySort.order(all.keys());
+    int rows = KeySort.keepLast(all.keys(), order, 0, order.length);
+    int[] next = {0};
+    return () -> {
+      int from = next[0];
+      next[0] = Math.min(rows, from + Batch.ROWS);
+      return from == rows ? null : all.select(order, from, next[0]);
+    };
   }
 
   private BatchCursor spill(BatchCursor rows) {
