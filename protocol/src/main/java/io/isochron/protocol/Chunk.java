@@ -13,9 +13,6 @@ import io.isochron.engine.CopyId;
  * @param packed a {@code PackedBatch} of changes
  */
 public record Chunk(CopyId shard, Place place, int changes, int unpackedBytes, byte[] packed) {
-  /** A design on trial: chunks keep the order of arrival, and each holder sorts them as it applies. */
-  public static final boolean SORTED_BY_HOLDERS = Boolean.getBoolean("isochron.sortInHolders");
-
 
   /**
    * A chunk's place among those of its write and shard. Of two changes to a key, the later wins.

@@ -38,14 +38,13 @@ final class Packer {
   Chunk pack(List<ShardedBatch> batches, int[] ids, CopyId shard, Chunk.Place place) {
     List<ShardedBatch> parts = batches.stream().filter(it -> it.rowsOf(shard.shard()) > 0).toList();
     collect(parts, shard.shard(), ColumnIds.KEY, keys);
-    boolean sorts = !Chunk.SORTED_BY_HOLDERS || place.stream() == 0;
-    int[] order = sorts ? KeySort.order(keys) : new int[0];
-    int rows = sorts ? KeySort.keepLast(keys, order, 0, order.length) : keys.size();
+    int[] order = KeySort.order(keys);
+    int rows = KeySort.keepLast(keys, order, 0, order.length);
     unpackedBytes = 0;
     out.truncate(0);
     PackedBatch.pack(
         rows, ids, i -> sorted(parts, shard.shard(), ids[i], order, rows), scratch, out);
-    return new Chunk(shard, place, keys.size(), (int) unpackedBytes, out.toArray());
+    return new Chunk(shard, place, order.length, (int) unpackedBytes, out.toArray());
   }
 
   /** Roughly the memory that it keeps. */
@@ -62,10 +61,6 @@ final class Packer {
         id == ColumnIds.KEY
             ? keys
             : collect(parts, shard, id, holdsBytes ? collectedBytes : collectedLongs);
-    if (order.length == 0) {
-      unpackedBytes += collected.byteSize();
-      return collected;
-    }
     Vector sorted = holdsBytes ? sortedBytes : sortedLongs;
     sorted.truncate(0);
     sorted.appendRows(collected, order, 0, rows);

@@ -97,7 +97,7 @@ public final class ShardStage {
   }
 
   synchronized @Nullable List<PackedBatch> inMemory(Manifest manifest) {
-    if (!matches(manifest) || Chunk.SORTED_BY_HOLDERS) {
+    if (!matches(manifest)) {
       return null;
     }
     if (newestFirst == null) {

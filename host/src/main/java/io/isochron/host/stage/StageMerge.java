@@ -1,6 +1,4 @@
 package io.isochron.host.stage;
-import io.isochron.core.batch.KeySort;
-import io.isochron.core.batch.Batch;
 
 import io.isochron.catalog.state.Manifest;
 import io.isochron.core.batch.BatchCursor;
@@ -50,7 +48,7 @@ public final class StageMerge {
       for (ShardStage.Entry entry : stage.entries(manifest)) {
         Chunk chunk = stage.read(entry);
         if (!group.isEmpty() && groupBytes + chunk.packed().length > memoryBytes) {
-          runs.add(spill(merge(group)));
+          runs.add(spill(PackedMerge.lastOfEachKey(group)));
           group.clear();
           groupBytes = 0;
         }
@@ -62,23 +60,8 @@ public final class StageMerge {
       runs.forEach(BatchCursor::close);
       throw e;
     }
-    runs.add(merge(group));
+    runs.add(PackedMerge.lastOfEachKey(group));
     return KeyMerge.lastOfEachKey(runs);
-  }
-
-  private static BatchCursor merge(List<PackedMerge.Input> group) {
-    if (!Chunk.SORTED_BY_HOLDERS) {
-      return PackedMerge.lastOfEachKey(group);
-    }
-    Batch all = Batch.concat(group.stream().map(it -> it.batch().unpack()).toList());
-    int[] order = KeySort.order(all.keys());
-    int rows = KeySort.keepLast(all.keys(), order, 0, order.length);
-    int[] next = {0};
-    return () -> {
-      int from = next[0];
-      next[0] = Math.min(rows, from + Batch.ROWS);
-      return from == rows ? null : all.select(order, from, next[0]);
-    };
   }
 
   private BatchCursor spill(BatchCursor rows) {
