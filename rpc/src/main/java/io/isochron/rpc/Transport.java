@@ -24,10 +24,10 @@ public final class Transport {
 
   /** Event loops on daemon threads. */
   public static EventLoopGroup loops(String name, int threads) {
-    boolean gw = String.valueOf(System.getProperty("sun.java.command")).contains("gateway");
-    long spin = name.equals("net") ? 1000L * Integer.getInteger("x.spin", 0) : 0;
-    return new PackedLoops(threads, gw && name.equals("net") ? Integer.getInteger("x.fill", 1) : 1, new DefaultThreadFactory(name, true),
-      spin == 0 ? EpollIoHandler.newFactory() : EpollIoHandler.newFactory(0, () -> new Polling(spin)));
+    return new MultiThreadIoEventLoopGroup(
+        threads,
+        new DefaultThreadFactory(name, true),
+        EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   /** A server on these loops, which still needs its child handler. */
