@@ -11,9 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
 /** Damaged statements of every kind never stop a gateway. {@code -Dseed} and {@code -Drounds}. */
+@Order(Integer.MAX_VALUE) // It makes and drops many tables in the cluster that all tests share.
 class StatementFuzzTest {
   private static final List<String> SAMPLES =
       """
