@@ -358,10 +358,14 @@ final class Members implements AutoCloseable {
     Deadline deadline = deadline();
     while (!condition.getAsBoolean()) {
       assertThat(deadline.hasPassed())
-          .as(() -> "gave up waiting until " + what + "; " + admin().survey())
+          .as(() -> "gave up waiting until " + what + "; halts " + halts() + admin().survey())
           .isFalse();
       operator.scheduler.sleep(Duration.ofMillis(10));
     }
+  }
+
+  private List<Throwable> halts() {
+    return runs.values().stream().flatMap(run -> run.halts.stream()).toList();
   }
 
   /** Commits empty writes, each labelled with its delta, and gives the last delta. */
