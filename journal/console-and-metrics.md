@@ -32,6 +32,7 @@ logarithmic. Hot history was orange, and read as the amber of lag. A red line la
 
 A point read adds to two `LongAdder`s of our own, and the Prometheus library is used only to write a scrape and for the
 JVM's metrics. So it is not loaded until the first scrape, and the same buckets give `sys.traffic` its quantiles.
+A starting engine node loaded 4,153 classes with its HTTP port and 4,145 without, and had one more thread.
 Metrics, `/ready` and the log's warnings come from one checkup, so they cannot disagree.
 
 "Ready once every copy is current" would flap under any steady writer. An engine node is therefore unready only for a
