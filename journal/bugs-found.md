@@ -38,3 +38,23 @@
   minute, the row node never had more than 2,094 files, and showed no trend.
 - **Left.** The column engines already merge in the apply once a copy has 24 runs of a kind, but one such node
   had 10,551 files for five tables. Nothing bounds a node's open files as a whole: they grow with its copies.
+
+## A label that was absent from both views committed later
+
+- **Symptom.** Found by reading `BriefWrite` against the promises, then shown with a third step in
+  `torture --case gateway-at-commit`. A labelled `UPSERT` on its own got 40003 while its entry was held in the
+  network. Its label was in neither `sys.writes` nor `sys.deltas`, which is how the error tells a client to learn
+  that nothing was saved. Then the entry arrived and committed: `REFUSED_IS_NOT_SAVED`.
+- **Cause.** Such a statement opened and committed in one entry, so it was never among the open writes. The random
+  runs looked for labels only after explicit transactions.
+- **Fix.** A statement with a label opens its write before it commits. That is one more entry; its rows still
+  travel in the commit. We also weighed an expiry in the entry, which fails when the entry already lies uncommitted
+  in the leader's log, and making each read of `sys.writes` a fence in the log, which puts reads in the log.
+- **Left.** A labelled `CREATE`, `ALTER` or `DROP` is one entry too, and always was. `docs/guarantees.md` says so.
+
+## A transaction that began after its first change held no table
+
+- **Symptom.** Found by reading. In the extended protocol, `UPSERT ...; BEGIN` before one Sync left an open
+  transaction whose table others could write. They were not refused, and its own `COMMIT` was. Nothing was lost.
+- **Cause.** The statement had put off taking its lock, and only another change or a scan made up for that.
+- **Fix.** `BEGIN` takes it. Test: `SmallWritesTest`, which failed before the fix.

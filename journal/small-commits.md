@@ -44,6 +44,9 @@ write has had it, the answer is the 55P03 that a lock would have given one of th
   for "this label has committed". So a labelled statement that fails opens its write to hear that refusal first.
 - A second statement before the Sync opens the write, on the same condition.
 
+We missed two more, which `bugs-found.md` has: `BEGIN` before the Sync must open the write too, and so must a label.
+A labelled statement therefore takes two entries.
+
 Upserts that read nothing could pass each other without refusal. We kept one rule for all.
 
 ## The redo log

@@ -98,6 +98,8 @@ final class Dispatch {
       case Statement.Revert revert -> blocking(() -> Undo.revert(session, revert));
       case Statement.Commit _ -> control.end(true);
       case Statement.Rollback _ -> control.end(false);
+      case Statement.Begin begin when session.transaction().holdsWrite() ->
+          blocking(() -> control.begin(begin));
       case Statement.Begin begin -> done(control.begin(begin));
       case Statement.SetTransaction set -> done(control.setTransaction(set, inBlock));
       case Statement.SetSetting set when SessionControl.namesTag(set) ->

@@ -15,13 +15,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The statements about transactions and settings. Only the one that names a tag blocks. */
+/** The statements about transactions and settings. Only a tag, or BEGIN after a change, blocks. */
 record SessionControl(SessionState session) {
   Result begin(Statement.Begin begin) {
     if (session.transaction().isExplicit()) {
       return new Result.Completed(
           "BEGIN", SqlState.ACTIVE_TRANSACTION.error("there is already a transaction in progress"));
     }
+    session.transaction().takeLock();
     session.transaction().makeExplicit();
     setReadOnly(Setting.READ_ONLY, begin.readOnly());
     return new Result.Completed("BEGIN");

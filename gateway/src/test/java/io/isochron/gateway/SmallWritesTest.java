@@ -48,6 +48,17 @@ class SmallWritesTest extends GatewayTest {
   }
 
   @Test
+  void aStatementThatBeginFollowsHoldsItsTable() throws SQLException {
+    try (var both =
+        two.connection().prepareStatement("UPSERT INTO " + table + " VALUES (1, 'x', 1); BEGIN")) {
+      both.execute();
+    }
+    one.refuses(SqlState.TABLE_BUSY, "DELETE FROM # WHERE id = 2");
+    two.run("COMMIT");
+    assertThat(one.rows()).isEqualTo("1,x,1;2,b,20");
+  }
+
+  @Test
   void statementsUpToOneSyncAreOneWriteHoweverTheyOutgrowIt() throws SQLException {
     try (var upsert =
         two.connection().prepareStatement("UPSERT INTO " + table + " VALUES (?, 'x', ?)")) {

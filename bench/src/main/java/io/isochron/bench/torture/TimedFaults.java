@@ -111,6 +111,33 @@ final class TimedFaults {
     rig.kill(FIRST);
     expect(Outcome.UNKNOWN, second.join());
     expect(Outcome.DUPLICATE, after.retry());
+    heal();
+
+    loneStatementInDoubt();
+  }
+
+  /** The entry with a small write's rows arrives after its client has found the label absent. */
+  private void loneStatementInDoubt() throws SQLException {
+    Job job = new Job(0);
+    Step row = Step.random(trial, run.random, Step.Way.UPSERT, trial.tables().getLast(), 1);
+    Switchboard.Rule commit =
+        network.impose(
+            Effect.DETAIN,
+            (flow, frame) ->
+                flow.from().equals(FIRST)
+                    && (frame.names("CommitRows") || frame.names("WriteRows")));
+    try (Connections hasty = new Connections(trial, Duration.ofSeconds(3))) {
+      await(
+          "a statement on its own is in doubt",
+          () ->
+              new Attempt(trial, hasty.to(0), job.label).runAlone(row).outcome() == Outcome.UNKNOWN
+                  && commit.hasFired());
+    }
+    await("it is not in sys.writes", () -> !job.isIn("sys.writes"));
+    Broken.unless(!job.isIn("sys.deltas"), "a commit that was held back is in sys.deltas");
+    run.history.add(new Event.Absent(job.label, run.history.now()));
+    commit.lift();
+    Patience.sleep(Duration.ofSeconds(1));
   }
 
   /** A gateway dies in the middle of a stream that has joined another gateway's write. */

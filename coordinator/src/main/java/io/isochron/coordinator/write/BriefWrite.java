@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * does it all, or is refused if another write has had the table meanwhile. One thread at a time.
  *
  * <p>If the statement turns out to be large or slow, or another follows it, the write is opened
- * after all, on the same condition.
+ * after all, on the same condition. So is one with a label, which must show among the open writes
+ * for as long as it may yet commit.
  */
 public final class BriefWrite {
   private final Writes writes;
@@ -69,9 +70,7 @@ public final class BriefWrite {
     try {
       requireRunning();
       List<Command.Rows> rows =
-          lastLabel == null || lastLabel.equals(label)
-              ? pocket.pack(writes.peers().catalog().state())
-              : null;
+          label == null && lastLabel == null ? pocket.pack(writes.peers().catalog().state()) : null;
       if (rows != null) {
         return writes.run(new Command.WriteRows(asOpen(), rows, fingerprint), maxWait).delta();
       }

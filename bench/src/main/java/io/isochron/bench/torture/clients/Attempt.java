@@ -79,9 +79,18 @@ public final class Attempt {
 
   /** Runs one statement outside a transaction, as a write of its own. */
   public Event.Write runAlone(Step step) {
+    return runAlone(step, "SET label = ");
+  }
+
+  /** The same with no label, so it must not be repeated. Its fingerprint names it in sys.deltas. */
+  Event.Write runUnlabelled(Step step) {
+    return runAlone(step, "RESET label; SET fingerprint = ");
+  }
+
+  private Event.Write runAlone(Step step, String naming) {
     return record(
         _ -> {
-          Sql.run(connection, "SET label = " + Sql.literal(label));
+          Sql.run(connection, naming + Sql.literal(label));
           commitSent = trial.history.now();
           send(step);
         });

@@ -145,7 +145,7 @@ public final class Auditor implements AutoCloseable {
           try (Statement statement = connection().createStatement();
               ResultSet rows =
                   statement.executeQuery(
-                      "SELECT delta, committed_at, coalesce(label, '') FROM sys.deltas ORDER BY delta")) {
+                      "SELECT delta, committed_at, coalesce(label, fingerprint, '') FROM sys.deltas ORDER BY delta")) {
             while (rows.next()) {
               deltas.add(
                   new Event.Delta(

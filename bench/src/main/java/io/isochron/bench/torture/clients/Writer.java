@@ -55,8 +55,13 @@ final class Writer extends Client {
     }
   }
 
+  /** Only without a label does a statement open and commit its write in one entry. */
   private void alone(Step step) throws SQLException {
-    retry(attempt -> attempt.runAlone(step));
+    if (random.nextBoolean()) {
+      newAttempt(trial.newLabel()).runUnlabelled(step);
+    } else {
+      retry(attempt -> attempt.runAlone(step));
+    }
   }
 
   /** A DELETE after joined streams has to read the stage for its count. */

@@ -82,7 +82,10 @@ public sealed interface Event {
   /** An acknowledged move of history to the cold store, which must change no answer. */
   record Archival(String table, long before, Span span) implements Event {}
 
-  /** A row of sys.deltas, read when all else had ended. Its label is empty if it has none. */
+  /**
+   * A row of sys.deltas, read when all else had ended. With no label it has its fingerprint, or
+   * none.
+   */
   record Delta(long number, Instant committedAt, String label) implements Event {}
 
   /** Something that was done to the cluster, for whoever reads the history. */
