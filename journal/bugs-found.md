@@ -58,3 +58,13 @@
   transaction whose table others could write. They were not refused, and its own `COMMIT` was. Nothing was lost.
 - **Cause.** The statement had put off taking its lock, and only another change or a scan made up for that.
 - **Fix.** `BEGIN` takes it. Test: `SmallWritesTest`, which failed before the fix.
+
+## A candidate stopped when its election ended during a sync
+
+- **Symptom.** `torture --case gateway-at-commit`, seed 544020020, on a crowded machine: `catalog-2` stopped by
+  itself a second after the cluster was formed, with "cannot sync" and a `ClosedByInterruptException`.
+- **Cause.** A candidate syncs its folder before it asks each member for a vote, on a thread of Ratis's. Ratis
+  interrupts those threads when the election is over, a `FileChannel` fails when interrupted, and a failed sync
+  stops the node. Any election could do it, the more likely the slower the disk.
+- **Fix.** `LocalDisk` syncs a folder through an `AsynchronousFileChannel`, whose `force` blocks as before but
+  ignores interrupts. Test: `LocalDiskTest`.

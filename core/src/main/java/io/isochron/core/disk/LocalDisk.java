@@ -5,6 +5,7 @@ import io.isochron.core.run.Linux;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -137,8 +138,9 @@ public final class LocalDisk implements Disk {
     return folder.resolve(name).toString();
   }
 
+  /** Unlike a FileChannel, this one ignores interrupts, which Ratis sends when an election ends. */
   private static void syncFolder(Path folder) throws IOException {
-    try (FileChannel channel = FileChannel.open(folder)) {
+    try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(folder)) {
       channel.force(true);
     }
   }
