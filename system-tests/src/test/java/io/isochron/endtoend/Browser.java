@@ -128,7 +128,10 @@ final class Browser implements AutoCloseable {
   }
 
   void awaitText(String selector, String part) throws InterruptedException {
-    await(selector + " to show " + part, () -> text(selector).contains(part));
+    // A script gives null if the page is replaced while it runs.
+    await(
+        selector + " to show " + part,
+        () -> text(selector) instanceof String shown && shown.contains(part));
   }
 
   void await(String what, BooleanSupplier condition) throws InterruptedException {
