@@ -25,3 +25,13 @@ Replaying each delta as a write was ruled out: it costs the whole history's appl
 
 The new state is made with the catalog's own `Draft`, replacing only what concerns nodes. Users and rights were added to the state
 while this was being written, and came along with no change here.
+
+## Following the manual on network namespaces
+
+Three namespaces with TLS, nodes run from the release archive by a user who is not root. It found:
+
+- An edit of the operator's `cluster.yaml`, such as naming a cold store, had no way to reach the machines' folders. Hence
+  `cluster refresh`.
+- On a crowded machine `cluster recover` said twice that no member had the catalog, while three ran. It asked once, for a second,
+  and the likely cause is a fresh JVM's first TLS handshake. Had only some answered, it would have left live members out. It now
+  asks for up to 5 s.

@@ -49,6 +49,7 @@ class BackupTest extends OnCluster {
         "ALTER TABLE t DROP COLUMN n",
         "CREATE TAG kept AS OF DELTA %d FOR TABLE t".formatted(loaded + 1),
         "CREATE VIEW notes AS SELECT note, count(*) AS n FROM t GROUP BY note",
+        "CREATE USER ann PASSWORD 'a-long-password'",
         "CREATE TABLE gone (id INTEGER PRIMARY KEY) WITH (engines = 'column')");
     long beforeDrop = first.commit("INSERT INTO gone VALUES (1), (2)");
     first.run("DROP TABLE gone", "CREATE TABLE busy (id INTEGER PRIMARY KEY, n INTEGER)");
@@ -86,6 +87,7 @@ class BackupTest extends OnCluster {
               "SELECT * FROM gone FOR SYSTEM_TIME AS OF DELTA %d ORDER BY id".formatted(beforeDrop),
               "SELECT * FROM sys.deltas WHERE delta <= %d ORDER BY delta".formatted(last),
               "SELECT * FROM sys.tags",
+              "SELECT * FROM sys.users",
               "SELECT * FROM sys.users",
               "SELECT * FROM sys.grants",
               "SELECT oldest_delta, oldest_hot_delta, cold_rows FROM sys.tables WHERE table_name = 't'")) {

@@ -32,6 +32,8 @@ import java.util.function.Supplier;
 public final class CatalogAdmin {
   private static final Duration BETWEEN_ATTEMPTS = Duration.ofMillis(50);
 
+  private static final Duration SILENCE = Duration.ofSeconds(5);
+
   private final Peers peers;
   private final List<String> addresses;
 
@@ -164,6 +166,12 @@ public final class CatalogAdmin {
 
   private Map<String, MemberStatus> leaderless() {
     Map<String, MemberStatus> statuses = survey();
+    // A command's first handshakes are slow, and a member that is late must not be taken for lost.
+    Deadline deadline = peers.scheduler().deadline(SILENCE);
+    while (!statuses.keySet().containsAll(addresses) && !deadline.hasPassed()) {
+      peers.scheduler().sleep(BETWEEN_ATTEMPTS);
+      statuses = survey();
+    }
     if (statuses.values().stream().anyMatch(MemberStatus::leads)) {
       throw SqlState.INVALID_PARAMETER.error(
           "the catalog has a leader and needs no recovery; replace a lost member with `cluster add` and `cluster remove`");
