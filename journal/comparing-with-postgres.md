@@ -40,4 +40,4 @@ Seeds 1000 to 1129 (65,000 queries) gave no difference. On a later build, 28 rou
 Seeds 1158 to 1161, side by side on a fresh cluster (`-Dseed=1158 -Dendtoend.memoryMb=500`), stopped
 both memory nodes the same way. The other nodes' live heaps were 30 MB, so it is a burst and not a
 leak. Both times, one of the first queries to fail was seed 1160's grouped join of its large table
-with itself on a key of three columns. The cause is not known, and the run of 100,000 is still owed.
+with itself on a key of three columns. [node-memory.md](node-memory.md#one-budget-for-a-nodes-scans) has the cause.

@@ -29,3 +29,23 @@ ZGC gets no huge pages where the kernel's `shmem_enabled` is `never`, as it is o
 Started all at once on two busy cores, the 13 JVMs took 64 s and 116 s of CPU, much of it spent by nodes
 asking for a catalog that they were keeping from forming. Starting the others only once the catalog serves
 took 32 s and 52 s of CPU (one run each, on a shared machine). With a core for each node they still start together.
+
+## One budget for a node's scans
+
+Memory nodes with heaps of 188 MB died in the comparison with PostgreSQL. One scan thread for each 64 MB of heap hid that: seeds 1158
+to 1161 then passed. With 32 threads put back, both nodes died again, and we took heap dumps. We had guessed at groups, cold files
+and the collector's large pages. The dumps held no group and no cold reader. One had 55 scans open and 34 running, for a join whose
+small side travels with the query: each scan had its own 700 KB of request, a decoded copy, and a hash table of about 0.5 MB for each
+*use* of a column of the small table. 158 MB were live.
+
+So the uses of one small table now share a hash table, and all that a scan keeps counts against one budget, the gateway's
+`ClientMemory`. Three things shaped the rest:
+
+- A scan cannot simply wait for memory. A gateway reads shards in turn or merges them, so the scans that hold the memory may be
+  waiting for the very one that waits. An ordered scan can be resumed after its last key, so one that cannot afford to rest is closed.
+- An engine does not say what a batch will take. That part is bounded by turns, and not counted.
+- Requests that wait for a turn would fill the budget and starve those that have one, so they have a quarter of it to themselves.
+
+The first version failed its own test twice. Six joins at once got 53200 where they should have waited. And a top-N of long strings
+still stopped a node of 150 MB. We took the cause to be a sort's buffer being counted once though it doubles as it grows, and
+expressions of up to 16 MB; rows now count three times, and an expression gets 8 MB on so small a heap.

@@ -57,3 +57,4 @@ measurement. A shard now goes on until it holds 512 KB.
 
 A memory node with a heap of 225 MB ran out of memory under TPC-H at scale factor 0.02, on 32 cores. We took the cause to be
 32 scans at once, and did not confirm it with a heap dump. A node now runs one scan for each 64 MB of heap, and the same run passed.
+That only hid the fault: see [node-memory.md](node-memory.md#one-budget-for-a-nodes-scans).

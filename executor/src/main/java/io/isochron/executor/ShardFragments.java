@@ -1,5 +1,6 @@
 package io.isochron.executor;
 
+import io.isochron.core.run.ClientMemory.Account.Hold;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.engine.fragment.Fragments;
 import io.isochron.engine.fragment.PageCursor;
@@ -8,7 +9,7 @@ import io.isochron.executor.fragment.Program;
 /** Runs, on an engine node, the programs that queries send with their scans. Thread-safe. */
 public final class ShardFragments implements Fragments {
   @Override
-  public PageCursor run(byte[] program, BatchCursor rows) {
-    return Program.run(program, rows);
+  public PageCursor run(byte[] program, BatchCursor rows, Hold memory) {
+    return Program.run(program, rows, memory);
   }
 }

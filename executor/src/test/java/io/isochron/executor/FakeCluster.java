@@ -1,5 +1,6 @@
 package io.isochron.executor;
 
+import io.isochron.core.run.ClientMemory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -165,7 +166,7 @@ final class FakeCluster implements QueryContext {
         private PageCursor copy = start(scan);
 
         private PageCursor start(Scan part) {
-          return new ShardFragments().run(program, batches(shard, part));
+          return new ShardFragments().run(program, batches(shard, part), ClientMemory.unlimited().hold("a test"));
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.isochron.executor;
 
+import io.isochron.core.run.ClientMemory;
 import static io.isochron.executor.FakeCluster.agreed;
 import static io.isochron.executor.Sql.aggregate;
 import static io.isochron.executor.Sql.column;
@@ -293,7 +294,7 @@ class ScanTest {
 
   @Test
   void programOfAnotherVersionIsRefused() {
-    assertThatThrownBy(() -> new ShardFragments().run(new byte[] {'Q', 99, 0}, () -> null))
+    assertThatThrownBy(() -> new ShardFragments().run(new byte[] {'Q', 99, 0}, () -> null, ClientMemory.unlimited().hold("a test")))
         .isInstanceOf(IsochronException.class)
         .hasMessageContaining("version 1");
   }

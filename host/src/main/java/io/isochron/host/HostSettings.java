@@ -23,6 +23,11 @@ public record HostSettings(
     return stage.cacheBytes() / 8;
   }
 
+  /** The memory that all scans share. */
+  long scanBytes() {
+    return stage.cacheBytes();
+  }
+
   /** How long small changes gather before they are synced together. */
   Duration redoDelay() {
     return checkpointDelay.dividedBy(8);

@@ -1,5 +1,6 @@
 package io.isochron.sql;
 
+import io.isochron.core.run.ClientMemory;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
@@ -98,7 +99,7 @@ final class MemoryTable {
       @Override
       public PageCursor scan(int shard, Scan scan, byte[] program) {
         scans++;
-        return new ShardFragments().run(program, rows(shard, scan));
+        return new ShardFragments().run(program, rows(shard, scan), ClientMemory.unlimited().hold("a test"));
       }
     };
   }

@@ -37,7 +37,7 @@ abstract class OnCluster {
     Integer port = Integer.getInteger("endtoend.port");
     ClusterConfig usual = ClusterConfig.local(port != null ? port : freePorts(), Map.of());
     cluster = LocalCluster.create(folder, configure(usual, folder));
-    for (String node : usual.names()) {
+    for (String node : cluster.config().names()) {
       cluster.configure(node, it -> it.withMemoryMb(memoryMb(node)));
     }
     cluster.up();

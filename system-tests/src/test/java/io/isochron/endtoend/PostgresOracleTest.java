@@ -31,7 +31,7 @@ import org.postgresql.jdbc.PreferQueryMode;
  */
 class PostgresOracleTest extends OnCluster {
   private static final int QUERIES_A_ROUND = 500;
-  private static final int ROUNDS_AT_ONCE = 4;
+  private static final int ROUNDS_AT_ONCE = Integer.getInteger("atOnce", 4);
 
   private PostgresServer postgres;
 

@@ -28,12 +28,20 @@ public final class ClientMemory {
   }
 
   private final long capacity;
+  private final String server;
   private final AtomicLong used = new AtomicLong();
 
   /** Counted apart, so that what soon comes back never has a hold refused. Guarded by this. */
   private long lent;
 
+  /** The memory of a gateway. */
   public ClientMemory(long capacity) {
+    this(capacity, "gateway");
+  }
+
+  /** Errors call the server by this noun. */
+  public ClientMemory(long capacity, String server) {
+    this.server = server;
     this.capacity = capacity;
   }
 
@@ -156,13 +164,12 @@ public final class ClientMemory {
 
       /** The error for not getting so many bytes. */
       public IsochronException refusal(long bytes) {
-
         return SqlState.OUT_OF_MEMORY.error(
             isHopeless(bytes)
-                ? "%s needs about %d MB, and this gateway has %d MB for all its clients; split it up, or give the gateway more memory"
-                    .formatted(purpose, bytes >> 20, ceiling(Need.LASTING) >> 20)
-                : "there is no memory for %s, as this gateway's clients hold %d MB; retry, use another gateway, or keep less open at once"
-                    .formatted(purpose, used.get() >> 20));
+                ? "%s needs about %d MB, and this %s has %d MB for all its clients; split it up, or give it more memory"
+                    .formatted(purpose, bytes >> 20, server, ceiling(Need.LASTING) >> 20)
+                : "there is no memory for %s, as this %s's clients hold %d MB; retry, or keep less open at once"
+                    .formatted(purpose, server, used.get() >> 20));
       }
 
       @Override

@@ -1,5 +1,7 @@
 package io.isochron.executor.eval;
 
+import io.isochron.executor.function.Arguments;
+import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.executor.function.Casts;
 import io.isochron.executor.plan.Expr;
@@ -49,11 +51,22 @@ final class Branch {
       read.stream().forEach(i -> columns[i] = selection.of(columns[i]));
       selected = new Rows(selection.size(), columns);
     }
+    return evaluate(branches, selected);
+  }
+
+  /** A column for each branch. Many long values must not do what one may not. */
+  static Rows evaluate(List<Branch> branches, Rows rows) {
     Vector[] values = new Vector[branches.size()];
+    long made = 0;
     for (int i = 0; i < values.length; i++) {
-      values[i] = branches.get(i).evaluator.evaluate(selected);
+      Branch branch = branches.get(i);
+      values[i] = branch.evaluator.evaluate(rows);
+      if (values[i] instanceof BytesVector && !(branch.expr instanceof Expr.Input)) {
+        made += values[i].byteSize();
+        Arguments.checkSize(made);
+      }
     }
-    return new Rows(selection.size(), values);
+    return new Rows(rows.count(), values);
   }
 
   private BitSet inputs() {

@@ -1,5 +1,9 @@
 package io.isochron.executor.eval;
 
+import io.isochron.executor.rows.KeyTable;
+import java.util.stream.IntStream;
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.batch.LongVector;
@@ -24,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns expressions into evaluators for one run of a query. */
 public final class Evaluators {
   private final Scope scope;
+  private final Map<List<DataType>, KeyTable> numberings = new HashMap<>(0);
 
   public Evaluators(Scope scope) {
     this.scope = scope;
@@ -53,13 +58,8 @@ public final class Evaluators {
 
   /** Computes a column for each expression. */
   public UnaryOperator<Rows> projection(List<Expr> exprs) {
-    Evaluator[] evaluators = new Evaluator[exprs.size()];
-    Arrays.setAll(evaluators, i -> of(exprs.get(i)));
-    return rows -> {
-      Vector[] columns = new Vector[evaluators.length];
-      Arrays.setAll(columns, i -> evaluators[i].evaluate(rows));
-      return new Rows(rows.count(), columns);
-    };
+    List<Branch> branches = branches(exprs);
+    return rows -> Branch.evaluate(branches, rows);
   }
 
   /** Finds the rows that meet every condition. Each sees only the rows that met those before it. */
@@ -85,6 +85,25 @@ public final class Evaluators {
       Selection selection = matcher.apply(rows);
       return Branch.evaluate(outputs, rows, selection);
     };
+  }
+
+  /** See {@link Scope#keep}. */
+  void keep(long bytes) {
+    scope.keep(bytes);
+  }
+
+  /** A table that numbers distinct keys by position. The columns of one small table share it. */
+  KeyTable numbering(List<DataType> types, Rows keys) {
+    KeyTable table = numberings.get(types);
+    if (table == null
+        || table.size() != keys.count()
+        || !Arrays.equals(table.find(keys), IntStream.range(0, keys.count()).toArray())) {
+      table = new KeyTable(types);
+      int[] _ = table.add(keys);
+      keep(table.byteSize());
+      numberings.put(types, table);
+    }
+    return table;
   }
 
   Evaluator of(Expr expr) {

@@ -9,6 +9,9 @@ import java.time.ZoneId;
 public interface Scope {
   ZoneId zone();
 
+  /** Counts the bytes of a table that an expression keeps; throws 53200 if there is no room. */
+  default void keep(long bytes) {}
+
   /** The value of a parameter, outer value, session call or subquery for each row of arguments. */
   Vector resolve(Expr external, Rows arguments);
 }

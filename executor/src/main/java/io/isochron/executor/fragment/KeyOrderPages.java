@@ -1,5 +1,6 @@
 package io.isochron.executor.fragment;
 
+import io.isochron.executor.rows.Memory;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The pages of an ordered scan: one for each batch, even if no row passes, so that the scan always
- * shows its progress. A batch that fails is tried again in halves, down to one key.
+ * shows its progress. A batch that fails, or whose page would be large, is tried again in halves, down to one key.
  */
 final class KeyOrderPages implements PageCursor {
   private final BatchCursor batches;
@@ -30,11 +31,11 @@ final class KeyOrderPages implements PageCursor {
   private long left;
 
   KeyOrderPages(
-      BatchCursor batches, Function<Batch, Rows> reader, UnaryOperator<Rows> compute, long limit) {
+      BatchCursor batches, Function<Batch, Rows> reader, UnaryOperator<Rows> compute, long limit, Memory memory) {
     this.batches = batches;
     this.reader = reader;
     this.compute = compute;
-    whole = new WholeKeys(batches);
+    whole = new WholeKeys(batches, memory);
     left = limit;
   }
 
@@ -48,22 +49,32 @@ final class KeyOrderPages implements PageCursor {
       byte[] lastKey = batch.keys().get(batch.rows() - 1);
       try {
         Rows rows = compute.apply(reader.apply(batch));
+        if (rows.byteSize() > 2L * Batch.BYTES && halve(batch)) {
+          continue;
+        }
         int count = (int) Math.min(left, rows.count());
         Page page = new Page(Pages.encode(rows.slice(0, count), null), lastKey);
         left -= count;
         return page;
       } catch (IsochronException e) {
-        int cut = cut(batch.keys());
         if (!RowErrors.include(e)) {
           throw e;
-        } else if (cut == 0) {
+        } else if (!halve(batch)) {
           return ofOneKey(batch, lastKey);
         }
-        halves.push(batch.slice(cut, batch.rows()));
-        halves.push(batch.slice(0, cut));
       }
     }
     return null;
+  }
+
+  /** Puts a batch back as two, unless it has only one key. */
+  private boolean halve(Batch batch) {
+    int cut = cut(batch.keys());
+    if (cut > 0) {
+      halves.push(batch.slice(cut, batch.rows()));
+      halves.push(batch.slice(0, cut));
+    }
+    return cut > 0;
   }
 
   /** Where a key begins near the middle, or 0 if there is only one. */

@@ -1,5 +1,6 @@
 package io.isochron.executor.fragment;
 
+import io.isochron.core.run.ClientMemory.Account.Hold;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
@@ -40,12 +41,13 @@ public record Program(
     };
   }
 
-  /** Starts the program in these bytes. Closing the result closes the rows. */
-  public static PageCursor run(byte[] bytes, BatchCursor rows) {
+  /** Starts the program in these bytes. Closing the result closes the rows and the memory. */
+  public static PageCursor run(byte[] bytes, BatchCursor source, Hold memory) {
+    BatchCursor rows = source.onClose(memory::close);
     try {
       ByteSource in = HEADER.open(bytes);
       int shard = in.readByte();
-      return new ShardRun(CODEC.read(in), shard, rows).pages();
+      return new ShardRun(CODEC.read(in), shard, rows, memory, bytes.length).pages();
     } catch (IsochronException e) {
       rows.close();
       throw e;

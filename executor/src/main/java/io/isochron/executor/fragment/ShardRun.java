@@ -1,5 +1,6 @@
 package io.isochron.executor.fragment;
 
+import io.isochron.core.run.ClientMemory.Account.Hold;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.Vector;
@@ -21,14 +22,23 @@ import org.jspecify.annotations.Nullable;
 final class ShardRun implements Scope {
   private static final long MEMORY_BYTES = 256 << 20;
 
+  /** Rows are copied as their buffers grow, and again on their way into a page. */
+  private static final int COPIES = 3;
+
   private final Program program;
   private final ZoneId zone;
   private final BatchCursor batches;
+  private final Memory memory;
+  private final Memory.Share kept;
   private final Evaluators evaluators = new Evaluators(this);
   private final Function<Batch, Rows> reader;
   private final UnaryOperator<Rows> sieve;
 
-  ShardRun(Program program, int shard, BatchCursor batches) {
+  ShardRun(Program program, int shard, BatchCursor batches, Hold hold, int programBytes) {
+ Memory all = new Memory(MEMORY_BYTES, hold);
+ memory = all.timesOver(COPIES);
+ kept = all.share("a shard's copy of a query");
+ kept.set(2L * programBytes); // As it came, and decoded.
     this.program = program;
     this.zone = ZoneId.of(program.zone());
     this.batches = batches;
@@ -45,7 +55,7 @@ final class ShardRun implements Scope {
         after == null ? batches : NetChanges.withoutPassing(batches, after),
         after == null ? reader : reader.compose(batch -> NetChanges.of(batch, after)),
         sieve,
-        pass.limit());
+        pass.limit(), memory);
   }
 
   private PageCursor atTheEnd() {
@@ -54,7 +64,7 @@ final class ShardRun implements Scope {
           Batch batch = batches.next();
           return batch == null ? null : reader.apply(batch);
         };
-    RowCursor results = program.work().over(read.map(sieve), evaluators, new Memory(MEMORY_BYTES));
+    RowCursor results = program.work().over(read.map(sieve), evaluators, memory);
     return new PageCursor() {
       private boolean failed;
 
@@ -80,6 +90,11 @@ final class ShardRun implements Scope {
   @Override
   public ZoneId zone() {
     return zone;
+  }
+
+  @Override
+  public void keep(long bytes) {
+    kept.add(bytes);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.isochron.executor.fragment;
 
+import io.isochron.executor.rows.Memory;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.error.SqlState;
@@ -12,10 +13,12 @@ final class WholeKeys implements BatchCursor {
   private static final long MAX_BYTES = 64 << 20;
 
   private final BatchCursor input;
+  private final Memory.Share share;
   private @Nullable Batch ahead;
   private boolean started;
 
-  WholeKeys(BatchCursor input) {
+  WholeKeys(BatchCursor input, Memory memory) {
+ share = memory.share("the history of one key");
     this.input = input;
   }
 
@@ -29,6 +32,7 @@ final class WholeKeys implements BatchCursor {
     byte[] lastKey = first.keys().get(first.rows() - 1);
     List<Batch> parts = new ArrayList<>(List.of(first));
     long bytes = first.byteSize();
+    share.set(0);
     for (ahead = input.next(); ahead != null; ahead = input.next()) {
       int same = 0;
       while (same < ahead.rows() && ahead.keys().compare(same, lastKey) == 0) {
@@ -43,6 +47,7 @@ final class WholeKeys implements BatchCursor {
             "the versions of one key take more than %d MB; select fewer columns or fewer deltas"
                 .formatted(MAX_BYTES >> 20));
       }
+      share.set(bytes - first.byteSize());
       if (same < ahead.rows()) {
         ahead = ahead.slice(same, ahead.rows());
         break;

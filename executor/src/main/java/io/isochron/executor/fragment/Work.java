@@ -88,7 +88,7 @@ public sealed interface Work {
 
   /** Makes partial {@link Groups}. One group may come several times. */
   record Group(List<Expr> keys, List<AggregateCall> calls) implements Work {
-    /** The size at which the groups so far are sent, and new ones begun. */
+    /** The size at which the groups so far are sent, and new ones begun, if memory lasts. */
     private static final long MAX_BYTES = 16 << 20;
 
     @Override
@@ -103,20 +103,22 @@ public sealed interface Work {
 
     @Override
     public RowCursor over(RowCursor rows, Evaluators evaluators, Memory memory) {
+      Memory.Share share = memory.share("grouping");
       return Cursors.inTurn(
               () -> {
+                share.set(0);
                 Rows first = rows.next();
-                return first == null ? null : RowCursor.of(group(first, rows));
+                return first == null ? null : RowCursor.of(group(first, rows, share));
               })
-          .onClose(rows::close);
+          .onClose(share::close).onClose(rows::close);
     }
 
-    private Rows group(Rows first, RowCursor rest) {
+    private Rows group(Rows first, RowCursor rest, Memory.Share share) {
       Groups groups = new Groups(ExprTrees.types(keys), calls);
-      for (Rows rows = first;
-          rows != null;
-          rows = groups.byteSize() < MAX_BYTES ? rest.next() : null) {
+      for (Rows rows = first; rows != null; ) {
         groups.add(rows);
+        long bytes = groups.byteSize();
+        rows = bytes < MAX_BYTES && share.trySet(bytes) ? rest.next() : null;
       }
       return groups.partial();
     }

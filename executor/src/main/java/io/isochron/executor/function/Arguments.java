@@ -36,7 +36,7 @@ public record Arguments(Rows rows, List<DataType> types, DataType result, ZoneId
    * copies.
    */
   public static final int MAX_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 24, 16 << 20, 128 << 20);
+      Math.clamp(Runtime.getRuntime().maxMemory() / 24, 8 << 20, 128 << 20);
 
   /** Appends one row's result. */
   @FunctionalInterface

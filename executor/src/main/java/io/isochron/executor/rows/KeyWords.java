@@ -36,7 +36,7 @@ final class KeyWords {
   }
 
   long byteSize() {
-    return longStrings.byteSize();
+    return longStrings.byteSize() + (long) Long.BYTES * words.length;
   }
 
   /**

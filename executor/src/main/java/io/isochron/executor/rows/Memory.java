@@ -11,6 +11,7 @@ public final class Memory {
 
   private final long limit;
   private final Hold hold;
+  private final int copies;
   private long used;
 
   public Memory(long limit) {
@@ -19,8 +20,18 @@ public final class Memory {
 
   /** Memory that also counts against what all queries share. */
   public Memory(long limit, Hold hold) {
+    this(limit, hold, 1);
+  }
+
+  private Memory(long limit, Hold hold, int copies) {
+    this.copies = copies;
     this.limit = limit;
     this.hold = hold;
+  }
+
+  /** Memory of its own limit, in which each byte counts so many times against what is shared. */
+  public Memory timesOver(int times) {
+    return new Memory(limit, hold, times);
   }
 
   /** A share that holds nothing yet. The purpose, such as "a sort", goes into the error. */
@@ -45,9 +56,20 @@ public final class Memory {
                     + " columns, or split the query by sys_shard")
                 .formatted(purpose, Math.min(limit, MAX_SHARE) >> 20));
       }
-      hold.set(used - held + bytes);
+      hold.add(copies * (bytes - held));
       used += bytes - held;
       held = bytes;
+    }
+
+    /** As {@link #set}, for an operator that can do without. Returns whether it got the bytes. */
+    public boolean trySet(long bytes) {
+      long more = bytes - held;
+      if (used + more > limit || bytes > MAX_SHARE || !hold.trySet(hold.bytes() + copies * more, ClientMemory.Need.SPARE)) {
+        return false;
+      }
+      used += more;
+      held = bytes;
+      return true;
     }
 
     public void add(long bytes) {

@@ -1,5 +1,6 @@
 package io.isochron.host.read;
 
+import io.isochron.core.run.ClientMemory.Account.Hold;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
@@ -34,9 +35,14 @@ final class Programs {
     return program instanceof Program.Export || program instanceof Program.Confirm;
   }
 
-  PageCursor run(ReadCalls.OpenScan request, BatchCursor rows) {
+  /** Roughly what a program takes while it waits. A join's small side may travel in it. */
+  static long byteSize(Program program) {
+    return program instanceof Program.Fragment fragment ? fragment.bytes().length : 0;
+  }
+
+  PageCursor run(ReadCalls.OpenScan request, BatchCursor rows, Hold memory) {
     return switch (request.program()) {
-      case Program.Fragment fragment -> fragments.run(fragment.bytes(), rows);
+      case Program.Fragment fragment -> fragments.run(fragment.bytes(), rows, memory);
       case Program.Versions _ -> pages(() -> versions(rows.next()));
       case Program.Digest _ ->
           onePage(Codec.of(VersionDigest.class).encode(VersionDigest.of(rows)));

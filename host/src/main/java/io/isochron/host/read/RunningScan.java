@@ -1,5 +1,6 @@
 package io.isochron.host.read;
 
+import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -28,12 +29,18 @@ final class RunningScan {
   /** An ordered scan that has found something hands it over after this long: it may be enough. */
   private static final Duration STEP_TIME = Duration.ofMillis(20);
 
-  /** At least one page, unless the scan has ended. */
-  record Step(List<Page> pages, boolean ended) {}
+  /**
+   * At least one page, unless the scan has ended.
+   *
+   * @param last whether to close the scan once these are sent. If it has not ended, there is no
+   *     memory to keep it open, and its client resumes it after the last key.
+   */
+  record Step(List<Page> pages, boolean ended, boolean last) {}
 
   private final Scheduler scheduler;
   private final Scheduler.Pool pool;
   private final CopyHandle handle;
+  private final ScanMemory.Share memory;
   private final boolean ordered;
   private final Supplier<BatchCursor> source;
   private final Function<BatchCursor, PageCursor> program;
@@ -42,28 +49,35 @@ final class RunningScan {
   // Used by one step at a time.
   private @Nullable BatchCursor rows;
   private @Nullable PageCursor pages;
+  private long batchBytes;
 
   // Guarded by this.
   private CompletableFuture<Step> step;
   private long pagesBeforeStep;
   private long lastAsked;
 
-  /** Starts the first step, and takes over the handle. */
+  /** Starts the first step, and takes over the handle and the memory. */
   RunningScan(
       Scheduler scheduler,
       Scheduler.Pool pool,
       CopyHandle handle,
+      ScanMemory.Share memory,
       boolean ordered,
       Supplier<BatchCursor> source,
       Function<BatchCursor, PageCursor> program) {
     this.scheduler = scheduler;
     this.handle = handle;
     this.pool = pool;
+    this.memory = memory;
     this.ordered = ordered;
     this.source = source;
     this.program = program;
     lastAsked = scheduler.nanoTime();
-    step = scheduler.compute(pool, this::runStep);
+    step = startStep();
+  }
+
+  private CompletableFuture<Step> startStep() {
+    return memory.awaitTurn().thenCompose(_ -> scheduler.compute(pool, this::runStep));
   }
 
   /** The step that follows so many pages, or null for a request that has been overtaken. */
@@ -74,7 +88,7 @@ final class RunningScan {
         && step.state() == Future.State.SUCCESS
         && received == pagesBeforeStep + step.resultNow().pages.size()) {
       pagesBeforeStep = received;
-      step = scheduler.compute(pool, this::runStep);
+      step = startStep();
     }
     return received == pagesBeforeStep ? step : null;
   }
@@ -97,6 +111,7 @@ final class RunningScan {
       rows.close();
     }
     handle.close();
+    memory.close();
   }
 
   private Step runStep() {
@@ -109,10 +124,10 @@ final class RunningScan {
         found.add(page);
         bytes += page.bytes().length;
         if (bytes >= STEP_BYTES || ordered && soon.hasPassed()) {
-          return new Step(found, false);
+          return finish(found, bytes, false);
         }
       }
-      return new Step(found, true);
+      return finish(found, bytes, true);
     } catch (IsochronException e) {
       throw e;
     } catch (RuntimeException e) {
@@ -122,11 +137,24 @@ final class RunningScan {
     }
   }
 
+  /** A scan that can neither rest nor be resumed keeps its turn. Its client is about to ask. */
+  private Step finish(List<Page> found, long bytes, boolean ended) {
+    // A program reads one batch ahead, and the engine remembers the one before.
+    boolean rests = memory.tryToRest(bytes + 2 * batchBytes, !ended);
+    boolean resumable = ordered && found.stream().anyMatch(page -> page.lastKey() != null);
+    return new Step(found, ended, ended || !rests && resumable);
+  }
+
   private PageCursor open() {
     BatchCursor opened = unlessClosed(source);
     rows = opened;
-
-    pages = program.apply(() -> unlessClosed(opened::next));
+    pages =
+        memory.start(() -> program.apply(
+            () -> {
+              Batch batch = unlessClosed(opened::next);
+              batchBytes = batch == null ? batchBytes : batch.byteSize();
+              return batch;
+            }));
     return pages;
   }
 

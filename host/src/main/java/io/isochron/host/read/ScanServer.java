@@ -1,5 +1,6 @@
 package io.isochron.host.read;
 
+import io.isochron.core.error.IsochronException;
 import io.isochron.catalog.state.Boot;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Chore;
@@ -22,9 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Answers scans, from copies that have applied the change they need. */
 public final class ScanServer {
-  /** A scan that waits for its client holds a step of pages and a batch: about 2 MB of the heap. */
-  private static final int MOST_SCANS =
-      Math.clamp(Runtime.getRuntime().maxMemory() >> 21, 512, 4096);
+  private static final int MOST_SCANS = 4096;
 
   /** A scan whose client has been this quiet is closed. The client can resume it if it is alive. */
   private static final Duration IDLE = Duration.ofSeconds(30);
@@ -34,6 +33,7 @@ public final class ScanServer {
   private final Copies copies;
   private final ColdHistory cold;
   private final Programs programs;
+  private final ScanMemory memory;
   private final AtomicLong lastNumber = new AtomicLong();
   private final Map<Long, RunningScan> scans = new ConcurrentSkipListMap<>();
 
@@ -43,11 +43,13 @@ public final class ScanServer {
       Copies copies,
       ColdHistory cold,
       Exports exports,
-      Fragments fragments) {
+      Fragments fragments,
+ long memoryBytes) {
     this.boot = boot;
     this.scheduler = scheduler;
     this.copies = copies;
     this.cold = cold;
+    memory = new ScanMemory(memoryBytes);
     programs = new Programs(fragments, exports);
   }
 
@@ -81,27 +83,34 @@ public final class ScanServer {
     }
     CopyHandle handle = copies.acquire(request.copy());
     long applied = handle.copy().applied();
+    boolean moving = Programs.movesHistory(request.program());
+    boolean isCold = request.scan().first() < handle.copy().historyFloor() || moving;
+    ScanMemory.Share share;
+    try {
     if (applied < request.needed()) {
-      handle.close();
       throw SqlState.UNAVAILABLE.error(
           "its copy has applied delta %d of the %d needed".formatted(applied, request.needed()));
     }
+      share = memory.admit(Programs.byteSize(request.program()), isCold);
+    } catch (IsochronException e) {
+      handle.close();
+      throw e;
+    }
     ReadCalls.Cursor cursor = new ReadCalls.Cursor(boot.index(), lastNumber.incrementAndGet());
-    boolean moving = Programs.movesHistory(request.program());
-    boolean isCold = request.scan().first() < handle.copy().historyFloor() || moving;
     scans.put(
         cursor.number(),
         new RunningScan(
             scheduler,
             isCold ? Scheduler.Pool.COLD : Scheduler.Pool.QUERY,
             handle,
+share,
             request.scan().ordered(),
             () ->
                 FilledScan.open(
                     request.scan(),
                     request.program().backfills(),
                     scan -> cold.scan(handle, request.copy(), scan)),
-            rows -> programs.run(request, rows)));
+            rows -> programs.run(request, rows, share.forProgram())));
     return next(new ReadCalls.NextPage(cursor, 0));
   }
 
@@ -116,7 +125,7 @@ public final class ScanServer {
     if (!scheduler.awaitDone(step, ReadCalls.PAGE_PATIENCE)) {
       return new ReadCalls.Pages(cursor, List.of(), false);
     }
-    if (step.isCompletedExceptionally() || step.resultNow().ended()) {
+    if (step.isCompletedExceptionally() || step.resultNow().last()) {
       close(cursor.number());
     }
     RunningScan.Step done = Futures.join(step);
