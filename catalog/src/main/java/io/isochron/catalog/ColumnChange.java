@@ -21,7 +21,8 @@ public sealed interface ColumnChange {
       @Nullable Long emptyAt)
       implements ColumnChange {}
 
-  record Drop(String name) implements ColumnChange {}
+  /** With {@code cascade}, the views that use the column go too. */
+  record Drop(String name, boolean cascade) implements ColumnChange {}
 
   record Rename(String from, String to) implements ColumnChange {}
 }

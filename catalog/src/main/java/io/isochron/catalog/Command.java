@@ -113,8 +113,8 @@ public sealed interface Command {
     }
   }
 
-  /** Drops a table as a delta of its own. {@code TABLE_BUSY} if a write holds it. */
-  record DropTable(int table, boolean purge, String user, @Nullable String label)
+  /** Drops a table as a delta of its own. {@code TABLE_BUSY} if a write holds it. With {@code cascade}, the views that read it go too. */
+  record DropTable(int table, boolean purge, boolean cascade, String user, @Nullable String label)
       implements Definition {}
 
   /** Changes a table's columns as a delta of its own. {@code TABLE_BUSY} if a write holds it. */

@@ -86,3 +86,40 @@ select to_regclass('nowhere') is null, 'public.stock'::regclass::text, quote_ide
 select 'nowhere'::regclass
 drop view cheap cascade
 select * from above
+
+-- A view depends on the columns that it names, and CASCADE drops it.
+CREATE TABLE base (id INT PRIMARY KEY, spare TEXT, shown TEXT, tested INT, joined INT, hidden INT, idle INT)
+CREATE TABLE side (joined INT PRIMARY KEY, starred TEXT)
+INSERT INTO base VALUES (1, 'x', 'a', 1, 5, 0, 0), (2, 'y', 'b', 0, 5, 0, 0)
+INSERT INTO side VALUES (5, 'five')
+CREATE VIEW picked AS SELECT k, c FROM base AS b (k, s, c) WHERE tested > 0
+CREATE VIEW paired AS SELECT id, side.* FROM base JOIN side USING (joined)
+CREATE VIEW nested AS SELECT id FROM (SELECT id, hidden FROM base) AS inside
+CREATE VIEW above AS SELECT c FROM picked
+ALTER TABLE base DROP COLUMN spare
+ALTER TABLE base DROP COLUMN idle RESTRICT
+TABLE picked
+TABLE above
+TABLE paired
+ALTER TABLE base DROP COLUMN shown
+ALTER TABLE base DROP COLUMN tested
+ALTER TABLE base DROP COLUMN joined
+ALTER TABLE base DROP COLUMN hidden
+ALTER TABLE side DROP COLUMN starred
+ALTER TABLE base DROP COLUMN absent CASCADE
+ALTER TABLE base DROP COLUMN tested CASCADE
+TABLE picked
+TABLE above
+TABLE nested
+CREATE VIEW middle AS SELECT id FROM base
+CREATE VIEW summit AS SELECT id FROM middle
+CREATE VIEW beyond AS SELECT id FROM nested
+CREATE OR REPLACE VIEW middle AS SELECT joined AS id FROM side
+DROP TABLE base RESTRICT
+DROP TABLE base CASCADE
+TABLE nested
+TABLE beyond
+TABLE paired
+TABLE summit
+DROP TABLE side CASCADE
+TABLE summit

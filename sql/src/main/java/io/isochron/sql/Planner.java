@@ -1,5 +1,6 @@
 package io.isochron.sql;
 
+import java.util.Map;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
@@ -34,6 +35,13 @@ public final class Planner {
       // The limits on nesting leave a few long chains, as of LIKE, on which Calcite recurses.
       throw SqlState.TOO_COMPLEX.error("the statement is nested too deeply; split it up", e);
     }
+  }
+
+  /** For each table that a query reads itself, by name, the ids of the columns that it names. */
+  public static Map<String, List<Integer>> namedColumns(Statement.Query query, Tables tables) {
+    Binding binding = new Binding(tables, List.of());
+    Planned _ = plan(query, binding);
+    return binding.uses().byTable();
   }
 
   private static Planned plan(Statement.Plannable statement, Binding binding) {

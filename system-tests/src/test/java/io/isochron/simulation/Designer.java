@@ -62,7 +62,7 @@ final class Designer {
     }
     return schema.column(other).isEmpty()
         ? new ColumnChange.Rename(name, other)
-        : new ColumnChange.Drop(name);
+        : new ColumnChange.Drop(name, false);
   }
 
   /** Whether each shard is held by all of a table's engines, and by no other. */

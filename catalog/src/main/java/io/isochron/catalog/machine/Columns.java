@@ -46,7 +46,7 @@ final class Columns {
           backfills.add(new Backfill(column.id(), draft.nextDelta(), add.backfill()));
         }
       }
-      case ColumnChange.Drop(String name) -> {
+      case ColumnChange.Drop(String name, _) -> {
         Column column = droppable(table, name);
         columns.remove(column);
         backfills.removeIf(backfill -> backfill.column() == column.id());

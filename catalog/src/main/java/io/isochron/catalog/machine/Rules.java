@@ -41,7 +41,7 @@ public final class Rules {
   }
 
   private static void run(Draft draft, Boot sender, Command command) {
-    Views.requireUnharmed(draft, command);
+    Views.makeWayFor(draft, command);
     switch (command) {
       case Command.As as -> {
         Permits.require(draft, as);

@@ -27,7 +27,7 @@ final class Views {
         || old != null && !create.replace()) {
       throw taken(view.name());
     }
-    if (view.views().containsKey(view.name())) {
+    if (withReaders(draft, List.of(view.name())).stream().anyMatch(view.views()::containsKey)) {
       throw SqlState.INVALID_TABLE_DEFINITION.error(
           "view \"%s\" would read itself".formatted(view.name()));
     }
@@ -58,7 +58,7 @@ final class Views {
                 view.query(),
                 view.columns(),
                 view.madeAt(),
-                view.tables(),
+view.tables(), view.used(),
                 view.views()));
     if (draft.views.values().stream().mapToLong(Views::bytes).sum() > MAX_BYTES) {
       throw SqlState.LIMIT_EXCEEDED.error(
@@ -68,45 +68,62 @@ final class Views {
 
   private static long bytes(View view) {
     long names = 1L + view.columns().size() + view.tables().size() + view.views().size();
-    return view.query().length() + NAME_BYTES * names;
+    long ids = view.used().values().stream().mapToLong(List::size).sum();
+    return view.query().length() + Integer.BYTES * ids + NAME_BYTES * names;
   }
 
   static void drop(Draft draft, Command.DropViews drop) {
-    Set<String> gone = new TreeSet<>(drop.names());
-    for (int before = 0; before < gone.size(); ) {
-      before = gone.size();
+    for (String name : drop.cascade() ? List.<String>of() : drop.names()) {
       for (View view : draft.views.values()) {
-        Optional<String> read =
-            view.views().keySet().stream().filter(gone::contains).sorted().findFirst();
-        if (read.isPresent() && gone.add(view.name()) && !drop.cascade()) {
-          throw dependedOn("view \"" + read.get() + '"', view);
+        if (view.views().containsKey(name) && !drop.names().contains(view.name())) {
+          throw dependedOn("view \"" + name + '"', view);
         }
       }
     }
-    draft.views = draft.views.minusAll(gone);
+    draft.views = draft.views.minusAll(withReaders(draft, drop.names()));
     Ownership.forgetRemoved(draft);
   }
 
-  /** Refuses a command on a table that would clash with a view or break one. */
-  static void requireUnharmed(Draft draft, Command command) {
+  /** Some views, and all that read them, however indirectly. */
+  private static Set<String> withReaders(Draft draft, List<String> names) {
+    Set<String> found = new TreeSet<>(names);
+    for (int before = 0; before < found.size(); ) {
+      before = found.size();
+      for (View view : draft.views.values()) {
+        if (view.views().keySet().stream().anyMatch(found::contains)) {
+          found.add(view.name());
+        }
+      }
+    }
+    return found;
+  }
+
+  /** Refuses a command on a table that would clash with a view or break one, or drops that view. */
+  static void makeWayFor(Draft draft, Command command) {
     if (command instanceof Command.CreateTable create && draft.views.containsKey(create.name())) {
       throw taken(create.name());
     }
     if (command instanceof Command.DropTable drop) {
       for (View view : readers(draft, drop.table())) {
-        throw dependedOn("table \"" + draft.table(drop.table()).name() + '"', view);
+        dropDependent(draft, "table \"" + draft.table(drop.table()).name() + '"', view, drop.cascade());
       }
     }
     if (command instanceof Command.ChangeColumns change
-        && change.change() instanceof ColumnChange.Drop(String name)) {
+        && change.change() instanceof ColumnChange.Drop(String name, boolean cascade)) {
       for (View view : readers(draft, change.table())) {
         Table table = draft.table(change.table());
-        int id = table.column(name).id();
-        if (table.schemaAt(view.madeAt()).columns().stream().anyMatch(it -> it.id() == id)) {
-          throw dependedOn("column \"" + name + '"', view);
+        if (view.used().getOrDefault(table.name(), List.of()).contains(table.column(name).id())) {
+          dropDependent(draft, "column \"" + name + '"', view, cascade);
         }
       }
     }
+  }
+
+  private static void dropDependent(Draft draft, String what, View view, boolean cascade) {
+    if (!cascade) {
+      throw dependedOn(what, view);
+    }
+    drop(draft, new Command.DropViews(List.of(view.name()), true));
   }
 
   private static List<View> readers(Draft draft, int table) {
@@ -121,7 +138,7 @@ final class Views {
 
   private static IsochronException dependedOn(String what, View view) {
     return SqlState.DEPENDED_ON.error(
-        "cannot drop %s because view \"%s\" depends on it; drop that view first"
+        "cannot drop %s because view \"%s\" depends on it; drop that view first, or add CASCADE"
             .formatted(what, view.name()));
   }
 }

@@ -10,8 +10,9 @@ import java.util.Map;
  * @param id differs from that of every other view
  * @param columns of which only the names and types matter
  * @param madeAt the delta whose columns and names of columns its query means
- * @param tables the ids of those that it reads, through other views too, by name
- * @param views those that it reads, each with the number of columns that it had then
+ * @param tables the ids of those that it reads itself, by name
+ * @param used for each of those tables, the ids of the columns that its query names
+ * @param views those that it reads itself, each with the number of columns that it had then
  */
 public record View(
     int id,
@@ -20,4 +21,5 @@ public record View(
     List<Column> columns,
     long madeAt,
     Map<String, Integer> tables,
+    Map<String, List<Integer>> used,
     Map<String, Integer> views) {}

@@ -90,7 +90,7 @@ class TablesTest {
                 .refusal(new Command.CreateTable("orders", SCHEMA, Script.ENGINES, "ada", null))
                 .state())
         .isEqualTo(SqlState.DUPLICATE_TABLE);
-    script.submit(new Command.DropTable(orders, false, "ada", null));
+    script.submit(new Command.DropTable(orders, false, false, "ada", null));
     assertThat(script.refusal(Script.open(null, orders)).state())
         .isEqualTo(SqlState.UNDEFINED_TABLE);
     int second = script.create("orders");
@@ -98,7 +98,7 @@ class TablesTest {
 
     long write = script.begin(null, second);
     script.submit(script.commit(write, second, 3));
-    script.submit(new Command.DropTable(second, true, "ada", null));
+    script.submit(new Command.DropTable(second, true, false, "ada", null));
     assertThat(script.state().isSpent(write)).isTrue();
     assertThat(script.create("other")).isGreaterThan(second);
   }

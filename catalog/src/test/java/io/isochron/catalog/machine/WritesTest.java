@@ -32,7 +32,7 @@ class WritesTest {
     assertThat(refusal.state()).isEqualTo(SqlState.TABLE_BUSY);
     assertThat(refusal.message()).contains("\"orders\" is held by write " + holder);
     assertThat(script.state()).isSameAs(before);
-    assertThat(script.refusal(new Command.DropTable(orders, false, "ada", null)).state())
+    assertThat(script.refusal(new Command.DropTable(orders, false, false, "ada", null)).state())
         .isEqualTo(SqlState.TABLE_BUSY);
   }
 
@@ -48,7 +48,7 @@ class WritesTest {
     assertThat(refusal.state()).isEqualTo(SqlState.UNIQUE_VIOLATION);
     assertThat(refusal.fields()).containsEntry(IsochronException.Field.CONSTRAINT, "label");
     assertThat(refusal.message()).contains("delta 3");
-    assertThat(script.refusal(new Command.DropTable(orders, false, "ada", "tms")).state())
+    assertThat(script.refusal(new Command.DropTable(orders, false, false, "ada", "tms")).state())
         .isEqualTo(SqlState.UNIQUE_VIOLATION);
   }
 

@@ -56,9 +56,9 @@ public final class Alterations {
           change(addition(column));
         }
       }
-      case Alteration.DropColumn(String column, boolean ifExists) -> {
+      case Alteration.DropColumn(String column, boolean ifExists, boolean cascade) -> {
         if (!ifExists || has(column)) {
-          change(new ColumnChange.Drop(column));
+          change(new ColumnChange.Drop(column, cascade));
         }
       }
       case Alteration.RenameColumn(String from, String to) ->

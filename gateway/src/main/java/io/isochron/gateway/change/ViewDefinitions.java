@@ -51,6 +51,9 @@ public final class ViewDefinitions {
         .resolved()
         .forEach(
             (reference, relation) -> {
+              if (reference.view() != null) {
+                return;
+              }
               if (relation instanceof Tables.Stored table && reference.isLatest()) {
                 tables.put(table.name(), table.id());
               } else if (relation instanceof Tables.View view
@@ -66,6 +69,7 @@ public final class ViewDefinitions {
             columns(statement.columns(), query),
             snapshot.state().lastDelta(),
             tables,
+Planner.namedColumns(statement.query(), snapshot),
             views);
     Definitions.submit(session, what, new Command.CreateView(view, statement.replace()));
     return new Result.Completed(what);

@@ -25,6 +25,7 @@ public final class Binding {
   private static final int MAX_DEPTH = 300;
 
   private final Workspace workspace = new Workspace();
+  private final ColumnUses uses = new ColumnUses();
   private final Tables tables;
   private final Map<Tables.Reference, Tables.Relation> resolved = new LinkedHashMap<>();
   private final Set<Integer> reads = new TreeSet<>();
@@ -44,6 +45,10 @@ public final class Binding {
 
   Workspace workspace() {
     return workspace;
+  }
+
+  public ColumnUses uses() {
+    return uses;
   }
 
   Tables.Relation resolve(Tables.Reference reference) {

@@ -220,13 +220,13 @@ final class FromBinder {
     return new From(front.node(), joined.ranges(), columns);
   }
 
-  private static Expr shared(From from, String name, String side) {
+  private Expr shared(From from, String name, String side) {
     Expr.Input column = Scope.only(from.columns().stream(), name);
     if (column == null) {
       throw SqlState.UNDEFINED_COLUMN.error(
           "column \"%s\" specified in USING clause does not exist in %s table"
               .formatted(name, side));
     }
-    return column;
+    return queries.binding.uses().note(column);
   }
 }

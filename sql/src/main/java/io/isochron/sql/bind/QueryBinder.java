@@ -112,6 +112,7 @@ final class QueryBinder {
       case VALUES -> values(workspace, rows((SqlCall) query, outer));
       case EXPLICIT_TABLE -> {
         FromBinder.From from = new FromBinder(this, outer).bind(((SqlCall) query).operand(0));
+        from.columns().forEach(field -> binding.uses().note(field.column()));
         yield from.everything();
       }
       default -> throw syntax.syntaxError(query);

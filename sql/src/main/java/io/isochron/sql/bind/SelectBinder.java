@@ -124,7 +124,8 @@ final class SelectBinder {
       for (Scope.Field field :
           parts == 1 ? from.columns() : scope.range(star.names.get(parts - 2)).columns()) {
         queries.workspace.spend(Workspace.RELATION_STEPS / 10);
-        items.add(new Item(field.name(), _ -> field.column()));
+        Expr.Input column = queries.binding.uses().note(field.column());
+        items.add(new Item(field.name(), _ -> column));
       }
     } else {
       SqlNode value = item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item;

@@ -1,5 +1,6 @@
 package io.isochron.sql.bind;
 
+import io.isochron.executor.plan.Expr;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.executor.plan.ExprTrees;
@@ -41,7 +42,7 @@ final class Views {
    * A table or a view with the columns that it had when the view over it was made, under the names
    * that they had then.
    */
-  static From asSeen(From from, Tables.Relation now, Tables.@Nullable Relation then) {
+  static From asSeen(From from, Tables.Relation now, Tables.@Nullable Relation then, Binding binding) {
     Scope.Range range = from.ranges().getFirst();
     List<Scope.Field> fields = new ArrayList<>();
     if (now instanceof Tables.Stored table
@@ -49,11 +50,13 @@ final class Views {
         && old.id() == table.id()) {
       List<Integer> ids = table.schema().columns().stream().map(Column::id).toList();
       for (Column column : old.schema().columns()) {
-        if (ids.contains(column.id())) {
-          fields.add(
-              new Scope.Field(
-                  column.name(), range.columns().get(ids.indexOf(column.id())).column()));
-        }
+        int position = ids.indexOf(column.id());
+        // One that is gone keeps its place, which a list of aliases counts on.
+        Expr.Input value =
+            position >= 0
+                ? range.columns().get(position).column()
+                : binding.uses().missing(binding.workspace().newColumn(column.type()), column.name());
+        fields.add(new Scope.Field(column.name(), value));
       }
     } else if (now instanceof Tables.View && then instanceof Tables.View old) {
       range.columns().stream().limit(old.columns().size()).forEach(fields::add);

@@ -7,7 +7,7 @@ import java.util.Map;
 public sealed interface Alteration {
   record AddColumn(ColumnDefinition column, boolean ifNotExists) implements Alteration {}
 
-  record DropColumn(String column, boolean ifExists) implements Alteration {}
+  record DropColumn(String column, boolean ifExists, boolean cascade) implements Alteration {}
 
   record RenameColumn(String from, String to) implements Alteration {}
 

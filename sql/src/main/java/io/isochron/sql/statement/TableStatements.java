@@ -42,6 +42,10 @@ public final class TableStatements {
     }
   }
 
+  static boolean cascade(Tokens tokens) {
+    return !tokens.accept("restrict") && tokens.accept("cascade");
+  }
+
   private @Nullable Statement statement() {
     if (tokens.accept("create", "table")) {
       return create();
@@ -52,8 +56,8 @@ public final class TableStatements {
     if (tokens.accept("drop", "table")) {
       boolean ifExists = tokens.accept("if", "exists");
       List<TableName> tables = tables();
-      tokens.acceptAny("cascade", "restrict");
-      return new Statement.DropTable(tables, ifExists, tokens.accept("purge"));
+      boolean cascade = cascade(tokens);
+      return new Statement.DropTable(tables, ifExists, cascade, tokens.accept("purge"));
     }
     if (tokens.accept("truncate")) {
       tokens.accept("table");
@@ -296,8 +300,7 @@ public final class TableStatements {
       tokens.accept("column");
       boolean ifExists = tokens.accept("if", "exists");
       String column = tokens.name();
-      tokens.acceptAny("cascade", "restrict");
-      return new Alteration.DropColumn(column, ifExists);
+      return new Alteration.DropColumn(column, ifExists, cascade(tokens));
     }
     if (!tokens.at("rename", "to") && tokens.accept("rename")) {
       tokens.accept("column");

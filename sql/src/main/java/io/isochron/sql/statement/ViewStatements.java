@@ -15,7 +15,7 @@ final class ViewStatements {
       boolean ifExists = tokens.accept("if", "exists");
       List<TableName> views = tokens.list(() -> Statements.tableName(tokens));
       return new Statement.DropView(
-          views, ifExists, !tokens.accept("restrict") && tokens.accept("cascade"));
+          views, ifExists, TableStatements.cascade(tokens));
     }
     boolean replace = tokens.accept("create", "or", "replace", "view");
     if (!replace && !tokens.accept("create", "view")) {
