@@ -113,7 +113,10 @@ public sealed interface Command {
     }
   }
 
-  /** Drops a table as a delta of its own. {@code TABLE_BUSY} if a write holds it. With {@code cascade}, the views that read it go too. */
+  /**
+   * Drops a table as a delta of its own. {@code TABLE_BUSY} if a write holds it. With {@code
+   * cascade}, the views that read it go too.
+   */
   record DropTable(int table, boolean purge, boolean cascade, String user, @Nullable String label)
       implements Definition {}
 

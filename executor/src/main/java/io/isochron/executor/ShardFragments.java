@@ -1,7 +1,7 @@
 package io.isochron.executor;
 
-import io.isochron.core.run.ClientMemory.Account.Hold;
 import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.run.ClientMemory.Account.Hold;
 import io.isochron.engine.fragment.Fragments;
 import io.isochron.engine.fragment.PageCursor;
 import io.isochron.executor.fragment.Program;

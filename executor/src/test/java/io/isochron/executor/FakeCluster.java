@@ -1,6 +1,5 @@
 package io.isochron.executor;
 
-import io.isochron.core.run.ClientMemory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -15,6 +14,7 @@ import io.isochron.core.batch.StoredRow;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.ClientMemory;
 import io.isochron.core.schema.DataType;
 import io.isochron.engine.Scan;
 import io.isochron.engine.fragment.Page;
@@ -166,7 +166,8 @@ final class FakeCluster implements QueryContext {
         private PageCursor copy = start(scan);
 
         private PageCursor start(Scan part) {
-          return new ShardFragments().run(program, batches(shard, part), ClientMemory.unlimited().hold("a test"));
+          return new ShardFragments()
+              .run(program, batches(shard, part), ClientMemory.unlimited().hold("a test"));
         }
 
         @Override

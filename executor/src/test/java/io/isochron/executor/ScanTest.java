@@ -1,6 +1,5 @@
 package io.isochron.executor;
 
-import io.isochron.core.run.ClientMemory;
 import static io.isochron.executor.FakeCluster.agreed;
 import static io.isochron.executor.Sql.aggregate;
 import static io.isochron.executor.Sql.column;
@@ -19,6 +18,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.ClientMemory;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
@@ -294,7 +294,13 @@ class ScanTest {
 
   @Test
   void programOfAnotherVersionIsRefused() {
-    assertThatThrownBy(() -> new ShardFragments().run(new byte[] {'Q', 99, 0}, () -> null, ClientMemory.unlimited().hold("a test")))
+    assertThatThrownBy(
+            () ->
+                new ShardFragments()
+                    .run(
+                        new byte[] {'Q', 99, 0},
+                        () -> null,
+                        ClientMemory.unlimited().hold("a test")))
         .isInstanceOf(IsochronException.class)
         .hasMessageContaining("version 1");
   }

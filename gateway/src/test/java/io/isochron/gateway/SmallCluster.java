@@ -76,7 +76,8 @@ final class SmallCluster {
           Catalog catalog =
               CatalogClient.join(network, SCHEDULER, List.of(member.address()), node.name(), id);
           if (node.isEngine()) {
-            startEngine(node, catalog, network, disk.folder(node.name()));
+            startEngine(
+                node, catalog, new CountingNetwork(node.name(), network), disk.folder(node.name()));
           } else {
             var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
             GatewaySettings settings = GatewaySettings.of(address, null, "secret", "db");

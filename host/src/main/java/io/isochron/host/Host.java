@@ -88,7 +88,9 @@ public final class Host {
     ColdHistory cold = new ColdHistory(catalog, new ColdReader(coldStore));
     new LookupServer(catalog, scheduler, copies, stages, cold).serve(network);
     Exports exports = new Exports(catalog, scheduler, coldStore);
-    new ScanServer(catalog.boot(), scheduler, copies, cold, exports, fragments, settings.scanBytes()).serve(network);
+    new ScanServer(
+            catalog.boot(), scheduler, copies, cold, exports, fragments, settings.scanBytes())
+        .serve(network);
     Sweeper.start(catalog, scheduler, coldStore);
     ColdScrub.start(catalog, scheduler, coldStore);
     HealthServer health = new HealthServer(catalog, scheduler, copies, stages);

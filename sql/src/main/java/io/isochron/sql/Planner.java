@@ -1,6 +1,5 @@
 package io.isochron.sql;
 
-import java.util.Map;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
@@ -12,6 +11,7 @@ import io.isochron.sql.bind.Selects;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.Statements;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Plans statements. Thread-safe; keeps nothing between calls. */

@@ -1,6 +1,5 @@
 package io.isochron.sql;
 
-import io.isochron.core.run.ClientMemory;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
@@ -9,6 +8,7 @@ import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.batch.Vector;
+import io.isochron.core.run.ClientMemory;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
 import io.isochron.engine.Scan;
@@ -99,7 +99,8 @@ final class MemoryTable {
       @Override
       public PageCursor scan(int shard, Scan scan, byte[] program) {
         scans++;
-        return new ShardFragments().run(program, rows(shard, scan), ClientMemory.unlimited().hold("a test"));
+        return new ShardFragments()
+            .run(program, rows(shard, scan), ClientMemory.unlimited().hold("a test"));
       }
     };
   }

@@ -67,7 +67,8 @@ class ScanMemoryTest extends OnCluster {
   void manyJoinsThatCarryTheirSmallSideWaitTheirTurn() throws Exception {
     String sql =
         "SELECT count(a), min(b), max(a + b) FROM t JOIN kinds ON kinds.id = kind WHERE a + kind >= 0";
-    assertThat(first.rows("EXPLAIN ANALYZE " + sql)).anyMatch(it -> it.contains("partial aggregate"));
+    assertThat(first.rows("EXPLAIN ANALYZE " + sql))
+        .anyMatch(it -> it.contains("partial aggregate"));
     Callable<List<String>> query =
         () -> {
           try (Client client = connectTo(0)) {
@@ -84,7 +85,8 @@ class ScanMemoryTest extends OnCluster {
   @Test
   void readersThatPauseDoNotKeepOthersOut() throws SQLException {
     List<ResultSet> paused = new ArrayList<>();
-    try (Client one = connectTo(0); Client other = connectTo(1)) {
+    try (Client one = connectTo(0);
+        Client other = connectTo(1)) {
       for (Client client : List.of(one, other)) {
         client.connection().setAutoCommit(false);
         Statement statement = client.connection().createStatement();

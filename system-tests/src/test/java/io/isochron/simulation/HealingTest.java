@@ -164,7 +164,8 @@ class HealingTest {
                       scene.table(),
                       newer,
                       Rows.keys(keys),
-                      new ReadOptions("memory", Duration.ofSeconds(1))));
+                      new ReadOptions("memory", Duration.ofSeconds(1)),
+                      _ -> {}));
 
           assertThat(stateOf(scene, slow)).isEqualTo(Progress.CopyState.LAGGING);
           assertThat(rows.subList(0, 100)).allMatch(row -> row.sysFrom() == newer);

@@ -80,7 +80,8 @@ final class Reader {
                             table,
                             delta,
                             Rows.keys(keys),
-                            new ReadOptions(engine, Sessions.MAX_WAIT))));
+                            new ReadOptions(engine, Sessions.MAX_WAIT),
+                            _ -> {})));
     List<Rows.Version> found =
         IntStream.range(0, keys.size())
             .boxed()

@@ -7,7 +7,6 @@ import io.isochron.catalog.state.View;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -58,7 +57,8 @@ final class Views {
                 view.query(),
                 view.columns(),
                 view.madeAt(),
-view.tables(), view.used(),
+                view.tables(),
+                view.used(),
                 view.views()));
     if (draft.views.values().stream().mapToLong(Views::bytes).sum() > MAX_BYTES) {
       throw SqlState.LIMIT_EXCEEDED.error(
@@ -105,7 +105,8 @@ view.tables(), view.used(),
     }
     if (command instanceof Command.DropTable drop) {
       for (View view : readers(draft, drop.table())) {
-        dropDependent(draft, "table \"" + draft.table(drop.table()).name() + '"', view, drop.cascade());
+        dropDependent(
+            draft, "table \"" + draft.table(drop.table()).name() + '"', view, drop.cascade());
       }
     }
     if (command instanceof Command.ChangeColumns change

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -52,12 +53,16 @@ public final class Reads {
   /** One key's row at a delta. Callbacks run on a network thread, mostly the caller's own. */
   public CompletableFuture<StoredRow> lookup(
       Table table, long delta, byte[] key, ReadOptions options) {
-    return lookup(table, Shards.of(key), delta, List.of(key), options).thenApply(List::getFirst);
+    return lookup(table, Shards.of(key), delta, List.of(key), options, _ -> {})
+        .thenApply(List::getFirst);
   }
 
-  /** Each key's row at a delta, in the keys' order. */
+  /**
+   * Each key's row at a delta, in the keys' order. {@code served} is first told of the node behind
+   * each answer that is taken.
+   */
   public CompletableFuture<List<StoredRow>> lookup(
-      Table table, long delta, BytesVector keys, ReadOptions options) {
+      Table table, long delta, BytesVector keys, ReadOptions options, Consumer<Node> served) {
     StoredRow[] rows = new StoredRow[keys.size()];
     List<CompletableFuture<Done>> parts = new ArrayList<>();
     ByShard byShard = ByShard.of(keys);
@@ -67,7 +72,7 @@ public final class Reads {
         List<byte[]> wanted =
             Arrays.stream(byShard.rows(), from, byShard.end(shard)).mapToObj(keys::get).toList();
         parts.add(
-            lookup(table, shard, delta, wanted, options)
+            lookup(table, shard, delta, wanted, options, served)
                 .thenApply(
                     found -> {
                       for (int i = 0; i < found.size(); i++) {
@@ -108,7 +113,12 @@ public final class Reads {
   }
 
   private CompletableFuture<List<StoredRow>> lookup(
-      Table table, int shard, long delta, List<byte[]> keys, ReadOptions options) {
+      Table table,
+      int shard,
+      long delta,
+      List<byte[]> keys,
+      ReadOptions options,
+      Consumer<Node> served) {
     // A cold lookup is slow by nature, so it keeps away from the nodes that serve the latest.
     boolean cold = delta < table.horizon();
     Route route;
@@ -118,7 +128,7 @@ public final class Reads {
       return CompletableFuture.failedFuture(e);
     }
     CompletableFuture<List<StoredRow>> stored =
-        ShardLookup.start(peers, cold ? coldHedges : hedges.get(), route, delta, keys);
+        ShardLookup.start(peers, cold ? coldHedges : hedges.get(), route, delta, keys, served);
     List<Backfill> backfills = table.backfillsAt(delta);
     return backfills.isEmpty()
         ? stored

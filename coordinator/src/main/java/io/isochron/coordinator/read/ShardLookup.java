@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +29,7 @@ final class ShardLookup {
   private final HedgeTimer hedges;
   private final Route route;
   private final ReadCalls.Lookup request;
+  private final Consumer<Node> served;
   private final Deadline deadline;
   private final CompletableFuture<List<StoredRow>> result = new CompletableFuture<>();
 
@@ -37,8 +39,15 @@ final class ShardLookup {
   private final List<String> awaited = new ArrayList<>(2);
   private final Refusals refusals = new Refusals();
   private boolean pausing;
+  private boolean answered;
 
-  private ShardLookup(Peers peers, HedgeTimer hedges, Route route, ReadCalls.Lookup request) {
+  private ShardLookup(
+      Peers peers,
+      HedgeTimer hedges,
+      Route route,
+      ReadCalls.Lookup request,
+      Consumer<Node> served) {
+    this.served = served;
     this.peers = peers;
     this.hedges = hedges;
     this.route = route;
@@ -47,10 +56,19 @@ final class ShardLookup {
   }
 
   static CompletableFuture<List<StoredRow>> start(
-      Peers peers, HedgeTimer hedges, Route route, long delta, List<byte[]> keys) {
+      Peers peers,
+      HedgeTimer hedges,
+      Route route,
+      long delta,
+      List<byte[]> keys,
+      Consumer<Node> served) {
     ShardLookup lookup =
         new ShardLookup(
-            peers, hedges, route, new ReadCalls.Lookup(route.copy(), delta, route.needed(), keys));
+            peers,
+            hedges,
+            route,
+            new ReadCalls.Lookup(route.copy(), delta, route.needed(), keys),
+            served);
     lookup.beginRound();
     if (keys.size() == 1) {
       return lookup.result;
@@ -60,7 +78,13 @@ final class ShardLookup {
         first ->
             first.size() == keys.size()
                 ? CompletableFuture.completedFuture(first)
-                : start(peers, hedges, route, delta, keys.subList(first.size(), keys.size()))
+                : start(
+                        peers,
+                        hedges,
+                        route,
+                        delta,
+                        keys.subList(first.size(), keys.size()),
+                        served)
                     .thenApply(rest -> Stream.concat(first.stream(), rest.stream()).toList()));
   }
 
@@ -105,6 +129,17 @@ final class ShardLookup {
     }
   }
 
+  private void accept(Node node, ReadCalls.Rows reply) {
+    synchronized (this) {
+      if (answered) {
+        return;
+      }
+      answered = true;
+    }
+    served.accept(node);
+    result.complete(reply.rows());
+  }
+
   private void ask(Node node) {
     Duration timeout = Duration.ofMillis(2000 + 5L * request.keys().size());
     CompletableFuture<ReadCalls.Rows> reply = peers.call(node, ReadCalls.LOOKUP, request, timeout);
@@ -117,7 +152,7 @@ final class ShardLookup {
         });
     Futures.when(
         reply,
-        rows -> result.complete(rows.rows()),
+        rows -> accept(node, rows),
         failure -> {
           if (!Refusals.isRefusal(failure)) {
             result.completeExceptionally(failure);

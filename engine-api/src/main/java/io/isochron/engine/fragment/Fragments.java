@@ -1,7 +1,7 @@
 package io.isochron.engine.fragment;
 
-import io.isochron.core.run.ClientMemory.Account.Hold;
 import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.run.ClientMemory.Account.Hold;
 
 /** Runs the programs that the executor sends along with a scan. Hosts only carry their bytes. */
 @FunctionalInterface

@@ -1,8 +1,8 @@
 package io.isochron.executor.eval;
 
-import io.isochron.executor.function.Arguments;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.Vector;
+import io.isochron.executor.function.Arguments;
 import io.isochron.executor.function.Casts;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;

@@ -178,7 +178,7 @@ final class Comparisons {
       if (rows.count() > 0 && candidates.size() == 0) {
         in.candidates().forEach(it -> candidates.append(evaluators.value(it), 0));
         int[] _ = set.add(new Rows(candidates.size(), candidates));
- evaluators.keep(set.byteSize() + candidates.byteSize());
+        evaluators.keep(set.byteSize() + candidates.byteSize());
       }
       Vector values = operand.evaluate(rows);
       int[] found = set.find(new Rows(rows.count(), values));

@@ -1,9 +1,5 @@
 package io.isochron.executor.eval;
 
-import io.isochron.executor.rows.KeyTable;
-import java.util.stream.IntStream;
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.batch.LongVector;
@@ -16,13 +12,17 @@ import io.isochron.executor.function.Kernel;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.rows.KeyBits;
+import io.isochron.executor.rows.KeyTable;
 import io.isochron.executor.rows.Rows;
 import io.isochron.executor.rows.Selection;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns expressions into evaluators for one run of a query. */

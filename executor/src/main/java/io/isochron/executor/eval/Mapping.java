@@ -24,7 +24,9 @@ final class Mapping implements Evaluator {
   Mapping(Expr.Mapped mapped, Evaluators evaluators) {
     keys = evaluators.projection(mapped.keys());
     Batch entries = PackedBatch.wrap(new ByteSource(mapped.entries())).unpack();
-    table = evaluators.numbering(ExprTrees.types(mapped.keys()), new Rows(entries.rows(), entries.vectors()));
+    table =
+        evaluators.numbering(
+            ExprTrees.types(mapped.keys()), new Rows(entries.rows(), entries.vectors()));
     values = mapped.type().newVector(entries.rows() + 1);
     values.appendRange(entries.vectors()[mapped.keys().size()], 0, entries.rows());
     values.appendNull();

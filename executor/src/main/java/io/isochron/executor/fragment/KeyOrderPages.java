@@ -1,12 +1,12 @@
 package io.isochron.executor.fragment;
 
-import io.isochron.executor.rows.Memory;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.engine.fragment.Page;
 import io.isochron.engine.fragment.PageCursor;
+import io.isochron.executor.rows.Memory;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.RowErrors;
 import io.isochron.executor.rows.Rows;
@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The pages of an ordered scan: one for each batch, even if no row passes, so that the scan always
- * shows its progress. A batch that fails, or whose page would be large, is tried again in halves, down to one key.
+ * shows its progress. A batch that fails, or whose page would be large, is tried again in halves,
+ * down to one key.
  */
 final class KeyOrderPages implements PageCursor {
   private final BatchCursor batches;
@@ -31,7 +32,11 @@ final class KeyOrderPages implements PageCursor {
   private long left;
 
   KeyOrderPages(
-      BatchCursor batches, Function<Batch, Rows> reader, UnaryOperator<Rows> compute, long limit, Memory memory) {
+      BatchCursor batches,
+      Function<Batch, Rows> reader,
+      UnaryOperator<Rows> compute,
+      long limit,
+      Memory memory) {
     this.batches = batches;
     this.reader = reader;
     this.compute = compute;

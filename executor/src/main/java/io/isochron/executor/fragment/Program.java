@@ -1,11 +1,11 @@
 package io.isochron.executor.fragment;
 
-import io.isochron.core.run.ClientMemory.Account.Hold;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.ClientMemory.Account.Hold;
 import io.isochron.engine.fragment.PageCursor;
 import io.isochron.executor.plan.Expr;
 import java.util.List;

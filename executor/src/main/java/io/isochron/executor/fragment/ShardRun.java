@@ -1,10 +1,10 @@
 package io.isochron.executor.fragment;
 
-import io.isochron.core.run.ClientMemory.Account.Hold;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.ClientMemory.Account.Hold;
 import io.isochron.engine.fragment.Page;
 import io.isochron.engine.fragment.PageCursor;
 import io.isochron.executor.eval.Evaluators;
@@ -35,10 +35,10 @@ final class ShardRun implements Scope {
   private final UnaryOperator<Rows> sieve;
 
   ShardRun(Program program, int shard, BatchCursor batches, Hold hold, int programBytes) {
- Memory all = new Memory(MEMORY_BYTES, hold);
- memory = all.timesOver(COPIES);
- kept = all.share("a shard's copy of a query");
- kept.set(2L * programBytes); // As it came, and decoded.
+    Memory all = new Memory(MEMORY_BYTES, hold);
+    memory = all.timesOver(COPIES);
+    kept = all.share("a shard's copy of a query");
+    kept.set(2L * programBytes); // As it came, and decoded.
     this.program = program;
     this.zone = ZoneId.of(program.zone());
     this.batches = batches;
@@ -55,7 +55,8 @@ final class ShardRun implements Scope {
         after == null ? batches : NetChanges.withoutPassing(batches, after),
         after == null ? reader : reader.compose(batch -> NetChanges.of(batch, after)),
         sieve,
-        pass.limit(), memory);
+        pass.limit(),
+        memory);
   }
 
   private PageCursor atTheEnd() {

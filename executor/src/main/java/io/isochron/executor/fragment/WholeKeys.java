@@ -1,9 +1,9 @@
 package io.isochron.executor.fragment;
 
-import io.isochron.executor.rows.Memory;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.error.SqlState;
+import io.isochron.executor.rows.Memory;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,7 @@ final class WholeKeys implements BatchCursor {
   private boolean started;
 
   WholeKeys(BatchCursor input, Memory memory) {
- share = memory.share("the history of one key");
+    share = memory.share("the history of one key");
     this.input = input;
   }
 

@@ -110,7 +110,8 @@ public sealed interface Work {
                 Rows first = rows.next();
                 return first == null ? null : RowCursor.of(group(first, rows, share));
               })
-          .onClose(share::close).onClose(rows::close);
+          .onClose(share::close)
+          .onClose(rows::close);
     }
 
     private Rows group(Rows first, RowCursor rest, Memory.Share share) {

@@ -64,7 +64,9 @@ public final class Memory {
     /** As {@link #set}, for an operator that can do without. Returns whether it got the bytes. */
     public boolean trySet(long bytes) {
       long more = bytes - held;
-      if (used + more > limit || bytes > MAX_SHARE || !hold.trySet(hold.bytes() + copies * more, ClientMemory.Need.SPARE)) {
+      if (used + more > limit
+          || bytes > MAX_SHARE
+          || !hold.trySet(hold.bytes() + copies * more, ClientMemory.Need.SPARE)) {
         return false;
       }
       used += more;

@@ -92,7 +92,10 @@ public final class Definitions {
     ids.forEach(
         id ->
             commit(
-                session, tag, new Command.DropTable(id, statement.purge(), statement.cascade(), session.user(), label)));
+                session,
+                tag,
+                new Command.DropTable(
+                    id, statement.purge(), statement.cascade(), session.user(), label)));
     return new Result.Completed(tag);
   }
 

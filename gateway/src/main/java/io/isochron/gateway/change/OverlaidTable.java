@@ -68,7 +68,10 @@ record OverlaidTable(TableAccess committed, NavigableMap<byte[], StoredRow> stag
                 batch ->
                     batch.with(ColumnIds.OP, LongVector.filled(ColumnIds.UPSERT, batch.rows())));
     BatchCursor merged = KeyMerge.lastOfEachKey(List.of(rows, BatchCursor.of(List.of(changes))));
-    return FRAGMENTS.run(program, merged.map(batch -> upserts(batch).project(scan.columns())), committed.session().memory().hold("a scan of staged rows"));
+    return FRAGMENTS.run(
+        program,
+        merged.map(batch -> upserts(batch).project(scan.columns())),
+        committed.session().memory().hold("a scan of staged rows"));
   }
 
   private Batch changes(int shard, KeyRange range, int[] ids) {

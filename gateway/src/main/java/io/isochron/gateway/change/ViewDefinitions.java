@@ -69,7 +69,7 @@ public final class ViewDefinitions {
             columns(statement.columns(), query),
             snapshot.state().lastDelta(),
             tables,
-Planner.namedColumns(statement.query(), snapshot),
+            Planner.namedColumns(statement.query(), snapshot),
             views);
     Definitions.submit(session, what, new Command.CreateView(view, statement.replace()));
     return new Result.Completed(what);

@@ -27,6 +27,7 @@ import io.isochron.sql.statement.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -111,21 +112,17 @@ public final class Queries {
 
   /** The plan, the delta and the engines; with {@code analyze}, also what running it took. */
   public Result explain(CompiledPlan plan, boolean analyze) {
-    List<String> tables =
-        plan.planned().resolved().entrySet().stream()
-            .filter(name -> name.getValue() instanceof Tables.Stored)
-            .map(name -> describe(snapshot.span(name.getKey()), plan.pointRead() != null))
-            .distinct()
-            .sorted()
-            .toList();
     List<String> lines =
         analyze
-            ? analyze(plan, tables)
-            : Stream.concat(plan.query().explain().stream(), tables.stream()).toList();
+            ? analyze(plan)
+            : Stream.concat(
+                    plan.query().explain().stream(),
+                    tables(plan, table -> firstChoices(table, plan.pointRead() != null)))
+                .toList();
     return Cells.result(EXPLAIN_COLUMNS, lines.stream().map(line -> Cells.row(line)).toList());
   }
 
-  private List<String> analyze(CompiledPlan plan, List<String> tables) {
+  private List<String> analyze(CompiledPlan plan) {
     if (plan.planned() instanceof Planned.Change) {
       throw SqlState.NOT_SUPPORTED.error("EXPLAIN ANALYZE of a change is not supported");
     }
@@ -141,24 +138,33 @@ public final class Queries {
     Run run = begin(plan);
     List<String> lines = new ArrayList<>(plan.query().analyze(run, clock));
     double millis = (clock.getAsLong() - began) / 1e6;
-    lines.addAll(tables);
-    run.scansByNode().forEach((node, count) -> lines.add("Shard scans on " + node + ": " + count));
+    tables(plan, table -> run.answerers().engines(table.id())).forEach(lines::add);
+    lines.addAll(run.answerers().lines());
     lines.add(String.format(Locale.ROOT, "Execution Time: %.3f ms", millis));
     return lines;
   }
 
-  private String describe(Snapshot.Span span, boolean byKey) {
+  /** A line for each table that a plan reads. */
+  private Stream<String> tables(CompiledPlan plan, Function<Table, String> engines) {
+    return plan.planned().resolved().entrySet().stream()
+        .filter(name -> name.getValue() instanceof Tables.Stored)
+        .map(name -> snapshot.span(name.getKey()))
+        .map(
+            span ->
+                "Table %s at delta %d, engine: %s"
+                    .formatted(span.table().name(), span.last(), engines.apply(span.table())))
+        .sorted()
+        .distinct();
+  }
+
+  private String firstChoices(Table table, boolean byKey) {
     ReadOptions options = session.settings().readOptions();
-    String forKeys = Reads.engineForLookup(span.table(), options);
-    String forScans = Reads.engineForScan(span.table(), KeyRange.ALL, options);
-    String forRanges =
-        Reads.engineForScan(span.table(), KeyRange.startingWith(new byte[1]), options);
-    String engines =
-        byKey || forKeys.equals(forScans) && forKeys.equals(forRanges)
-            ? forKeys
-            : "%s for scans, %s for key ranges, %s for keys"
-                .formatted(forScans, forRanges, forKeys);
-    return "Table %s at delta %d, engine: %s".formatted(span.table().name(), span.last(), engines);
+    String forKeys = Reads.engineForLookup(table, options);
+    String forScans = Reads.engineForScan(table, KeyRange.ALL, options);
+    String forRanges = Reads.engineForScan(table, KeyRange.startingWith(new byte[1]), options);
+    return byKey || forKeys.equals(forScans) && forKeys.equals(forRanges)
+        ? forKeys
+        : "%s for scans, %s for key ranges, %s for keys".formatted(forScans, forRanges, forKeys);
   }
 
   public Result check(Statement.CheckTable statement) {

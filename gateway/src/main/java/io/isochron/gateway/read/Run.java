@@ -15,7 +15,6 @@ import io.isochron.gateway.settings.Settings;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -28,7 +27,7 @@ public class Run implements QueryContext {
   private final Snapshot snapshot;
   private final Parameters parameters;
   private final SessionCalls calls;
-  private final Map<String, Integer> scansByNode = new TreeMap<>();
+  private final Answerers answerers = new Answerers();
   private final Function<TableAccess, OpenTable> currentRows;
 
   /**
@@ -50,9 +49,8 @@ public class Run implements QueryContext {
     calls = new SessionCalls(session, snapshot);
   }
 
-  /** For each node, with its engine, how many scans of a shard it has served. */
-  Map<String, Integer> scansByNode() {
-    return scansByNode;
+  Answerers answerers() {
+    return answerers;
   }
 
   @Override
@@ -67,13 +65,7 @@ public class Run implements QueryContext {
     session.noteRead(snapshot.delta());
     TableAccess table =
         new TableAccess(
-            session,
-            span.table(),
-            span.first(),
-            span.last(),
-            settings.readOptions(),
-            node ->
-                scansByNode.merge("%s (%s)".formatted(node.name(), node.role()), 1, Integer::sum));
+            session, span.table(), span.first(), span.last(), settings.readOptions(), answerers);
     return reference.period() == TableRef.Period.CURRENT ? currentRows.apply(table) : table;
   }
 

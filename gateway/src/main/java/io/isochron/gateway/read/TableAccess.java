@@ -2,7 +2,6 @@ package io.isochron.gateway.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.core.batch.BatchCursor;
@@ -19,13 +18,12 @@ import io.isochron.protocol.VersionScan;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A table at some deltas, read from the engines. Its waits end when the statement is cancelled.
  *
- * @param scanned is told, as each shard's scan is closed, which node served it
+ * @param answerers is told which node served each lookup, and each shard's scan as it is closed
  */
 public record TableAccess(
     SessionState session,
@@ -33,19 +31,28 @@ public record TableAccess(
     long first,
     long last,
     ReadOptions options,
-    Consumer<Node> scanned)
+    Answerers answerers)
     implements OpenTable {
 
   public TableAccess(
       SessionState session, Table table, long first, long last, ReadOptions options) {
-    this(session, table, first, last, options, _ -> {});
+    this(session, table, first, last, options, new Answerers());
   }
 
   @Override
   public List<StoredRow> lookup(BytesVector keys) {
     return session
         .cancellation()
-        .await(session.cluster().reads().lookup(table, last, keys, options));
+        .await(
+            session
+                .cluster()
+                .reads()
+                .lookup(
+                    table,
+                    last,
+                    keys,
+                    options,
+                    node -> answerers.note(Answerers.Kind.LOOKUP, table.id(), node)));
   }
 
   @Override
@@ -78,7 +85,8 @@ public record TableAccess(
 
       @Override
       public void close() {
-        Optional.ofNullable(pages.server()).ifPresent(scanned);
+        Optional.ofNullable(pages.server())
+            .ifPresent(node -> answerers.note(Answerers.Kind.SCAN, table.id(), node));
         Futures.always(reading, pages::close);
       }
     };

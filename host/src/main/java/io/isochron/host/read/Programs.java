@@ -1,12 +1,12 @@
 package io.isochron.host.read;
 
-import io.isochron.core.run.ClientMemory.Account.Hold;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.packed.PackedBatch;
+import io.isochron.core.run.ClientMemory.Account.Hold;
 import io.isochron.engine.fragment.Fragments;
 import io.isochron.engine.fragment.Page;
 import io.isochron.engine.fragment.PageCursor;

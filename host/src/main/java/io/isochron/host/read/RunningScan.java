@@ -149,12 +149,14 @@ final class RunningScan {
     BatchCursor opened = unlessClosed(source);
     rows = opened;
     pages =
-        memory.start(() -> program.apply(
-            () -> {
-              Batch batch = unlessClosed(opened::next);
-              batchBytes = batch == null ? batchBytes : batch.byteSize();
-              return batch;
-            }));
+        memory.start(
+            () ->
+                program.apply(
+                    () -> {
+                      Batch batch = unlessClosed(opened::next);
+                      batchBytes = batch == null ? batchBytes : batch.byteSize();
+                      return batch;
+                    }));
     return pages;
   }
 

@@ -1,7 +1,6 @@
 package io.isochron.host.read;
 
 import io.isochron.core.error.IsochronException;
-import java.util.function.Supplier;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.ClientMemory;
 import io.isochron.core.run.ClientMemory.Account;
@@ -9,6 +8,7 @@ import io.isochron.core.run.ClientMemory.Account.Hold;
 import io.isochron.core.run.ClientMemory.Need;
 import io.isochron.core.run.Done;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The memory that all of a node's scans share. Thread-safe.
@@ -45,7 +45,9 @@ final class ScanMemory {
   Share admit(long requestBytes, boolean cold) {
     Hold request = waiting.open().hold("a query's constants");
     if (!request.trySet(requestBytes, Need.LASTING)) {
-      throw request.isHopeless(requestBytes) ? request.refusal(requestBytes) : SqlState.UNAVAILABLE.error("it has no memory for another scan");
+      throw request.isHopeless(requestBytes)
+          ? request.refusal(requestBytes)
+          : SqlState.UNAVAILABLE.error("it has no memory for another scan");
     }
     return new Share(request, budget.open(), cold ? coldTurns : hotTurns);
   }
@@ -60,7 +62,7 @@ final class ScanMemory {
     private boolean hasTurn;
 
     private Share(Hold request, Account account, Turns turns) {
- this.request = request;
+      this.request = request;
       this.account = account;
       this.turns = turns;
       resting = account.hold("a scan");
@@ -72,12 +74,15 @@ final class ScanMemory {
       return program;
     }
 
-    /** Starts the program. If others seem to hold the memory that it lacks, its client tries again. */
+    /**
+     * Starts the program. If others seem to hold the memory that it lacks, its client tries again.
+     */
     <T> T start(Supplier<T> starter) {
       try {
         return starter.get();
       } catch (IsochronException e) {
-        boolean mayFit = e.state() == SqlState.OUT_OF_MEMORY && !program.isHopeless(2 * program.bytes());
+        boolean mayFit =
+            e.state() == SqlState.OUT_OF_MEMORY && !program.isHopeless(2 * program.bytes());
         throw mayFit ? SqlState.UNAVAILABLE.error(e.getMessage(), e) : e;
       }
     }

@@ -1,7 +1,7 @@
 package io.isochron.host.read;
 
-import io.isochron.core.error.IsochronException;
 import io.isochron.catalog.state.Boot;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Chore;
 import io.isochron.core.run.Done;
@@ -44,7 +44,7 @@ public final class ScanServer {
       ColdHistory cold,
       Exports exports,
       Fragments fragments,
- long memoryBytes) {
+      long memoryBytes) {
     this.boot = boot;
     this.scheduler = scheduler;
     this.copies = copies;
@@ -87,10 +87,10 @@ public final class ScanServer {
     boolean isCold = request.scan().first() < handle.copy().historyFloor() || moving;
     ScanMemory.Share share;
     try {
-    if (applied < request.needed()) {
-      throw SqlState.UNAVAILABLE.error(
-          "its copy has applied delta %d of the %d needed".formatted(applied, request.needed()));
-    }
+      if (applied < request.needed()) {
+        throw SqlState.UNAVAILABLE.error(
+            "its copy has applied delta %d of the %d needed".formatted(applied, request.needed()));
+      }
       share = memory.admit(Programs.byteSize(request.program()), isCold);
     } catch (IsochronException e) {
       handle.close();
@@ -103,7 +103,7 @@ public final class ScanServer {
             scheduler,
             isCold ? Scheduler.Pool.COLD : Scheduler.Pool.QUERY,
             handle,
-share,
+            share,
             request.scan().ordered(),
             () ->
                 FilledScan.open(

@@ -22,7 +22,8 @@ public final class ColumnUses {
   /** The fields begin with the table's columns, in their order. */
   void watch(Tables.Stored table, List<Scope.Field> fields) {
     for (int i = 0; i < table.schema().columns().size(); i++) {
-      watched.put(fields.get(i).column(), new Origin(table.name(), table.schema().columns().get(i).id()));
+      watched.put(
+          fields.get(i).column(), new Origin(table.name(), table.schema().columns().get(i).id()));
     }
   }
 

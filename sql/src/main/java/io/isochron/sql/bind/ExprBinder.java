@@ -102,7 +102,8 @@ final class ExprBinder {
       return Constants.of(slot.token(), queries.binding);
     }
     return switch (node) {
-      case SqlIdentifier id when !id.isStar() -> queries.binding.uses().note(scope.column(id.names));
+      case SqlIdentifier id when !id.isStar() ->
+          queries.binding.uses().note(scope.column(id.names));
       case SqlLiteral _ when SqlUtil.isNullLiteral(node, false) -> Exprs.untyped(null);
       case SqlCase choice ->
           Exprs.when(

@@ -130,7 +130,9 @@ final class TableBinder {
                       + name
                       + " has no history of its own; SET delta reads a view's tables at an older one");
         };
-    if (reference.isLatest() && reference.view() == null && relation instanceof Tables.Stored table) {
+    if (reference.isLatest()
+        && reference.view() == null
+        && relation instanceof Tables.Stored table) {
       queries.binding.uses().watch(table, from.columns());
     }
     return reference.isLatest()

@@ -1,8 +1,8 @@
 package io.isochron.sql.bind;
 
-import io.isochron.executor.plan.Expr;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
+import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.sql.Tables;
 import io.isochron.sql.bind.FromBinder.From;
@@ -42,7 +42,8 @@ final class Views {
    * A table or a view with the columns that it had when the view over it was made, under the names
    * that they had then.
    */
-  static From asSeen(From from, Tables.Relation now, Tables.@Nullable Relation then, Binding binding) {
+  static From asSeen(
+      From from, Tables.Relation now, Tables.@Nullable Relation then, Binding binding) {
     Scope.Range range = from.ranges().getFirst();
     List<Scope.Field> fields = new ArrayList<>();
     if (now instanceof Tables.Stored table
@@ -55,7 +56,9 @@ final class Views {
         Expr.Input value =
             position >= 0
                 ? range.columns().get(position).column()
-                : binding.uses().missing(binding.workspace().newColumn(column.type()), column.name());
+                : binding
+                    .uses()
+                    .missing(binding.workspace().newColumn(column.type()), column.name());
         fields.add(new Scope.Field(column.name(), value));
       }
     } else if (now instanceof Tables.View && then instanceof Tables.View old) {

@@ -64,7 +64,8 @@ public sealed interface Statement {
       Map<String, String> options)
       implements Statement {}
 
-  record DropTable(List<TableName> tables, boolean ifExists, boolean cascade, boolean purge) implements Statement {}
+  record DropTable(List<TableName> tables, boolean ifExists, boolean cascade, boolean purge)
+      implements Statement {}
 
   record AlterTable(TableName table, boolean ifExists, Alteration alteration)
       implements Statement {}

@@ -14,8 +14,7 @@ final class ViewStatements {
     if (tokens.accept("drop", "view")) {
       boolean ifExists = tokens.accept("if", "exists");
       List<TableName> views = tokens.list(() -> Statements.tableName(tokens));
-      return new Statement.DropView(
-          views, ifExists, TableStatements.cascade(tokens));
+      return new Statement.DropView(views, ifExists, TableStatements.cascade(tokens));
     }
     boolean replace = tokens.accept("create", "or", "replace", "view");
     if (!replace && !tokens.accept("create", "view")) {
