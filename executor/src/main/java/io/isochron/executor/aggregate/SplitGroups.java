@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -22,16 +23,19 @@ import java.util.stream.Stream;
  */
 public final class SplitGroups {
   private static final int SPLIT_AT = 1 << 15;
-  private static final int PARTS = 16;
+  private static final int PARTS = 32;
+
+  /** A shard's page is cut into pieces of so many rows, or a round would keep few threads busy. */
+  private static final int PIECE_ROWS = 1 << 14;
 
   /** Rows are collected up to this size, so that a round of work outlasts handing it out. */
-  private static final int ROUND_BYTES = 4 << 20;
+  private static final int ROUND_BYTES = 8 << 20;
 
   private final List<DataType> keyTypes;
   private final List<AggregateCall> calls;
   private final BiConsumer<Groups, Rows> add;
   private final Workers workers;
-  private final List<Rows> waiting = new ArrayList<>();
+  private final List<Supplier<Rows>> waiting = new ArrayList<>();
   private long waitingBytes;
 
   /** The keys that decide the part: those whose equal values are stored alike. */
@@ -59,7 +63,7 @@ public final class SplitGroups {
 
   public void add(Rows rows) {
     if (parts.size() > 1) {
-      waiting.add(rows);
+      enqueue(rows);
       waitingBytes += rows.byteSize();
       if (waitingBytes >= ROUND_BYTES) {
         distribute(add);
@@ -70,13 +74,20 @@ public final class SplitGroups {
     add.accept(all, rows);
     if (all.size() > SPLIT_AT && hashed.length > 0) {
       parts = Stream.generate(() -> new Groups(keyTypes, calls)).limit(PARTS).toList();
-      waiting.add(all.partial());
+      enqueue(all.partial());
       distribute(Groups::merge);
     }
   }
 
+  private void enqueue(Rows rows) {
+    for (int row = 0; row < rows.count(); row += PIECE_ROWS) {
+      int from = row;
+      waiting.add(() -> rows.slice(from, Math.min(rows.count(), from + PIECE_ROWS)));
+    }
+  }
+
   private void distribute(BiConsumer<Groups, Rows> action) {
-    List<List<Rows>> batches = workers.map(waiting.size(), i -> split(waiting.get(i)));
+    List<List<Rows>> batches = workers.map(waiting.size(), i -> split(waiting.get(i).get()));
     List<Groups> _ =
         workers.map(
             PARTS,
@@ -120,8 +131,14 @@ public final class SplitGroups {
     distribute(add);
     try (Memory.Share share = memory.share("grouping")) {
       share.set(byteSize()); // At least what the sorts and results take.
-      return Cursors.concat(
-          workers.map(PARTS, part -> parts.get(part).results(new Memory(Long.MAX_VALUE))));
+      return Cursors.concat(workers.map(PARTS, part -> sorted(parts.get(part))));
     }
+  }
+
+  /** Copies the rows into their order now, which would otherwise fall to the query's one thread. */
+  private static RowCursor sorted(Groups part) {
+    List<RowCursor> batches = new ArrayList<>();
+    part.results(new Memory(Long.MAX_VALUE)).drain(rows -> batches.add(RowCursor.of(rows)));
+    return Cursors.concat(batches);
   }
 }

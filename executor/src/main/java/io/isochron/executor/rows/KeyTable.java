@@ -75,19 +75,20 @@ public final class KeyTable {
       return numbers;
     }
     long[] words = encoder.encode(rows, add);
+    int[] hashes = new int[numbers.length];
     for (int word = 0; word < width; word += KeyWords.PER_VALUE) {
-      mix(words, word, numbers);
+      mix(words, word, hashes);
     }
     int[] table = slots;
     for (int row = 0; row < numbers.length; row++) {
-      numbers[row] = table[numbers[row] & table.length - 1] - 1;
+      numbers[row] = table[hashes[row] & table.length - 1] - 1;
     }
     for (int word = 0; word < width; word += KeyWords.PER_VALUE) {
       verify(words, word, numbers);
     }
     for (int row = 0; row < numbers.length; row++) {
       if (numbers[row] == ABSENT) {
-        int slot = slotOf(words, width * row);
+        int slot = slotOf(hashes[row], words, width * row);
         numbers[row] = slots[slot] == 0 && add ? insert(slot, words, width * row) : slots[slot] - 1;
       }
     }
@@ -117,11 +118,7 @@ public final class KeyTable {
   }
 
   /** The slot that holds the key at {@code from}, or the free one where it belongs. */
-  private int slotOf(long[] words, int from) {
-    int hash = 0;
-    for (int at = from; at < from + width; at += KeyWords.PER_VALUE) {
-      hash = mix(hash, words[at], words[at + 1]);
-    }
+  private int slotOf(int hash, long[] words, int from) {
     int mask = slots.length - 1;
     int slot = hash & mask;
     while (slots[slot] != 0 && !holds(slots[slot] - 1, words, from)) {
@@ -143,13 +140,28 @@ public final class KeyTable {
     System.arraycopy(words, from, keys, width * size, width);
     slots[slot] = ++size;
     if (size == capacity()) {
-      slots = new int[2 * slots.length];
-      keys = Arrays.copyOf(keys, width * capacity());
-      for (int number = 0; number < size; number++) {
-        slots[slotOf(keys, width * number)] = number + 1;
-      }
+      grow();
     }
     return size - 1;
+  }
+
+  /** Small tables grow faster, since a scan of each shard fills one afresh. */
+  private void grow() {
+    int[] table = new int[(slots.length < SMALL ? 4 : 2) * slots.length];
+    slots = table;
+    keys = Arrays.copyOf(keys, width * capacity());
+    int[] hashes = new int[size];
+    for (int word = 0; word < width; word += KeyWords.PER_VALUE) {
+      mix(keys, word, hashes);
+    }
+    int mask = table.length - 1;
+    for (int number = 0; number < size; number++) {
+      int slot = hashes[number] & mask;
+      while (table[slot] != 0) {
+        slot = slot + 1 & mask;
+      }
+      table[slot] = number + 1;
+    }
   }
 
   private int capacity() {
