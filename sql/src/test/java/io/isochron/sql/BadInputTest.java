@@ -81,6 +81,11 @@ final class BadInputTest {
   }
 
   @Test
+  void anOperatorThatTheParserTakesIntoAnInIsRefused() {
+    assertThat(state("select 1 from t where id in (select a from u) like 'a'")).isEqualTo("0A000");
+  }
+
+  @Test
   void errorsPointAtTheirCauseInCharactersFromTheStartOfTheMessage() {
     assertThat(position("select '😀'; select id, nothing from t")).isEqualTo("24");
     assertThat(position("select id\nfrom t where where")).isEqualTo("24");

@@ -182,7 +182,10 @@ final class Predicates {
 
   private Expr in(SqlCall call) {
     List<Expr> left = values(call, 0);
-    SqlNodeList candidates = call.operand(1);
+    if (!(call.operand(1) instanceof SqlNodeList candidates)) {
+      throw binder.queries.syntax.unsupported(
+          "an operator right after IN (...); put the IN in parentheses", call);
+    }
     if (left.size() == 1) {
       return Exprs.in(left.getFirst(), binder.bindAll(candidates));
     }
