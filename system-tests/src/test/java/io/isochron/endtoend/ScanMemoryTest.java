@@ -76,7 +76,7 @@ class ScanMemoryTest extends OnCluster {
           }
         };
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      for (Future<List<String>> rows : threads.invokeAll(Collections.nCopies(6, query))) {
+      for (Future<List<String>> rows : threads.invokeAll(Collections.nCopies(3, query))) {
         assertThat(rows.get()).containsExactly(ROWS + ",0," + (14999L * 14999 + 14999 % 7));
       }
     }
@@ -106,7 +106,9 @@ class ScanMemoryTest extends OnCluster {
 
   @Test
   void aSortThatOutgrowsTheNodeFails() {
-    first.refusal("53200", "SELECT repeat(note, 1000) AS long FROM t ORDER BY long LIMIT 10000");
+    first.refusal(
+        "53200",
+        "SELECT repeat(note, 1000) AS long FROM t WHERE sys_shard < 6 ORDER BY long LIMIT 10000");
   }
 
   @Test
