@@ -39,10 +39,3 @@ and each vote takes a sync. So slow disks did more than depose the leader: no el
 
 The first slow sync can still cost one election. `SlowDiskTest` holds every vote and append for 700 ms.
 Without the stretch, no leader was elected in its 60 s.
-
-## Ratis interrupts the thread that syncs a vote
-
-With a load average above 500 on 32 cores, catalog members stopped with "cannot sync" in many tests of one run of the
-suite. Ratis interrupts an election's threads once it is decided, and a `FileChannel` that is
-interrupted fails its sync, which we rightly take as fatal. It needs an election to end while a candidate's
-request is still in its sync, so a quiet machine had never shown it. The vote is now synced on a thread of its own.

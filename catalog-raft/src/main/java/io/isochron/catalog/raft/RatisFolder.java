@@ -1,9 +1,7 @@
 package io.isochron.catalog.raft;
 
 import io.isochron.core.disk.Disk;
-import io.isochron.core.run.Futures;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * The folder of a running Ratis's log and vote, and the syncs that Ratis leaves out. It creates,
@@ -30,15 +28,11 @@ final class RatisFolder {
         }
       }
     }
-    disk.sync();
+    syncNames();
     durableSegments = segments;
   }
 
-  /**
-   * Ratis interrupts the threads of an election that is over, and a sync fails if its thread is
-   * interrupted. So this one runs on a thread of its own.
-   */
-  void syncVote() {
-    Futures.join(CompletableFuture.runAsync(disk::sync, Thread.ofPlatform().daemon()::start));
+  void syncNames() {
+    disk.sync();
   }
 }

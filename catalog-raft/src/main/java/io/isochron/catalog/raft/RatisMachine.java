@@ -95,7 +95,7 @@ final class RatisMachine extends BaseStateMachine {
   }
 
   void syncVote() {
-    stoppingOnFailure(Futures.asSupplier(folder::syncVote));
+    stoppingOnFailure(Futures.asSupplier(folder::syncNames));
   }
 
   /** Makes a snapshot durable that has just been received, unless loading it has done so. */
