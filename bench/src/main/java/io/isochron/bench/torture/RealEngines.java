@@ -48,8 +48,8 @@ final class RealEngines {
     Rig rig = run.start(run.options.nodes, false);
     LocalCluster cluster = LocalCluster.open(run.folder.resolve("cluster"));
     int port = cluster.config().withRole(Rig.GATEWAY).getFirst().sqlPort().listen().port();
-    try (RealServer postgres = new PostgresServer(port + 98, List.of());
-        RealServer valkey = new ValkeyServer(port + 99)) {
+    try (RealServer postgres = new PostgresServer(port + 97, List.of());
+        RealServer valkey = new ValkeyServer(port + 98)) {
       Map<String, RealServer> servers = new TreeMap<>();
       for (String role : ADDED) {
         RealServer server = role.equals("postgres") ? postgres : valkey;
