@@ -30,6 +30,7 @@ import io.isochron.core.disk.WriteBackDisk;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
 import io.isochron.core.run.Processors;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.run.SystemScheduler;
@@ -234,6 +235,13 @@ public final class Wiring {
             engine,
             cold,
             new ShardFragments());
+    if (WarmUp.pays(size) && !Servers.areBehind(node.role())) {
+      Futures.bestEffort(
+          scheduler.compute(
+              Scheduler.Pool.BACKGROUND,
+              () -> WarmUp.run(Roles.engine(node.role()), disk, WarmUp.ROUNDS)),
+          "warming up");
+    }
     return new EngineVitals(catalog, scheduler, reports);
   }
 
