@@ -41,3 +41,10 @@ Seeds 1158 to 1161, side by side on a fresh cluster (`-Dseed=1158 -Dendtoend.mem
 both memory nodes the same way. The other nodes' live heaps were 30 MB, so it is a burst and not a
 leak. Both times, one of the first queries to fail was seed 1160's grouped join of its large table
 with itself on a key of three columns. [node-memory.md](node-memory.md#one-budget-for-a-nodes-scans) has the cause.
+
+With the nodes' scans under one budget, 200 rounds from seed 2000 were begun, 12 at once (`-DatOnce=12`), on a machine of 32 cores
+under a load of 250 to 490. We stopped the run after 15 minutes and 58 whole rounds (29,000 queries), since it could not end in the
+time we had. No node stopped, and no answer had wrong rows among the 50 differences that were shown, but 67 statements counted as different.
+All 50 were the read right after a change to a new table, failing with 55000. The nodes' logs said that those tables' copies were not yet
+open, for up to 151 s: twelve rounds make their tables at the same moment, and opening a copy syncs a folder on a thread that gives way to
+all others. The run of 100,000 is still owed, and needs a machine that is not overloaded.

@@ -58,3 +58,19 @@ measurement. A shard now goes on until it holds 512 KB.
 A memory node with a heap of 225 MB ran out of memory under TPC-H at scale factor 0.02, on 32 cores. We took the cause to be
 32 scans at once, and did not confirm it with a heap dump. A node now runs one scan for each 64 MB of heap, and the same run passed.
 That only hid the fault: see [node-memory.md](node-memory.md#one-budget-for-a-nodes-scans).
+
+## Many groups, again
+
+CPU profiles of Q11 and Q18, over tables of their shape in one process, were both led by the hash table's slow path (16% of the scan
+threads' time in Q11, 21% in Q18). It hashed a key a second time, and compared keys while the table grew, though they are known to differ.
+It does neither now. The gateway split each round of Q18's groups in only as many tasks as the round had pages, about three, and its one
+thread copied the sorted results; now a page is cut into pieces, and each of 32 parts copies its own. None of this has been timed.
+
+Two costs remain. Shards divide `lineitem` by its whole key, so a shard's partial groups are nearly as many as its rows (1.95 of
+2 million). And a few values of a key's first column become one range from the least to the greatest, which is most of the table.
+
+## A node's first report
+
+The first report on a fresh node took 1.04 s, and later ones 0.19. We did not try fewer threads while code is cold, since the report would
+still wait for the compiler, nor a cache of profiles, with which compiling would still begin at the first use. A node with 8 cores and a heap
+of 1 GB runs three reports over a scratch table of its own engine when it starts, on one background thread (`WarmUp`). That too has yet to be timed.
