@@ -4,7 +4,9 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.util.stream.Collectors.toSet;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -17,6 +19,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The system calls that Java has no way to make. Each says whether the system agreed. */
@@ -108,6 +112,38 @@ public final class Linux {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** The ids of this process's threads. */
+  static Set<Integer> threadIds() {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+      return threads.map(it -> Integer.valueOf(it.getFileName().toString())).collect(toSet());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Time that cores have spent since the machine started. */
+  record Ticks(long idle, long all) {}
+
+  static Ticks ticks(BitSet cores) {
+    long idle = 0;
+    long all = 0;
+    try (BufferedReader stat = Files.newBufferedReader(Path.of("/proc/stat"))) {
+      stat.readLine(); // The sum over all cores.
+      for (String line; (line = stat.readLine()) != null && line.startsWith("cpu"); ) {
+        // The core, then user, nice, system, idle, waiting for a disk, and two kinds of interrupt.
+        long[] fields =
+            Stream.of(line.substring(3).split(" ")).mapToLong(Long::parseLong).toArray();
+        if (cores.get((int) fields[0])) {
+          idle += fields[4] + fields[5];
+          all += Arrays.stream(fields).skip(1).limit(7).sum();
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new Ticks(idle, all);
   }
 
   /** Whether a thread of this process is running or waiting for a core. */

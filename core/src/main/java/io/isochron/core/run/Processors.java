@@ -1,9 +1,7 @@
 package io.isochron.core.run;
 
-import static java.util.Objects.requireNonNull;
-
-import java.io.File;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps bulk work out of the way of lookups, which Java's own priorities do not do on Linux. A
@@ -25,13 +23,16 @@ public final class Processors {
 
   private static final BitSet BULK = (BitSet) ALL.clone();
   private static final boolean IS_SPLIT = ALL.cardinality() >= FEWEST_TO_SPLIT;
-  private static final boolean USES_IDLE_CLASS = IS_SPLIT && IdleClass.canBeLeft();
+  private static final @Nullable IdleClass IDLE_CLASS;
 
   static {
     int cores = ALL.cardinality();
+    BitSet spared = new BitSet();
     ALL.stream()
         .limit(!IS_SPLIT ? 0 : cores < MANY ? cores / 4 : cores * 3 / 8)
-        .forEach(BULK::clear);
+        .forEach(spared::set);
+    BULK.andNot(spared);
+    IDLE_CLASS = IS_SPLIT ? IdleClass.start(spared) : null;
   }
 
   private Processors() {}
@@ -42,9 +43,7 @@ public final class Processors {
    */
   public static void confineProcess() {
     if (IS_SPLIT) {
-      for (String thread : requireNonNull(new File("/proc/self/task").list())) {
-        Linux.setAffinity(Integer.parseInt(thread), BULK);
-      }
+      Linux.threadIds().forEach(thread -> Linux.setAffinity(thread, BULK));
     }
   }
 
@@ -73,8 +72,8 @@ public final class Processors {
   /** As {@link #demoteThisThread}, and has it give way to those threads too if it safely can. */
   static void sidelineThisThread(int niceness) {
     demoteThisThread(niceness);
-    if (USES_IDLE_CLASS) {
-      IdleClass.join();
+    if (IDLE_CLASS != null) {
+      IDLE_CLASS.join();
     }
   }
 }

@@ -75,6 +75,9 @@ final class Upkeep {
             // The checkpoint frees stages, so it comes first and does not depend on room to merge.
             copy.checkpoint();
             more.set(copy.maintain());
+            if (more.get()) {
+              copy.checkpoint(); // Frees a merge's inputs before the next copy's merge needs room.
+            }
           });
     }
   }

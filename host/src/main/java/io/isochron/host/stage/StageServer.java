@@ -1,11 +1,7 @@
 package io.isochron.host.stage;
-import io.isochron.protocol.Peers;
-import io.isochron.catalog.state.Node;
-import java.util.HashSet;
-import java.util.Set;
-import java.time.Duration;
 
 import io.isochron.catalog.Catalog;
+import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Staged;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
@@ -13,11 +9,15 @@ import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import io.isochron.engine.CopyId;
 import io.isochron.protocol.Chunk;
+import io.isochron.protocol.Peers;
 import io.isochron.protocol.StageCalls;
 import io.isochron.rpc.Network;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;

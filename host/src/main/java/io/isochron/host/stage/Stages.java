@@ -29,6 +29,12 @@ import org.slf4j.LoggerFactory;
 
 /** Every stage on this node. One goes only when the catalog says so, never on a timeout. */
 public final class Stages {
+  /**
+   * The free disk to keep for each byte of stage whose checkpoint waits. The engines' files are
+   * larger than the stage, and every node on the machine has yet to write its own.
+   */
+  private static final int ROOM_A_STAGED_BYTE = 20;
+
   private static final Logger LOG = LoggerFactory.getLogger(Stages.class);
   private static final Pattern FILE_NAME = Pattern.compile("([0-9]{1,18})\\.[0-9]+\\.[0-9]+");
 
@@ -72,7 +78,7 @@ public final class Stages {
   /** Whether stages may be left to pile up for a while. */
   public boolean hasRoomToSpare() {
     return committedBytes < limits.budgetBytes() * 3 / 4
-        && freeBytes > 2 * committedBytes + limits.reserveBytes();
+        && freeBytes > ROOM_A_STAGED_BYTE * committedBytes + limits.reserveBytes();
   }
 
   /** Whether a large write has been arriving just now. */
