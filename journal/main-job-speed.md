@@ -1,7 +1,7 @@
 # Making the main job faster
 
 The goal is half the best peer's time, about 2.4 s for the worst of ten deltas, with a read p99 of 2 ms.
-**It is not met.** `docs/performance.md` has the current figures. These are the steps so far.
+**It is not met.** `docs/performance.md` has the current figures. These are the steps so far, in order.
 
 ## Where the processor's time went
 
@@ -65,7 +65,7 @@ get a session each, since Linux then shares the processor by session and nicenes
 
 The idle class is clearly best for reads, and we did not take it. Such a thread gets almost nothing while
 ordinary ones fill the cores, so readers running flat out could stop all applies, and a starved thread holds
-up its whole JVM at the next safepoint. We had no time to test a guard against that.
+up its whole JVM at the next safepoint. We had no time to test a guard against that, and came back to it below.
 
 ## Ten deltas show what five hide
 
@@ -77,18 +77,90 @@ alternately against the baseline, the worst delta took 12.7, 14.9 and 18.1 s, an
 The long deltas come from the sixth on, which is when the row and memory engines merge all their runs.
 The time goes before the acknowledgement, and in several of them reads were quicker than in any other
 delta (p50 0.5 ms), so the cores were idle. That points to the disk. The file system had no journal and
-discards freed blocks, so it may be the deleting and not the writing. We have not traced it.
+discards freed blocks, so it may be the deleting and not the writing.
+
+## It was the disk's throttle
+
+Sampling the disk twice a second settled it, and both guesses were wrong. The virtual disk takes about 20 GB at
+1.5 to 2 GB/s, and then exactly 400 MB/s for ten or twenty seconds. With its queue full of engine files, a 100-byte
+sync took up to 1.1 s, the catalog lost its leader, and a write makes about twenty catalog entries in series.
+[write-bursts.md](write-bursts.md) has the cure. The worst of ten fell from 20.3 s to 5.0 s in the next full run.
+
+## Less work for each row
+
+CPU seconds in the write pools for one delta, from async-profiler on an otherwise idle machine, one run each:
+
+| | Before | After | What changed |
+| --- | --- | --- | --- |
+| Gateways | 11.2 | 9.7 | Reused vectors; split in the task that parsed; packed a column at a time |
+| Row | 6.7 | 4.8 | `PackedMerge`, and no system call for each write |
+| Column | 6.9 | 5.7 | The same |
+| Memory | 10.5 | 7.6 | The same, and huge pages |
+| Analytic | 6.1 | 4.1 | The same |
+
+We expected to halve each, by counting passes. With every core busy these machines run the same code at little more than
+half its speed alone, and the profiles are now flat. The larger gain was in garbage: a gateway's safepoints fell from 304 a
+run to about 80, and its allocation stalls from 321 to none. Part of that garbage was a mistake: messages of just over 4 MB
+never fitted the pool of 4 MB frames.
+
+## Sorting in the gateway or in each holder
+
+Commit `c69163f` has both, and `d1336ca` removes the second. One run each, 12 million rows and three deltas, ten reads a second:
+
+| | Gateway (kept) | Each holder |
+| --- | --- | --- |
+| Acknowledged, s | 1.26, 1.08, 0.99 | 1.13, 0.99, 1.01 |
+| Applied, s | 2.34, 1.98, 1.92 | 3.44, 3.11, 3.12 |
+| CPU a delta, gateways | 13.5 s | 13.0 s |
+| CPU a delta, engine nodes | 29.2 s | 57.5 s |
+| Slowest read | 24 ms | 1.9 s |
+
+Sorting a chunk costs the gateway almost nothing, since it has to move the rows anyway. Unsorted chunks make four holders
+each gather 20 MB at random, and leave the stage with no index, so lookups wait for the apply. The holders' version was
+the plain one, with none of `PackedMerge`'s care; we doubt that care would close a gap of two.
+
+## Reads, again
+
+Three deltas each, one run, on hosts whose own load varied a great deal. Read p50 and p99 in ms, over the deltas:
+
+| | p50 | p99 |
+| --- | --- | --- |
+| Idle class, no core spared | 1,900 to 9,400 | 3,700 to 10,000 |
+| Idle class, 8 of 32 spared | 1.3 to 3.8 | 34 to 113 |
+| Idle class, 11 spared | 1.0 to 1.3 | 14 to 50 |
+| Idle class, 14 spared | 0.8 to 1.0 | 16 to 110 |
+| 16 connections to a loop before using the next | 2,500 to 3,200 | 2,900 to 3,500 |
+| 32 to a loop, polling for 400 µs before sleeping | 930 to 2,400 | 2,000 to 3,400 |
+| 8 to a loop, polling for 60 µs | 430 to 850 | 890 to 1,400 |
+
+We now spare 12. Sparing more made no delta slower that we could see. The last three rows are commit `cb5d3f1`, removed by
+`64f0c07`. Fewer loops did halve the nine cores that 20,000 reads a second cost, but such a loop has no slack for a COPY or a
+slow core.
+
+The idle class needed two guards (`IdleClass`). The first only watched for starved threads, and tests on a machine at a load
+of 500 then saw copies take minutes to open. We found two holes by reading, without reproducing that: a thread inherits the class
+of the one that starts it, and the watcher cannot run during the safepoint that a starved thread holds up. The class is now
+entered only while the spared cores have idle time, and new threads are taken out of it. The figures predate that change.
+
+Scans left the idle class again, because totals asked after a burst shared the cores equally with 32 merging threads. It did
+not help much: they still take two to three times what they take later.
+
+## What else did not help
+
+- Generational Shenandoah with huge pages: no less CPU.
+- Compiling untaken branches (`-XX:PerMethodTrapLimit=0`), against the slow first delta: 3.3 s with it and without.
+- Sixteen segments of a COPY in flight, in place of eight.
+- Letting two holders sync first. Acknowledgement went from about 1.5 s to 1.4, which is within the noise. We kept it because it
+  halves the bytes that a commit waits for on a slow shared disk.
 
 ## What is left, in the order we would try it
 
-1. **Pace background writes and deletes**, so that a seal or a catalog entry never waits behind a merge.
-   The same would help on slow disks (`bugs-found-on-machines.md`).
-2. **Safepoints.** A gateway or memory node stopped about 300 times a run, for 4 to 10 ms on average and up to
-   490 ms. ZGC's own pauses are far shorter, so we take this for waiting on bulk threads that have no core. No
-   priority cures that. Either the machine runs no more bulk threads than it has cores for, or reads are
-   served by JVMs that do no bulk work.
-3. **Allocation stalls in the gateway**: 180 to 820 a run. Each row is copied into fresh arrays four times.
-4. **The loader's start**: 0.6 s pass before the first COPY, and the eight then open one after another.
-5. **Merges** cost as much CPU as applies in the row and analytic engines, and most of the bytes written.
-6. **Each holder unpacks a shard's whole stage**, 20 MB, before it merges. Sorting in the holder, and merging
-   once for all four, are both still to be built and compared.
+A warm delta is now 0.18 s to start the loader, 1.05 s to parse and ship, 0.04 s to seal and commit, and 1.3 s to apply.
+
+1. **The first delta** takes 0.8 s more than the rest. The first load has no NULLs, deletes or replaced rows, so that code is
+   cold. A node could apply a few made-up deltas as it starts.
+2. **Reads take nine cores**, mostly in the kernel, and six of their ten messages are the probe's. With no readers a delta takes 1.95 s.
+3. **Safepoints** still stop a gateway about eight times a delta, for 6 ms on average, and once stopped a memory node for 0.9 s.
+   Only a JVM that serves reads and does no bulk work would be rid of them.
+4. **COPY shares the readers' event loops.**
+5. **The memory engine writes the row engine's files**, 80 bytes a row where packed columns take 34.
