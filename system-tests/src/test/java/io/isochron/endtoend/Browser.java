@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Dimension;
@@ -129,9 +130,7 @@ final class Browser implements AutoCloseable {
 
   void awaitText(String selector, String part) throws InterruptedException {
     // A script gives null if the page is replaced while it runs.
-    await(
-        selector + " to show " + part,
-        () -> text(selector) instanceof String shown && shown.contains(part));
+    await(selector + " to show " + part, () -> Objects.toString(text(selector), "").contains(part));
   }
 
   void await(String what, BooleanSupplier condition) throws InterruptedException {
