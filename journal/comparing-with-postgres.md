@@ -48,3 +48,6 @@ time we had. No node stopped, and no answer had wrong rows among the 50 differen
 All 50 were the read right after a change to a new table, failing with 55000. The nodes' logs said that those tables' copies were not yet
 open, for up to 151 s: twelve rounds make their tables at the same moment, and opening a copy syncs a folder on a thread that gives way to
 all others. The run of 100,000 is still owed, and needs a machine that is not overloaded.
+
+Later, under a load of 40 to 190, seeds 1158 to 1161 with the small heaps, and seeds 3000 to 3017 (9,000 queries), gave no difference.
+Nor did 24 whole rounds from seed 3018, in a run that we again stopped for lack of time.
