@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A running gateway. */
 public final class Gateway implements AutoCloseable {
+  private static final Duration DRAIN_LIMIT = Duration.ofSeconds(30);
   private static final Duration LOGIN_TIMEOUT = Duration.ofMinutes(1);
 
   private final PgServer server;
@@ -80,6 +81,11 @@ public final class Gateway implements AutoCloseable {
 
   public InetSocketAddress address() {
     return server.address();
+  }
+
+  /** Takes no more clients, and gives the transactions of those that it has some time to finish. */
+  public void drain() {
+    server.drain(DRAIN_LIMIT);
   }
 
   /** Closes every client's connection, which rolls back their writes. */

@@ -45,6 +45,7 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
   private boolean waiting;
   private boolean advancing;
   private boolean flushWanted;
+  private boolean leaving;
   private boolean closed;
 
   Conversation(
@@ -144,6 +145,11 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
     channel.closeFuture().addListener(_ -> action.run());
   }
 
+  /** Ends the connection as soon as it is between transactions. Any thread may call it. */
+  void leaveAtRest() {
+    advance(() -> leaving = true);
+  }
+
   /** The client said goodbye. */
   void hangUp() {
     inbox.forEach(ReferenceCountUtil::release);
@@ -229,13 +235,17 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
     advancing = true;
     try {
       guarded(action);
-      while (!closed && hasWork()) {
+      while (!closed && !mayLeave() && hasWork()) {
         guarded(this::step);
         if (replies.isFull()) {
           send();
         }
       }
-      if (flushWanted) {
+      if (!closed && mayLeave()) {
+        closed = true;
+        replies.fatal(SqlState.TERMINATED.error("this gateway is stopping; connect to another"));
+        hangUp();
+      } else if (flushWanted) {
         send();
       }
       channel.config().setAutoRead(inboxBytes < INBOX_BYTES && (copy == null || !copy.isFull()));
@@ -252,6 +262,10 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
     } catch (IsochronException e) {
       queries.fail(e);
     }
+  }
+
+  private boolean mayLeave() {
+    return leaving && queries.isAtRest();
   }
 
   private boolean hasWork() {

@@ -85,6 +85,24 @@ public final class PgServer implements AutoCloseable {
     return (InetSocketAddress) listener.localAddress();
   }
 
+  /**
+   * Stops listening, and waits at most {@code limit} while each connection is ended between two
+   * transactions. For the first second they are left alone, since some have only just connected.
+   */
+  public void drain(Duration limit) {
+    listener.close().awaitUninterruptibly();
+    long deadline = System.nanoTime() + limit.toNanos();
+    while (!connections.newCloseFuture().awaitUninterruptibly(1000)
+        && System.nanoTime() - deadline < 0) {
+      for (Channel channel : connections) {
+        Conversation conversation = channel.pipeline().get(Conversation.class);
+        if (conversation != null) {
+          conversation.leaveAtRest();
+        }
+      }
+    }
+  }
+
   /** Stops listening and closes every connection. */
   @Override
   public void close() {

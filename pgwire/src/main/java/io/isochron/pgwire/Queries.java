@@ -44,6 +44,7 @@ final class Queries {
   /** For the simple query that is running, or the statement or portal that has no name yet. */
   private @Nullable Hold pending;
 
+  private boolean atRest;
   private Mode mode = Mode.EXTENDED;
   private Iterator<Session.Step> script = Collections.emptyIterator();
   private Map<String, String> reported = Map.of();
@@ -54,6 +55,11 @@ final class Queries {
     this.replies = replies;
     this.scheduler = scheduler;
     this.names = new Namespace(scheduler);
+  }
+
+  /** Whether the last thing said was that the client may begin a transaction. */
+  boolean isAtRest() {
+    return atRest;
   }
 
   /** Whether {@link #carryOn} has work to do before the next message. */
@@ -78,6 +84,7 @@ final class Queries {
   }
 
   void handle(Message message) {
+    atRest = false;
     char type = message.type();
     if (mode == Mode.SKIPPING && type != 'S' && type != 'X') {
       return;
@@ -138,7 +145,8 @@ final class Queries {
       reported = settings;
     }
     Session.Status status = session.status();
-    if (status == Session.Status.IDLE) {
+    atRest = status == Session.Status.IDLE;
+    if (atRest) {
       names.closePortals();
     }
     replies.readyForQuery(status);

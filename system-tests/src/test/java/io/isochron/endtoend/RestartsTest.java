@@ -2,11 +2,14 @@ package io.isochron.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.cli.client.Gateways;
 import io.isochron.core.disk.LocalDisk;
 import io.isochron.testkit.sim.SimDisk;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -53,6 +56,61 @@ class RestartsTest extends OnCluster {
       reconnect();
     }
     assertHolds("rolling", deltas);
+  }
+
+  @Test
+  void aStoppingGatewayLetsATransactionFinishAndThenSendsItsClientAway() throws Exception {
+    first.run("CREATE TABLE drained (id INTEGER PRIMARY KEY)");
+    try (Client idle = connectTo(0)) {
+      first.run("BEGIN", "INSERT INTO drained VALUES (1)");
+      var stopped = CompletableFuture.runAsync(() -> cluster.stop("gateway-1"));
+      while (idle.connection().isValid(0)) {
+        Thread.sleep(50);
+      }
+      first.run("INSERT INTO drained VALUES (2)", "COMMIT");
+      stopped.join();
+    } finally {
+      cluster.up();
+    }
+    assertThat(first.connection().isValid(0)).isFalse();
+    assertThat(second.rows("SELECT count(*) FROM drained")).containsExactly("2");
+  }
+
+  /** Reads as the manual says a client should, and counts the answers. */
+  private long readUntil(CompletableFuture<?> done) throws SQLException {
+    Gateways gateways = new Gateways(cluster.connection());
+    long answers = 0;
+    while (!done.isDone()) {
+      try (Client client = new Client(gateways.connect(0, Duration.ZERO))) {
+        for (; !done.isDone(); answers++) {
+          assertThat(client.rows("SELECT n FROM steady WHERE id = ?", (int) answers % 2000))
+              .containsExactly("0");
+          assertThat(client.number("SELECT count(*) FROM steady")).isEqualTo(2000);
+        }
+      } catch (SQLException e) {
+        assertThat(e.getSQLState()).as(e.toString()).isIn("57P01", "08006");
+      }
+    }
+    return answers;
+  }
+
+  @Test
+  void noReadFailsDuringARollingRestart() throws Exception {
+    first.run("CREATE TABLE steady (id INTEGER PRIMARY KEY, n INTEGER)");
+    load("steady", 0);
+    var restarted =
+        CompletableFuture.runAsync(
+            () -> {
+              for (String node : List.of("gateway-1", "catalog-1", "memory-1", "column-1")) {
+                cluster.stop(node);
+                cluster.up();
+              }
+            });
+    try {
+      assertThat(readUntil(restarted)).isPositive();
+    } finally {
+      restarted.join();
+    }
   }
 
   @Test

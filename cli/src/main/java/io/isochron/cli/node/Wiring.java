@@ -54,7 +54,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Puts one node together, by hand. A node has no orderly stop: it must survive a crash anyway. */
+/** Puts one node together, by hand. Only a gateway has an orderly stop, for its clients' sake. */
 public final class Wiring {
   private static final Logger LOG = LoggerFactory.getLogger(Wiring.class);
 
@@ -205,11 +205,12 @@ public final class Wiring {
             config.tls() ? secrets.tlsForClients() : null,
             secrets.password(),
             Secrets.ADMIN);
-    return new GatewayVitals(
+    Gateway gateway =
         bind(
-                node.sqlPort(),
-                () -> Gateway.start(settings, catalog, network, scheduler, network.eventLoops()))
-            .traffic());
+            node.sqlPort(),
+            () -> Gateway.start(settings, catalog, network, scheduler, network.eventLoops()));
+    Runtime.getRuntime().addShutdownHook(new Thread(gateway::drain));
+    return new GatewayVitals(gateway.traffic());
   }
 
   private Vitals startHost(Catalog catalog, Disk disk) {
