@@ -60,3 +60,8 @@ The first, at 1,000 reads a second, **failed**: the readers' ten connections fel
 and the cluster returned no error first, and the run did not say in which step the backlog grew, so the case now does.
 At 50 reads a second it passed, and then at 1,000 as well, with the worst backlog (12 s) in the first step, just after
 the nodes had started. The crowded machine is the likely cause, but only a run on an idle one can show that.
+
+The suite's run of this case (64,000 rows, 200 reads a second on two connections) failed in the same way with seed
+865558337, at a load average of 210 to 330. The readers were 30 s behind in the first three steps and 2 to 26 s in the others,
+so they lacked throughput throughout: two connections keep up only while a read takes under 10 ms. `drain`, which moves no
+shard, failed alike in the same minutes. That again points to the machine, and again does not prove it.
