@@ -41,6 +41,11 @@ public record Sizing(
   /** So many nodes on a machine are there to try out a large cluster, and each has little to do. */
   private static final int CROWD = 24;
 
+  /** A node's parts of the machine. What a memory engine has beyond a heap's is for its rows. */
+  private static final int HEAP_PARTS = 3;
+
+  private static final int MEMORY_PARTS = 8;
+
   private static final String MEMORY_ENGINE = "memory";
 
   /** The size of a node that runs on this machine. */
@@ -61,10 +66,11 @@ public record Sizing(
             : machineBytes
                 / 100
                 * USABLE_PERCENT
-                * weight(node, here.size())
-                / here.stream().mapToInt(it -> weight(it, here.size())).sum();
+                * weight(node, here)
+                / here.stream().mapToInt(it -> weight(it, here)).sum();
     boolean inMemory = node.role().equals(MEMORY_ENGINE);
-    long heap = inMemory ? share * 3 / 8 : share;
+    int parts = node.memoryMb() == 0 ? weight(node, here) : MEMORY_PARTS;
+    long heap = inMemory ? share * HEAP_PARTS / parts : share;
     if (node.memoryMb() == 0) {
       heap =
           Math.clamp(
@@ -83,7 +89,7 @@ public record Sizing(
             .count();
     long portions = inMemory ? 3 : isEngine ? 2 : 1;
     int writeCores = Math.clamp(portions * cores / rivals, 1, cores);
-    long engine = inMemory ? share * 5 / 8 : heap / 3;
+    long engine = inMemory ? share * (parts - HEAP_PARTS) / parts : heap / 3;
     long unused = share - heap - (inMemory ? engine : 0);
     long writeBack = unused < LEAST_HEAP_BYTES ? 0 : Math.min(unused, MOST_WRITE_BACK_BYTES);
     return new Sizing(heap, engine, writeBack, cores, writeCores, here.size());
@@ -93,14 +99,18 @@ public record Sizing(
     return Math.min(machineCores, node.toNode().isEngine() ? 2 : 8);
   }
 
-  private static int weight(NodeConfig node, int neighbours) {
-    if (neighbours >= CROWD && !node.toNode().isEngine()) {
+  private static int weight(NodeConfig node, List<NodeConfig> here) {
+    if (here.size() >= CROWD && !node.toNode().isEngine()) {
       return 16; // Its work does not shrink as the engine nodes' does.
     }
     return switch (node.role()) {
       case Node.CATALOG -> 1;
-      case MEMORY_ENGINE -> 8;
-      default -> 3;
+      // A machine's only memory engine holds all the rows that two would share.
+      case MEMORY_ENGINE ->
+          here.stream().filter(other -> other.role().equals(MEMORY_ENGINE)).count() == 1
+              ? 2 * MEMORY_PARTS
+              : MEMORY_PARTS;
+      default -> HEAP_PARTS;
     };
   }
 
