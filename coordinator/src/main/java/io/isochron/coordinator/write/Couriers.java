@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import io.isochron.core.run.Deadline;
 
 /** Shares a gateway's memory for outgoing chunks among its streams and the nodes they go to. */
 final class Couriers {
@@ -25,6 +27,8 @@ final class Couriers {
   private final long bufferBytes;
   private final AtomicInteger streams = new AtomicInteger();
   private final Map<String, Long> unacknowledgedBytes = new ConcurrentHashMap<>();
+  private final AtomicLong allUnacknowledgedBytes = new AtomicLong();
+  private final Map<String, Deadline> answeringUntil = new ConcurrentHashMap<>();
 
   Couriers(Peers peers, long bufferBytes) {
     this.peers = peers;
@@ -50,14 +54,26 @@ final class Couriers {
 
   /** Whether a node is so far behind that it gets no more. It fetches what it missed from peers. */
   boolean isStalled(Node node) {
-    return unacknowledgedBytes.getOrDefault(node.name(), 0L) > bufferBytes / 3;
+    // Once the nodes together are too far behind, each may have only its equal share.
+    int shares = allUnacknowledgedBytes.get() > bufferBytes ? unacknowledgedBytes.size() : 0;
+    return unacknowledgedBytes.getOrDefault(node.name(), 0L) > bufferBytes / Math.max(3, shares);
+  }
+
+  boolean isAnswering(String node) {
+    Deadline until = answeringUntil.get(node);
+    return until != null && !until.hasPassed();
   }
 
   CompletableFuture<Done> send(Node node, long write, List<Chunk> chunks) {
     long bytes = chunks.stream().mapToLong(chunk -> chunk.packed().length).sum();
     unacknowledgedBytes.merge(node.name(), bytes, Long::sum);
+    allUnacknowledgedBytes.addAndGet(bytes);
     return peers
         .call(node, StageCalls.STAGE, new StageCalls.Chunks(write, chunks), TIMEOUT)
-        .whenComplete((_, _) -> unacknowledgedBytes.merge(node.name(), -bytes, Long::sum));
+        .whenComplete((_, failure) -> {
+ unacknowledgedBytes.merge(node.name(), -bytes, Long::sum);
+ allUnacknowledgedBytes.addAndGet(-bytes);
+ if (failure == null) { answeringUntil.put(node.name(), peers.scheduler().deadline(Quorum.PATIENCE)); }
+ });
   }
 }

@@ -32,7 +32,7 @@ abstract class Quorum {
   private static final int WANTED = 3;
 
   /** After this long without an answer, a node is no longer counted on. */
-  private static final Duration PATIENCE = Duration.ofMillis(1500);
+  static final Duration PATIENCE = Duration.ofMillis(1500);
 
   private static final Duration PAUSE = Duration.ofMillis(50);
 
@@ -60,6 +60,9 @@ abstract class Quorum {
 
   /** Whether a node may be asked now. */
   abstract boolean hasRoom(Node node);
+
+  /** Whether a node is working through what it was asked before, and so is slow but not silent. */
+  abstract boolean isAnswering(String node);
 
   /** Returns, for each shard, the runs of the nodes that have confirmed it. */
   final Map<CopyId, List<Boot>> reach(Deadline deadline) {
@@ -123,13 +126,26 @@ abstract class Quorum {
     for (Node holder : Peers.holders(state, shard)) {
       enlist(holder, shard, likely, requests);
     }
-    if (likely.size() < WANTED) {
-      for (Node standIn : peers.upFirst(Peers.standIns(state, shard))) {
-        if (likely.size() < WANTED && !standIn.leaving() && !likely.contains(standIn.machine())) {
-          enlist(standIn, shard, likely, requests);
-        }
+    if (likely.size() >= WANTED) {
+      return;
+    }
+    // If it is this gateway that is slow, nobody looks likely, and each further copy slows it more.
+    int undecided = 0;
+    for (Node standIn : peers.upFirst(Peers.standIns(state, shard))) {
+      if (likely.size() >= WANTED || undecided == WANTED) {
+        break;
+      }
+      if (!standIn.leaving() && !likely.contains(standIn.machine())) {
+        enlist(standIn, shard, likely, requests);
+        undecided += isUndecided(standIn, shard) ? 1 : 0;
       }
     }
+  }
+
+  private boolean isUndecided(Node node, CopyId shard) {
+    return requireNonNull(awaited.get(shard)).contains(node.name())
+        && peers.seemsUp(node)
+        && !refusals.containsKey(node.name());
   }
 
   private void enlist(
@@ -153,7 +169,7 @@ abstract class Quorum {
 
   private boolean isCountedOn(String node) {
     Deadline until = countedOnUntil.get(node);
-    return until != null && !until.hasPassed() && !refusals.containsKey(node);
+    return until != null && (!until.hasPassed() || isAnswering(node)) && !refusals.containsKey(node);
   }
 
   private boolean isCountingOnAnyone() {

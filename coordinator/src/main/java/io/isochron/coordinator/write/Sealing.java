@@ -38,6 +38,11 @@ final class Sealing extends Quorum {
   }
 
   @Override
+  boolean isAnswering(String node) {
+    return false;
+  }
+
+  @Override
   void ask(Node node, List<CopyId> shards) {
     StageCalls.Seal seal =
         new StageCalls.Seal(

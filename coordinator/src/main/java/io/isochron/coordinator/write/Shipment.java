@@ -34,6 +34,11 @@ final class Shipment extends Quorum {
   }
 
   @Override
+  boolean isAnswering(String node) {
+    return couriers.isAnswering(node);
+  }
+
+  @Override
   void ask(Node node, List<CopyId> shards) {
     List<Chunk> message = new ArrayList<>();
     long bytes = 0;
