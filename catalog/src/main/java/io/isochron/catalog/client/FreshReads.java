@@ -4,6 +4,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
+import io.isochron.core.run.UsualTime;
 import io.isochron.rpc.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * end of an earlier one. Thread-safe, though mostly only its loop takes the lock.
  */
 final class FreshReads {
-  /** The least time between two checks, which caps their rate. */
-  private static final long GAP_NANOS = Duration.ofMillis(1).toNanos() / 4;
+  /** How many checks begin in the time that one takes. So a catalog that is busy is asked less. */
+  private static final int OVERLAP = 4;
 
   /** How often reads that still wait are checked for again, or timed out. */
   private static final Duration SWEEP = Duration.ofMillis(10);
@@ -37,6 +38,8 @@ final class FreshReads {
   /** In order of arrival. A group leaves once it has its state, or has timed out. */
   private final Deque<Group> waiting = new ArrayDeque<>();
 
+  private final UsualTime usual = new UsualTime(Duration.ofMillis(1), SWEEP);
+
   private long nextCheck;
   private long checkedAt;
   private boolean checkDue;
@@ -47,7 +50,12 @@ final class FreshReads {
     this.follower = follower;
     this.clock = clock;
     this.loop = loop;
-    checkedAt = clock.nanoTime() - GAP_NANOS;
+    checkedAt = clock.nanoTime() - gapNanos();
+  }
+
+  /** The least time between two checks, which caps their rate. */
+  private long gapNanos() {
+    return usual.nanos() / OVERLAP;
   }
 
   synchronized CompletableFuture<CatalogState> fresh(Duration limit) {
@@ -65,18 +73,25 @@ final class FreshReads {
   private void checkSoon(long now) {
     if (!checkDue) {
       checkDue = true;
-      loop.after(Duration.ofNanos(Math.max(0, checkedAt + GAP_NANOS - now)), this::check);
+      loop.after(Duration.ofNanos(Math.max(0, checkedAt + gapNanos() - now)), this::check);
     }
   }
 
   private void check() {
     long number;
+    long began = clock.nanoTime();
     synchronized (this) {
       checkDue = false;
-      checkedAt = clock.nanoTime();
+      checkedAt = began;
       number = nextCheck++;
     }
-    Futures.when(follower.checkWith(freshness), index -> catchUp(number, index), _ -> {});
+    Futures.when(
+        follower.checkWith(freshness),
+        index -> {
+          usual.record(clock.nanoTime() - began);
+          catchUp(number, index);
+        },
+        _ -> {});
   }
 
   private void catchUp(long check, long index) {

@@ -2,6 +2,7 @@ package io.isochron.coordinator.read;
 
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
+import io.isochron.core.run.UsualTime;
 import io.isochron.rpc.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -19,7 +20,13 @@ final class HedgeTimer {
   /** How many keys a node is expected to look up before it counts as slow. */
   private static final int KEYS_IN_TIME = 16;
 
-  private record Watched(long due, CompletableFuture<?> reply, Runnable hedge) {
+  /** On a slow network a fixed limit would hedge most lookups, which makes it slower still. */
+  private static final int USUAL_TIMES = 4;
+
+  private static final int MOST_STRETCH = 16;
+  private static final int SAMPLE_EVERY = 8;
+
+  private record Watched(long sent, CompletableFuture<?> reply, Runnable hedge) {
     void hedgeIfUnanswered() {
       if (!reply.isDone()) {
         hedge.run();
@@ -28,35 +35,45 @@ final class HedgeTimer {
   }
 
   private final Scheduler scheduler;
-  private final Duration slow;
+  private final UsualTime usual;
   private final Loop loop;
   private final Queue<Watched> queue = new ArrayDeque<>();
   private boolean sweepDue;
+  private int watches;
 
+  /** No reply counts as late before {@code slow}. */
   HedgeTimer(Scheduler scheduler, Loop loop, Duration slow) {
-    this.slow = slow;
+    Duration least = slow.dividedBy(USUAL_TIMES);
+    usual = new UsualTime(least, least.multipliedBy(MOST_STRETCH));
     this.scheduler = scheduler;
     this.loop = loop;
   }
 
   /** Runs {@code hedge} if the reply to a lookup of so many keys is late. */
   void ifSlow(CompletableFuture<?> reply, int keys, Runnable hedge) {
-    Watched watched = new Watched(scheduler.nanoTime() + slow.toNanos(), reply, hedge);
+    Watched watched = new Watched(scheduler.nanoTime(), reply, hedge);
     if (keys > KEYS_IN_TIME) {
       Scheduler.Timer timer =
-          scheduler.after(slow.multipliedBy(keys / KEYS_IN_TIME), watched::hedgeIfUnanswered);
+          scheduler.after(slow().multipliedBy(keys / KEYS_IN_TIME), watched::hedgeIfUnanswered);
       Futures.always(reply, timer::cancel);
     } else {
       watch(watched);
     }
   }
 
+  private Duration slow() {
+    return Duration.ofNanos(USUAL_TIMES * usual.nanos());
+  }
+
   private synchronized void watch(Watched watched) {
+    if (++watches % SAMPLE_EVERY == 0) {
+      Futures.when(watched.reply, _ -> usual.record(scheduler.nanoTime() - watched.sent), _ -> {});
+    }
     dropAnswered();
     queue.add(watched);
     if (!sweepDue) {
       sweepDue = true;
-      loop.after(slow, this::sweep);
+      loop.after(slow(), this::sweep);
     }
   }
 
@@ -79,7 +96,7 @@ final class HedgeTimer {
     if (!sweepDue) {
       return null;
     }
-    long left = queue.element().due - scheduler.nanoTime();
+    long left = queue.element().sent + slow().toNanos() - scheduler.nanoTime();
     if (left <= 0) {
       return queue.remove();
     }

@@ -2,6 +2,7 @@ package io.isochron.coordinator.write;
 
 import io.isochron.catalog.state.Node;
 import io.isochron.core.batch.Batch;
+import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Spares;
 import io.isochron.protocol.Chunk;
@@ -14,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import io.isochron.core.run.Deadline;
 
 /** Shares a gateway's memory for outgoing chunks among its streams and the nodes they go to. */
 final class Couriers {
@@ -70,10 +70,13 @@ final class Couriers {
     allUnacknowledgedBytes.addAndGet(bytes);
     return peers
         .call(node, StageCalls.STAGE, new StageCalls.Chunks(write, chunks), TIMEOUT)
-        .whenComplete((_, failure) -> {
- unacknowledgedBytes.merge(node.name(), -bytes, Long::sum);
- allUnacknowledgedBytes.addAndGet(-bytes);
- if (failure == null) { answeringUntil.put(node.name(), peers.scheduler().deadline(Quorum.PATIENCE)); }
- });
+        .whenComplete(
+            (_, failure) -> {
+              unacknowledgedBytes.merge(node.name(), -bytes, Long::sum);
+              allUnacknowledgedBytes.addAndGet(-bytes);
+              if (failure == null) {
+                answeringUntil.put(node.name(), peers.scheduler().deadline(Quorum.PATIENCE));
+              }
+            });
   }
 }

@@ -169,7 +169,9 @@ abstract class Quorum {
 
   private boolean isCountedOn(String node) {
     Deadline until = countedOnUntil.get(node);
-    return until != null && (!until.hasPassed() || isAnswering(node)) && !refusals.containsKey(node);
+    return until != null
+        && (!until.hasPassed() || isAnswering(node))
+        && !refusals.containsKey(node);
   }
 
   private boolean isCountingOnAnyone() {
