@@ -18,7 +18,11 @@ record Client(
     Results results) {
   /** Whether this client is the one that does a job which only one may. */
   boolean owns(int job) {
-    return job % count == index;
+    return ownerOf(job) == index;
+  }
+
+  int ownerOf(int job) {
+    return job % count;
   }
 
   /** This client's part of a total. */

@@ -87,7 +87,7 @@ record Day(int rounds, Duration every, int writes, int rate, int connections, in
               version,
               new Lines(0, workload.deltaRows()),
               estate.versionLabel(table, version),
-              client.owns(table));
+              client.ownerOf(table));
       acknowledged.add(
           Jobs.start(
               () -> {

@@ -32,7 +32,7 @@ record FirstLoad(Client client, Link link) {
           }
           var part =
               new SharedWrite.Part(
-                  estate.workload(table), 0, slices.get(slice), label, client.owns(0));
+                  estate.workload(table), 0, slices.get(slice), label, client.ownerOf(0));
           applying.add(Writing.run(client, link, part, () -> {}, _ -> {}));
           rows += part.lines().count();
         }

@@ -39,9 +39,9 @@ final class SharedWrite {
   /**
    * Some lines of a version of a table.
    *
-   * @param owned whether this client opens and commits it
+   * @param owner the client that opens and commits it
    */
-  record Part(Workload workload, int version, Lines lines, String label, boolean owned) {}
+  record Part(Workload workload, int version, Lines lines, String label, int owner) {}
 
   private final Client client;
   private final Link link;
@@ -72,6 +72,7 @@ final class SharedWrite {
   /** Returns the write's delta, which it may have had from an earlier run. */
   long run() throws SQLException {
     long began = System.nanoTime();
+    boolean owned = part.owner == client.index();
     String joined = null;
     while (true) {
       String open = openWrite();
@@ -80,12 +81,12 @@ final class SharedWrite {
         return delta;
       }
       try {
-        if (part.owned && open == null) {
+        if (owned && open == null) {
           lead();
           continue;
-        } else if (part.owned) {
+        } else if (owned) {
           cancel(requireNonNull(open));
-        } else if (open != null && !open.equals(joined)) {
+        } else if (open != null && !open.equals(joined) && mayJoin(open)) {
           joined = open;
           send(open);
           mayCommit.run();
@@ -102,6 +103,11 @@ final class SharedWrite {
 
   private @Nullable String openWrite() throws SQLException {
     return link.value("SELECT write_id FROM sys.writes WHERE label = " + Sql.literal(part.label));
+  }
+
+  /** A write is listed a moment before it can be joined. */
+  private boolean mayJoin(String write) throws SQLException {
+    return board.read("open " + write, part.owner) != null;
   }
 
   private void cancel(String write) throws SQLException {
@@ -123,6 +129,7 @@ final class SharedWrite {
           "BEGIN; SET LOCAL label = %s; LOCK TABLE %s"
               .formatted(Sql.literal(part.label), part.workload.table()));
       String write = Sql.column(owner, "SELECT write_id()").getFirst();
+      board.post("open " + write, "");
       send(write);
       long began = System.nanoTime();
       for (int other = 0; other < client.count(); other++) {

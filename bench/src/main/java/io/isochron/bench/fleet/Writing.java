@@ -27,7 +27,7 @@ final class Writing {
           try (Link waiter = client.link(0)) {
             waiter.run("SELECT await_applied(" + delta + ")");
           }
-          if (part.owned() && write.tries() > 0) {
+          if (part.owner() == client.index() && write.tries() > 0) {
             client
                 .results()
                 .note(

@@ -23,6 +23,18 @@ class SizingTest {
   }
 
   @Test
+  void aMachinesOnlyMemoryEngineHasRoomForAShardOfThreeBillionRows() {
+    ClusterConfig oneEach =
+        ClusterConfig.local(
+            7000,
+            Map.of("catalog", 1, "gateway", 1, "row", 1, "column", 1, "memory", 1, "analytic", 1));
+    Sizing size = Sizing.of(oneEach, oneEach.node("memory-1"), 32 * GIB, 8);
+
+    assertThat(size.engineBytes()).isGreaterThan(9 * GIB);
+    assertThat(size.heapBytes()).isGreaterThan(2 * GIB);
+  }
+
+  @Test
   void aNodeMayBeGivenItsMemory() {
     assertThat(
             Sizing.of(config, config.node("column-1").withMemoryMb(700), 24 * GIB, 2).jvmOptions())
