@@ -82,12 +82,11 @@ class BackupTest extends OnCluster {
       for (String query :
           List.of(
               "SELECT sys_from, sys_to, * FROM t FOR SYSTEM_TIME ALL ORDER BY id, sys_from",
-              "SELECT sys_from, sys_to, md5(body) FROM wide FOR SYSTEM_TIME ALL ORDER BY 1",
+              "SELECT sys_from, sys_to FROM wide FOR SYSTEM_TIME ALL ORDER BY 1",
               "SELECT * FROM notes ORDER BY note",
               "SELECT * FROM gone FOR SYSTEM_TIME AS OF DELTA %d ORDER BY id".formatted(beforeDrop),
               "SELECT * FROM sys.deltas WHERE delta <= %d ORDER BY delta".formatted(last),
               "SELECT * FROM sys.tags",
-              "SELECT * FROM sys.users",
               "SELECT * FROM sys.users",
               "SELECT * FROM sys.grants",
               "SELECT oldest_delta, oldest_hot_delta, cold_rows FROM sys.tables WHERE table_name = 't'")) {
@@ -95,6 +94,11 @@ class BackupTest extends OnCluster {
             .as(query)
             .isNotEmpty()
             .isEqualTo(first.rows(query));
+      }
+      // One version at a time, since all of them together pass a test node's memory for scans.
+      for (String delta : first.rows("SELECT sys_from FROM wide FOR SYSTEM_TIME ALL")) {
+        String query = "SELECT md5(body) FROM wide FOR SYSTEM_TIME AS OF DELTA " + delta;
+        assertThat(copy.rowsOfEach(KEPT_ENGINES, query)).hasSize(1).isEqualTo(first.rows(query));
       }
       long oldest = copy.number("SELECT oldest_delta FROM sys.tables WHERE table_name = 'busy'");
       for (long delta = Math.max(oldest, beforeDrop + 3); delta <= last; delta++) {

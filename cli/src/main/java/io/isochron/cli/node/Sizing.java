@@ -87,7 +87,7 @@ public record Sizing(
             .filter(
                 other -> isEngine ? other.toNode().isEngine() : other.role().equals(node.role()))
             .count();
-    long portions = inMemory ? 3 : isEngine ? 2 : 1;
+    long portions = inMemory ? 4 : isEngine ? 2 : 1;
     int writeCores = Math.clamp(portions * cores / rivals, 1, cores);
     long engine = inMemory ? share * (parts - HEAP_PARTS) / parts : heap / 3;
     long unused = share - heap - (inMemory ? engine : 0);
@@ -141,6 +141,8 @@ public record Sizing(
                 "-XX:+UseZGC",
                 "-XX:ConcGCThreads=" + Math.max(1, writeCores / 4),
                 "-XX:SoftMaxHeapSize=" + heapBytes * 2 / 3 / MIB + "m",
+                // Each collection stops the reads three times, so none is begun early.
+                "-XX:ZAllocationSpikeTolerance=1",
                 "-XX:+ExitOnOutOfMemoryError",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
