@@ -1,6 +1,7 @@
 # What three billion rows will need
 
 Worked out from small runs before any large one. Everything under "Extrapolated" is arithmetic.
+[sixty-four-machines.md](sixty-four-machines.md) has what the large runs then showed.
 
 ## The benchmark
 
