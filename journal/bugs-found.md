@@ -68,3 +68,13 @@
   stops the node. Any election could do it, the more likely the slower the disk.
 - **Fix.** `LocalDisk` syncs a folder through an `AsynchronousFileChannel`, whose `force` blocks as before but
   ignores interrupts. Test: `LocalDiskTest`.
+
+## A memory node ran out of heap, and we do not yet know why
+
+- **Symptom.** `torture --seconds 1800` at 492812f, seed 417959999, at a load average near 300: after about 1,630 s and 21,700 deltas,
+  `memory-4` ended with `OutOfMemoryError`. It had a 188 MB heap, had restarted a minute before with flipped bits, and had just
+  fenced a copy. There is no heap dump, and the clients' history was not checked.
+- **Guess.** It had 24 write threads, 12 for merges and 12 rebuilds at once, whatever its heap. With the machine that crowded, its
+  collector may also have fallen behind.
+- **So far.** A node now gets at most one write thread for each 24 MB of heap. Nothing shows that this is the cure. The run must be
+  repeated with `-XX:+HeapDumpOnOutOfMemoryError`.

@@ -33,6 +33,9 @@ public record Sizing(
 
   private static final long MOST_MACHINE_HEAP_BYTES = 24_576 * MIB;
 
+  /** Each brings half a merging thread and half a rebuild with it, and all of them hold batches. */
+  private static final long HEAP_A_WRITE_THREAD = 24 * MIB;
+
   private static final long MOST_WRITE_BACK_BYTES = 4096 * MIB;
 
   /** The rest is left to the JVMs themselves and to the page cache. */
@@ -88,7 +91,8 @@ public record Sizing(
                 other -> isEngine ? other.toNode().isEngine() : other.role().equals(node.role()))
             .count();
     long portions = inMemory ? 4 : isEngine ? 2 : 1;
-    int writeCores = Math.clamp(portions * cores / rivals, 1, cores);
+    int writeCores =
+        Math.clamp(Math.min(portions * cores / rivals, heap / HEAP_A_WRITE_THREAD), 1, cores);
     long engine = inMemory ? share * (parts - HEAP_PARTS) / parts : heap / 3;
     long unused = share - heap - (inMemory ? engine : 0);
     long writeBack = unused < LEAST_HEAP_BYTES ? 0 : Math.min(unused, MOST_WRITE_BACK_BYTES);
