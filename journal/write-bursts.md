@@ -32,7 +32,7 @@ four engines' folders held 48 GB, against 34 GB when settled. A burst that never
 Kestrel's deltas come two minutes apart, so each is checkpointed a few seconds after it is applied.
 
 That peak showed two mistakes. A node waited as long as the free disk was twice its own stages, forgetting its neighbours and
-what it held in memory; it now wants twenty times. And every copy merged before any freed its inputs; each now checkpoints at once.
+what it held in memory; it now wants twenty times. And every copy merged before any freed its inputs; each now checkpoints right after a long merge.
 
 ## Fresh memory
 

@@ -3,11 +3,13 @@ package io.isochron.host.copy;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.Chore;
+import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Locks;
 import io.isochron.core.run.Scheduler;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.protocol.HealthCalls;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
@@ -15,6 +17,9 @@ import java.util.function.Consumer;
 
 /** One copy's background work, one call at a time: merges, checkpoints and reading files back. */
 final class Upkeep {
+  /** A merge that takes this long has inputs large enough to be worth a checkpoint of their own. */
+  private static final Duration LONG_MERGE = Duration.ofMillis(200);
+
   private final CopyContext context;
   private final CopyId id;
   private final CopySlot slot;
@@ -74,8 +79,9 @@ final class Upkeep {
             dropHistory(copy);
             // The checkpoint frees stages, so it comes first and does not depend on room to merge.
             copy.checkpoint();
+            Deadline soon = context.scheduler().deadline(LONG_MERGE);
             more.set(copy.maintain());
-            if (more.get()) {
+            if (more.get() && soon.hasPassed()) {
               copy.checkpoint(); // Frees a merge's inputs before the next copy's merge needs room.
             }
           });
