@@ -17,15 +17,16 @@ public record HostSettings(
     Duration checkpointDelay,
     Duration verifyPause,
     StageLimits stage) {
+  private static final long LEAST_SCAN_BYTES = 16 << 20;
 
   /** The memory for small changes that are applied and not yet checkpointed. */
   long redoBytes() {
     return stage.cacheBytes() / 8;
   }
 
-  /** The memory that all scans share. */
+  /** The memory that all scans share. A node that caches no stage must still be able to scan. */
   long scanBytes() {
-    return stage.cacheBytes();
+    return Math.max(LEAST_SCAN_BYTES, stage.cacheBytes());
   }
 
   /** How long small changes gather before they are synced together. */
