@@ -78,3 +78,15 @@
   collector may also have fallen behind.
 - **So far.** A node now gets at most one write thread for each 24 MB of heap. Nothing shows that this is the cure. The run must be
   repeated with `-XX:+HeapDumpOnOutOfMemoryError`.
+
+## A node that cached no stage refused every query
+
+- **Symptom.** The simulation's `AuditTest`, seed 1: 53200, "this engine node has 0 MB for all its clients".
+- **Cause.** The scans' budget was the size of the stage cache, which the simulation may set to nothing.
+- **Fix.** Scans get at least 16 MB (`HostSettings`). The seed passes unchanged.
+
+## Eight test clusters at once
+
+With four test JVMs in each of two modules, and a long fault test beside them, 32 cores ran at a load near 300 and `moves`
+failed with its readers too far behind (seed 967665901). With two JVMs in each, `moves` and `drain` passed under the same
+limits, on new seeds. We take the load for the cause, but have not replayed the failing seeds on an idle machine.
