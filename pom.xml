@@ -11,32 +11,45 @@
   <description>One logical table, kept in four unlike storage engines.</description>
 
   <modules>
-    <module>core</module>
-    <module>formats</module>
-    <module>rpc</module>
-    <module>catalog</module>
-    <module>catalog-raft</module>
-    <module>engine-api</module>
-    <module>testkit</module>
-    <module>engine-row</module>
-    <module>engine-column</module>
-    <module>engine-memory</module>
-    <module>engine-analytic</module>
-    <module>engine-postgres</module>
-    <module>engine-valkey</module>
-    <module>cold</module>
-    <module>protocol</module>
-    <module>host</module>
-    <module>coordinator</module>
-    <module>executor</module>
-    <module>sql-parser</module>
-    <module>sql</module>
-    <module>pgwire</module>
-    <module>gateway</module>
-    <module>console</module>
-    <module>cli</module>
-    <module>bench</module>
-    <module>system-tests</module>
+    <module>base/core</module>
+    <module>base/pg-values</module>
+    <module>base/rpc</module>
+    <module>catalog/memory</module>
+    <module>catalog/raft</module>
+    <module>catalog/rules</module>
+    <module>catalog/supervisor</module>
+    <module>storage/cold</module>
+    <module>storage/engine-api</module>
+    <module>storage/host</module>
+    <module>storage/node-api</module>
+    <module>engines/analytic</module>
+    <module>engines/column</module>
+    <module>engines/columnar</module>
+    <module>engines/files</module>
+    <module>engines/memory</module>
+    <module>engines/postgres</module>
+    <module>engines/remote</module>
+    <module>engines/row</module>
+    <module>engines/sorted-runs</module>
+    <module>engines/valkey</module>
+    <module>query/executor</module>
+    <module>query/sql</module>
+    <module>query/sql-parser</module>
+    <module>gateway/console</module>
+    <module>gateway/coordinator</module>
+    <module>gateway/pgwire</module>
+    <module>gateway/session</module>
+    <module>server/backup</module>
+    <module>server/config</module>
+    <module>server/node</module>
+    <module>tools/cli</module>
+    <module>tools/client</module>
+    <module>tools/loader</module>
+    <module>testing/bench</module>
+    <module>testing/simulation</module>
+    <module>testing/system-tests</module>
+    <module>testing/testkit</module>
+    <module>testing/torture</module>
   </modules>
 
   <properties>
@@ -57,7 +70,7 @@
       </dependency>
       <dependency>
         <groupId>io.isochron</groupId>
-        <artifactId>isochron-formats</artifactId>
+        <artifactId>isochron-pg-values</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -78,6 +91,11 @@
       <dependency>
         <groupId>io.isochron</groupId>
         <artifactId>isochron-engine-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isochron</groupId>
+        <artifactId>isochron-memory-catalog</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -122,7 +140,7 @@
       </dependency>
       <dependency>
         <groupId>io.isochron</groupId>
-        <artifactId>isochron-protocol</artifactId>
+        <artifactId>isochron-node-api</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -168,6 +186,56 @@
       <dependency>
         <groupId>io.isochron</groupId>
         <artifactId>isochron-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isochron</groupId>
+        <artifactId>isochron-supervisor</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isochron</groupId>
+        <artifactId>isochron-config</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isochron</groupId>
+        <artifactId>isochron-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isochron</groupId>
+        <artifactId>isochron-loader</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isochron</groupId>
+        <artifactId>isochron-backup</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isochron</groupId>
+        <artifactId>isochron-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isochron</groupId>
+        <artifactId>isochron-engine-files</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isochron</groupId>
+        <artifactId>isochron-engine-sorted-runs</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isochron</groupId>
+        <artifactId>isochron-engine-columnar</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isochron</groupId>
+        <artifactId>isochron-engine-remote</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -228,6 +296,11 @@
         <groupId>com.zaxxer</groupId>
         <artifactId>HikariCP</artifactId>
         <version>7.1.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.hibernate.orm</groupId>
+        <artifactId>hibernate-core</artifactId>
+        <version>7.4.17.Final</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

@@ -26,6 +26,21 @@ Replaying each delta as a write was ruled out: it costs the whole history's appl
 The new state is made with the catalog's own `Draft`, replacing only what concerns nodes. Users and rights were added to the state
 while this was being written, and came along with no change here.
 
+## Resuming
+
+We had left this out because a killed backup's tag lapses. But the tag only keeps the delta readable, and it usually still is. So a
+resumed run makes a new tag, and refuses in the rare case that a table has been purged or truncated past it.
+
+| Question | Chosen | Why not the other |
+| --- | --- | --- |
+| Which delta? | The first run's | At a later one, every hot file is out of date |
+| By itself, or when asked? | `--resume` | A job that names one place each night would report success for last night's delta |
+| What is noted? | Each request's answer, 32 or five seconds' worth to a file | A note for each file doubles the syncs. A position for each shard cannot be shared by two runs |
+| Two runs at once? | A resumed run's files have names of their own, and a sealed place is not sealed again | Engines end files at different rows, so equal names could have other bytes. No lock can tell a dead run from a slow one |
+
+Two runs that seal in the same instant can still spoil each other; the read-back that ends each then says so. The test that restores
+a backup into a cluster of another shape now does so from one that was cut off and resumed while history moved.
+
 ## Following the manual on network namespaces
 
 Three namespaces with TLS, nodes run from the release archive by a user who is not root. It found:

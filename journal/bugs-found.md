@@ -41,7 +41,7 @@
 
 ## A label that was absent from both views committed later
 
-- **Symptom.** Found by reading `BriefWrite` against the promises, then shown with a third step in
+- **Symptom.** Found by reading `BriefWrite` (now `AutocommitWrite`) against the promises, then shown with a third step in
   `torture --case gateway-at-commit`. A labelled `UPSERT` on its own got 40003 while its entry was held in the
   network. Its label was in neither `sys.writes` nor `sys.deltas`, which is how the error tells a client to learn
   that nothing was saved. Then the entry arrived and committed: `REFUSED_IS_NOT_SAVED`.

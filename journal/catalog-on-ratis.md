@@ -7,7 +7,7 @@ and benchmarks kept at a load of 25 to 200. They rank; they do not promise.
 
 Ratis's gRPC transport would have meant a second port, a second credential and a second TLS set-up
 for each member. Its `RpcType` and `ServerFactory` need four calls, so `NetworkRpc` carries them over
-`Network`. gRPC was not tried here. The price is Ratis's plain appender, which has one request in
+`Network`. gRPC was not tried here. The price is an appender ([now our own](commit-round-trip.md)) which has one request in
 flight for each follower and cannot send a heartbeat beside a slow sync.
 
 We turned off Ratis's commit-index log entries. From its source, they add a synced entry after every
@@ -31,7 +31,7 @@ The logs showed two faults:
 - **A five-second freeze.** A leader that woke from a pause logged "Failed to step down" exactly 5 s
   later and answered nothing meanwhile, so when the new leader was killed nobody could be elected.
   From the source, `stepDown` holds the server's monitor while it waits for the appenders, and an
-  appender that hears of a later term needs that monitor. `Appenders` ends the wait. The message did
+  appender that hears of a later term needs that monitor. `Appender` ends the wait. The message did
   not appear again.
 - **A loser that held up the winner.** A candidate answers a vote request only after its own election
   has ended, and that was waiting for the paused member: 0.5 s between the winner's pre-vote and its

@@ -1,7 +1,7 @@
 # Starting a catalog member on a disk that may lie
 
 Raft assumes that a member remembers its votes and its log. One that is wiped or restored from a
-backup does not, and Ratis has no hook on voting. `docs/catalog.md` has the gate and the argument for
+backup does not, and Ratis has no hook on voting. `docs/start-gate.md` has the gate and the argument for
 it. This is how it came to have that shape.
 
 ## One image for everything
@@ -52,6 +52,19 @@ would only have added a state for a failed change to stop in, so we did not use 
 - Real processes, in groups of three and of five, went through 148 random faults in five runs (kills, pauses,
   wipes, old backups, and a kill of all at once), about half of them with another member paused. No
   acknowledged delta was lost, no number was used twice and no read was stale. Power loss was not tried.
+
+## A leader that never steps down
+
+On two cores, the fault test's seed 398978872 killed both followers at once, and the catalog never came back. It did so in two runs of
+three. The survivor still said that it led, so each of the others asked it for a barrier, which it could not commit without them.
+
+We had assumed that a leader without a majority steps down within an election timeout. Ratis checks that only when its queue of events
+has been empty for a whole timeout, and each entry that it appends is an event. Clients' retries kept it busy, the more easily since slow
+cores had stretched the timeout. Nothing else rests on its stepping down: freshness comes from the probe.
+
+We first suspected elections that starved for a core. The logs of a replay showed the truth at once. A member now skips the barrier when the
+leader has no majority apart from the members at their gates. Falling back after the barrier timed out would also have worked, ten seconds later.
+`GateTest` has the case, and failed before.
 
 ## Lost deltas in the engines
 

@@ -51,3 +51,29 @@ all others. The run of 100,000 is still owed, and needs a machine that is not ov
 
 Later, under a load of 40 to 190, seeds 1158 to 1161 with the small heaps, and seeds 3000 to 3017 (9,000 queries), gave no difference.
 Nor did 24 whole rounds from seed 3018, in a run that we again stopped for lack of time.
+
+## What a run of 87,000 left over
+
+| What was seen | Cause | Cure |
+| --- | --- | --- |
+| 42803 in seeds 913602 and 913607 | [A key lost in a larger AND](sql-that-differed.md#keys-of-groups) | Fixed. The generator puts a cast after a first operand, where PostgreSQL does not see a key either |
+| 53200 in seeds 913402, 914706 and 915505 | A running `string_agg` over the large table, whose result is quadratic in its rows, under a limit of 71 MB. Each sort and window held its rows until the next had copied them | They now let go of each batch as they hand it on, and a sort no longer copies a column to use it as a key. The first two seeds then passed |
+| Seed 914204 never ended | PostgreSQL was still busy after 3.5 minutes of CPU with a `min` over a shrinking frame, which it adds up afresh for each row. We had answered | PostgreSQL gets 20 s, and a statement that it gives up counts among the refused, which must stay under 1% |
+
+We had guessed at a leak of budget or a bad join order. It was neither. Seed 915505 adds DISTINCT, which holds the texts
+in its table and again while it sorts its groups, and still gets 53200. No limit fits a quadratic result for every seed, so the
+generator now gives `string_agg` an unbounded frame only over one small table.
+
+These were found with the four engines and both gateways in one process, without cold files, which plays a round in about 20 s on four cores.
+
+## When PostgreSQL is the one that is wrong
+
+Seeds 2200095 and 200396641 gave rows in another order than PostgreSQL 15's. Both sort by a key of a `CUBE` that `WHERE` has fixed. It takes such a
+key for a constant and leaves it out of the sort, though the cube also makes it NULL:
+
+```sql
+SELECT a, b FROM t WHERE b = 5 GROUP BY CUBE (a, b) ORDER BY a DESC, b;   -- 15.18: (NULL, NULL) before (NULL, 5)
+```
+
+PostgreSQL 18.6 gives our order, and so does 15 if the key is selected as `coalesce(b, NULL)`. The generator now does that in grouping sets under a
+condition. Excusing such queries would have left their order unchecked, and requiring version 18 would shut out machines that have an older one.

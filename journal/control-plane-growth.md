@@ -43,11 +43,25 @@ pointed to checkpoints, and their pace was changed. With the new pace:
 
 At the old pace, 13 nodes had a p99 of 15.8 ms. 256 nodes have not been measured at the new one.
 
-## The fault test at 256 nodes has not passed
+## The fault test at 256 nodes
 
-`./isochron torture --tables 60 --faults KILL,KILL_LEADER,WIPE_ENGINE`, with 251 engine nodes, ended after about four minutes
-while its faults ran, because the test's own process could not open `cluster.yaml`. The reason was cut from the output. We
-guess that it had run out of files: it proxies every connection, with two sockets for each. Its history was never checked.
+A first try ended after four minutes, when the test's own process could not open a file. We then profiled 32 nodes on four cores,
+and ran 256 twice on the machine above: `torture --seconds 60 --nodes row=63 --nodes column=63 --nodes memory=63 --nodes analytic=62`.
+
+| With | Took | Checked | Result |
+| --- | --- | --- | --- |
+| `--tables 60 --faults KILL,KILL_LEADER,WIPE_ENGINE` | 150 s | 993 commits and 9,581 reads | Passed |
+| Five tables, and each of the 19 kinds of fault | 283 s | 1,513 commits and 24,604 reads | Passed |
+
+In the first, all nodes served after 22 s, and together they took 41 GB and about 24 cores. Two things grew:
+
+- **The proxy's files.** It held 17,100 of its 20,000 after three faults. A gateway has six connections to each engine node, and
+  engine nodes that once fetched from each other stay connected. When it nears its limit, the proxy now closes the connections that have
+  been quiet for longest. Closing idle ones in the nodes would cost a gateway a thousand TLS handshakes for each delta, and was not tried.
+- **`CREATE TABLE`.** Every node replays its placement, which weighs every node for every shard, with streams, on the thread that follows
+  the catalog. It now allocates little, and was not timed by itself. Sixty tables with their indexes and first rows still take 36 s.
+
+We had expected polling to matter. Under the test's load an engine node's CPU is spread thinly, and none of it was changed.
 
 ## Five million commits
 

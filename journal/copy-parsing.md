@@ -36,6 +36,7 @@ The guess behind the last two was wrong. A profile put a quarter of the time in 
 for each field and the loop around it, yet removing the call gained under 5%, which did not pay for
 the repeated loops. The rest is flat: finding fields 25%, text 17%, decimals 8%, dates and timestamps
 10%, integers 7%. **The aim of 600 MB/s was not reached.** At 435 MB/s a delta costs 2.4 core-seconds.
+[A second round](parsing-and-sharding.md) took a fifth to a third off that.
 
 ## Agreement with PostgreSQL
 

@@ -7,7 +7,7 @@ and one statement within the documented 64 MB takes several times that while it 
 
 ## The design
 
-`ClientMemory` is one counter for the server, an account for each connection, and a hold for each thing. Closing the
+`ClientMemory` (now `MemoryBudget`) is one counter for the server, an account for each connection, and a hold for each thing. Closing the
 account ends all its holds, so a hold that an error path forgets lasts no longer than its connection.
 
 | Option | Why not, or why |

@@ -62,3 +62,22 @@ Cryptography should come from a well-kept library, so the login now uses the SCR
 A program that only stretches a password (4,096 rounds, with an ahead-of-time cache and the first-tier compiler, five
 runs on the overloaded machine) took 0.06 to 0.12 s of user CPU with `Hmac` and 0.14 to 0.20 s with the library. The
 cache does not hide the difference, about 0.07 s for each load. A whole load was not measured again.
+
+## Third round: what the main thread waits for
+
+Marks in the gateways' logs showed a delta's first COPY at about 0.5 s of 1.4 to its acknowledgement, on a slow host, where we did not check that the cache had been
+recorded. On a quicker one a whole load of 50 rows took 0.27 s. After the last byte, draining,
+sealing and committing took 0.05 to 0.15 s unless the disk was saturated. So the start was the larger serial part.
+
+These are means of five wall-clock profiles of the main thread, on four cores of a busy machine.
+
+| Step | Before, ms | After | Change |
+| --- | --: | --: | --- |
+| Loading security providers, and the first login | 36 + 82 | 10 + 50 | They load beside the connection. A record's first `hashCode`, 22 ms, is avoided |
+| The first `equals` of a record, for the table's types | 13 | 0 | Done meanwhile on another thread |
+| Sharing the write | 18 | 5 to 19 | Asked for before the files' heads are read |
+| Reading `--dir` | 8 | Under 3 | The cache is now recorded with that option |
+
+Each gateway had its own salt for the administrator, so a loader stretched the password once for each: 64 times on 64 machines. They now share one.
+Smaller heaps and turning off container support did nothing for the JVM's own 75 ms. In a checkout, looking for changed sources takes another 13 ms.
+Keeping the stretched password in the cluster's folder would save perhaps 25 ms, and was not done: it is one more secret.

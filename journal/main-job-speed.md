@@ -1,7 +1,7 @@
 # Making the main job faster
 
 The goal is half the best peer's time, about 2.4 s for the worst of ten deltas, with a read p99 of 2 ms.
-**It is not met.** `docs/performance.md` has the current figures. These are the steps so far, in order.
+**The time is met and the reads are not.** `docs/performance.md` has the current figures. These are the steps so far, in order.
 
 ## Where the processor's time went
 
@@ -164,3 +164,22 @@ A warm delta is now 0.18 s to start the loader, 1.05 s to parse and ship, 0.04 s
    Only a JVM that serves reads and does no bulk work would be rid of them.
 4. **COPY shares the readers' event loops.**
 5. **The memory engine writes the row engine's files**, 80 bytes a row where packed columns take 34.
+
+## `edad46b7` against `c05cd8d`
+
+The steps between them have their own entries; [reads-beside-a-write.md](reads-beside-a-write.md) has the read path's. All runs, in order, on one 32-core virtual machine.
+The last was cut before its checks and a third of `edad46b7` was not begun, for lack of time. The others passed all 44 checks. Neither `baseline` nor a peer was run again.
+
+| Commit | Applied, s | Read p99, ms | Read p99.9, ms |
+| --- | --- | --- | --- |
+| `c05cd8d` | 3.87 2.90 2.95 2.89 2.91 2.61 2.56 2.57 3.48 3.92 | 39 24 17 16 10 9 16 10 11 11 | 58 31 27 38 16 15 29 16 17 44 |
+| `edad46b7` | 2.28 1.98 1.84 1.90 2.04 2.10 1.90 2.08 2.27 2.19 | 13 12 7 17 9 13 10 9 5 6 | 17 16 11 25 14 18 14 13 8 10 |
+| `c05cd8d` | 3.56 3.03 3.08 2.88 2.76 3.14 2.95 2.79 2.86 2.67 | 52 23 15 12 11 16 14 10 10 12 | 61 59 21 25 17 21 20 15 25 18 |
+| `edad46b7` | 2.16 2.03 1.89 2.04 2.05 2.12 2.12 2.15 2.05 2.12 | 9 9 8 14 14 9 11 8 7 7 | 13 14 13 26 23 13 15 11 11 12 |
+| `c05cd8d` | 3.59 3.04 2.85 2.98 2.88 2.96 2.87 2.76 3.26 2.61 | 33 13 26 11 15 17 15 12 23 25 | 41 17 34 20 25 25 24 25 55 34 |
+
+Two things got worse. The median read takes 0.1 to 0.2 ms longer, probably from waiting for a shared probe. The first load, begun as the cluster starts, takes 21 s where it mostly took 15;
+we suspect the warm-ups that run then.
+
+An earlier attempt, with `ca3c21c1`, met a starved host, whose virtual processors waited 870 to 2,370 s a run. Two runs of `c05cd8d` did not end in 330 s, and their files then filled the disk for the last three runs.
+The one run of `ca3c21c1` that ended passed its checks, with deltas of 3.8 to 4.9 s. It served only 13,000 reads a second flat out, so readers at 20,000 fell behind for good.

@@ -64,4 +64,4 @@ the nodes had started. The crowded machine is the likely cause, but only a run o
 The suite's run of this case (64,000 rows, 200 reads a second on two connections) failed in the same way with seed
 865558337, at a load average of 210 to 330. The readers were 30 s behind in the first three steps and 2 to 26 s in the others,
 so they lacked throughput throughout: two connections keep up only while a read takes under 10 ms. `drain`, which moves no
-shard, failed alike in the same minutes. That again points to the machine, and again does not prove it.
+shard, failed alike in the same minutes. That again points to the machine, and again does not prove it. On idle machines of 8 cores, at a91f285a, that seed and 967665901 both passed.

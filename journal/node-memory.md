@@ -39,7 +39,7 @@ small side travels with the query: each scan had its own 700 KB of request, a de
 *use* of a column of the small table. 158 MB were live.
 
 So the uses of one small table now share a hash table, and all that a scan keeps counts against one budget, the gateway's
-`ClientMemory`. Three things shaped the rest:
+`ClientMemory` (now `MemoryBudget`). Three things shaped the rest:
 
 - A scan cannot simply wait for memory. A gateway reads shards in turn or merges them, so the scans that hold the memory may be
   waiting for the very one that waits. An ordered scan can be resumed after its last key, so one that cannot afford to rest is closed.

@@ -17,7 +17,7 @@ a later statement asks. A large load therefore pays for a few references and not
   Now a shard with staged changes comes to the gateway as plain rows, is merged, and runs the
   executor's program there. Untouched shards run it on the engine nodes as usual.
 - Once a write is shared, any dependent change is refused, since another stream may hold the same key.
-  So a parallel load must send whole rows.
+  Changes of only some columns are [the exception](partial-changes.md).
 
 **DELETE by key** may never be refused, since the later change must win, yet its count depends on the staged
 rows. At first it counted committed rows only and warned, which is a wrong answer with an apology. It now asks

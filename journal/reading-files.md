@@ -29,6 +29,32 @@ Of 79 respellings of one sample, none was misread. Those refused were an extra c
 with `""`, values such as `#DIV/0!`, and a missing column. The last was a fault: a write that others may join
 refuses a COPY of some columns, so such files now go through the write's own connection.
 
+## One reading for a load
+
+An outside check found silent misreads that the respellings had not: `450,-` as -450, a first row dropped under
+`--columns`, bytes after a gzip member ignored, and a decimal mark taken from one stray cell of another column.
+The root of most was that each file, and each value that could be read only one way, decided for itself.
+
+`Notation` now holds one mark and one date order for the load. Values are compared with the first witness as
+they are read, so a conflict costs no pass; only a doubtful value starts the one survey of all files. Three rules
+for settling `1.275` were weighed:
+
+| Rule | Trouble |
+| --- | --- |
+| Any number of the load | One `12,5` among the minimums multiplies every rate by 1,000 |
+| Any number of the column | The same, once the stray cell is in that column |
+| The column's numbers, if they use the same separator or are the majority (chosen) | A small file with one `1.250` and one `9,90` needs `--decimal` |
+
+Totals and repeated headers pass a strict COPY where the columns are text. Reading all such files cell by cell
+would have cost them their parallel parsing, and a check in the gateway would have cost every table. Instead the
+loader hashes the first word of each line, only where the first column is text or the file is compressed; otherwise
+it looks at the last line alone. A hit means a second reading, which decides by the sums. `Total` alone cannot
+decide, since it is also a company. A total with no label, or in a language that is not listed, still loads.
+
+aircompressor's zstd stream takes up to three stray bytes for the end of the file. zstd-jni's stream was tried next, and
+misses a cut in any frame that begins in the same buffer as the one before, so `WholeZstd` calls its decoder directly. The JDK's gzip stream ignores whatever is no header. Commons Compress refuses it, but
+needs newer versions of three libraries that Calcite pins, so `WholeGzip` compares positions instead.
+
 ## Replacing a table
 
 Comparing in the gateway would need every key of the files kept across streams, and cannot drop a row that

@@ -54,3 +54,19 @@ server set back in the middle of an apply would take the last step, and claim a 
 
 A first draft purged whichever members a page showed to be dead. Set back between two pages, the server
 would have kept a row and lost its delete. The script now removes only a key's oldest member.
+
+## Healing on a busy machine
+
+The fault test of these engines failed once in the whole suite. Five at a time on 32 cores, four of five missed the 120 s
+in which an emptied PostgreSQL must have its 320 copies back. One alone on four cores missed it too. Nothing was stuck.
+
+| Change, each on top of the last | Four cores, the same seed |
+| --- | --- |
+| None | Not run; five at a time gave about 0.7 copies a second |
+| The schema is made only when missing, a group of small deltas is one transaction, and a read that finds a table gone keeps its connection | About 2 copies a second: still failed |
+| The node's threads keep the usual niceness and slice | All back in 18 s |
+
+Our first guess was the lock around `CREATE SCHEMA`, which each new copy held while it queued behind every apply. That was
+real, and small. A thread dump showed the rest: 13 of the 16 write connections belonged to purges at niceness 19.
+Such a thread asks for a slice of 20 ms, and on a busy core waits many times that at each wake-up. Work that computes pays
+once a slice. Work that talks to a server pays at every round trip, and holds a connection and the mark's row lock meanwhile.

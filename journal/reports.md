@@ -74,3 +74,42 @@ Two costs remain. Shards divide `lineitem` by its whole key, so a shard's partia
 The first report on a fresh node took 1.04 s, and later ones 0.19. We did not try fewer threads while code is cold, since the report would
 still wait for the compiler, nor a cache of profiles, with which compiling would still begin at the first use. A node with 8 cores and a heap
 of 1 GB runs three reports over a scratch table of its own engine when it starts, on one background thread (`WarmUp`). That too has yet to be timed.
+
+## TPC-H, profiled
+
+The method is not that of `bench --tpch`: its tables, refresh and queries at scale factor 1, but in two column nodes only, with one gateway, on
+32 cores. Each query ran three times to warm up, and the figure is the median of the next five. Every answer was compared with the first build's, not with PostgreSQL's.
+The two builds ran one after the other, once, with some other load on the machine.
+
+| Milliseconds | Before (47cf748d) | After (aabf755f) | DuckDB 1.5.1, in another run |
+| --- | --: | --: | --: |
+| Q3 | 129 | 72 | 27 |
+| Q9 | 525 | 349 | 81 |
+| Q10 | 332 | 220 | 53 |
+| Q18 | 313 | 253 | 38 |
+| Q21 | 275 | 174 | 87 |
+| All 22 | 3,106 | 2,087 | 686 |
+| CPU of the nodes | 19,556 | 13,030 | |
+| CPU of the gateway | 5,826 | 4,396 | |
+
+The machine's speed varies as much as that: 45 minutes earlier the first build took 2,088 in all, as the median of three. Queries that the changes hardly touch (Q1, Q19) differ
+by about 5% between the two columns, so most of the gain is real. The changes were not timed one by one; the shares below are from profiles.
+
+| Share of CPU before | Cause | Change |
+| --- | --- | --- |
+| 25% on nodes | A scan in key order played the merge's tournament for every row, though one run held nearly all | After eight wins in a row, an input gives all its rows below the best rival at once. About 8% is left, mostly copying |
+| 5% | Comparing longs with a constant shifted by a variable, which the compiler does not vectorize | Only operations on bits |
+| 4 to 7% | Two calls of `arraycopy` a key, to put its prefix back | Words; 3% |
+| 6% | Decoding keys through a switch a row | A loop a column, in ede236ae |
+| 12% of the query's thread | Two arrays of a whole batch's pairs, made anew for each page of a few hundred rows | Kept; and a join by a unique key needs no candidates |
+| 7% | A hash table of the small side's keys, only to drop repeats before a Bloom filter | A bitmap of hashes counts them, whatever their order |
+
+We had taken the gateway's one thread for the worst gap, and built a probe that works on rounds of batches on several threads (e61860fe, removed in be385e83).
+On four cores, five joins took 1,715 ms with it and 1,611 without. On 32, all 22 took 2,156 with it in one run and 2,087 without in another, and the first eight were slower in the same run.
+We infer that the probe is too small a part: building the table, grouping and unpacking pages stay on the one thread.
+
+Not tried: Q9 streams all of `partsupp`, since its other side is just over the 16 MB that a join looks into. Q10 groups by four texts that the customer's key decides.
+Each shard gets a whole Bloom filter, though on a shard's key it needs a 64th. Eleven queries start a scan for a broadcast and throw it away, at 1 to 11 ms each.
+
+`bench --reports`, once, with the probe still in: 0.168 s on the column engine for 59 million rows (0.388 the first time), and 0.154 on the analytic.
+Beside 0, 1 and 4 connections that report, point reads had a p99 of 1.08, 2.44 and 3.20 ms.

@@ -1,5 +1,7 @@
 # The layouts of the row and memory engines
 
+This is the first layout. [packed-rows.md](packed-rows.md) has the one that replaced it.
+
 ## The problem
 
 A benchmark delta gives each copy 156,000 sorted changes into about a million rows, and its updates

@@ -23,7 +23,7 @@ same load passed after three changes:
 
 Offered 200,000 reads a second, 16 machines served 42,000, though they kept up with 56,000. The row, column and analytic nodes
 were busy, which they are only for hedged lookups. A bare round trip took 3 to 5 ms under load, so many lookups passed the fixed
-8 ms, and each hedge added packets. The limit is now four times the median wait, from 8 to 128 ms (`UsualTime`). Probes are
+8 ms, and each hedge added packets. The limit is now four times the median wait, from 8 to 128 ms (`MedianLatency`). Probes are
 paced likewise, since their rate grew with the gateways: four in one probe's wait. Afterwards 16 machines served 78,000 of
 80,000, and on 64 those three engines stayed idle under overload. We did not run either change alone, nor the old build at 80,000.
 

@@ -60,7 +60,6 @@ That was wrong for many nodes: 251 of them were then ready to checkpoint more of
 nothing was saved. The pace now spreads one round of a node's changed copies over ten minutes. A log that is full anyway takes no more, and those changes get the usual
 checkpoint after 2 s.
 
-## Still open
+## Since then
 
-A node that is away for 20,000 writes is passed over and rebuilds the shards that they changed. At 1,000 commits a
-second that is 20 s. Its peers' redo logs often hold what it missed, and it does not ask them.
+[write-sizes.md](write-sizes.md) raises the limits and lets staged writes use the redo log, and [small-statements.md](small-statements.md) lets statements pass each other.

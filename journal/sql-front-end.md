@@ -51,6 +51,10 @@ One run on a shared 32-core machine with a load average over 100, so only good f
 
 ## What the oracle caught
 
+- A 53200 over the "small" tables looked like a leak in a correlated subquery, and was the test's own mistake. Their history
+  had grown them to 26 and 36 rows, a cross join made 935, and its join with itself 292,249, under two windows. PostgreSQL
+  spills that to disk, and a test's gateway gives a query 75 MB. Accepting every 53200 would hide real leaks, so one is
+  accepted only where PostgreSQL's plan shows 50,000 rows in one run of a step.
 - Parentheses do not divide a query from an ORDER BY after it. In `(select a from t limit 2) order by
   a`, PostgreSQL sorts first and then limits; the first binder did the reverse.
 - `LIMIT` takes an expression, and Calcite's grammar only a value. The expression is now parsed apart.

@@ -39,3 +39,10 @@ and each vote takes a sync. So slow disks did more than depose the leader: no el
 
 The first slow sync can still cost one election. `SlowDiskTest` holds every vote and append for 700 ms.
 Without the stretch, no leader was elected in its 60 s.
+
+## Closing while a snapshot loads
+
+`ErasureTest` failed once in the whole suite: Raft did not stop within its 20 s. Forty copies of the test side by side failed 7 runs of 116.
+Threads dumped after the failure pointed at Ratis's log worker, which was only the last and harmless step. Dumped during the wait, they showed
+the cause. The member had just been sent a snapshot and was fetching a file of the history from two members that had fallen silent, at 10 s each, on the
+thread that closing joins. That thread now looks every half second whether it has been told to stop.

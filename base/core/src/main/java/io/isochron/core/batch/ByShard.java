@@ -1,0 +1,30 @@
+package io.isochron.core.batch;
+
+/** The row numbers of some keys, grouped by shard, and in their first order within each shard. */
+public record ByShard(int[] rows, int[] starts) {
+  public static ByShard of(BytesVector keys, Sharding sharding) {
+    byte[] shards = new byte[keys.size()];
+    int[] starts = new int[Shards.COUNT + 1];
+    for (int row = 0; row < shards.length; row++) {
+      shards[row] = (byte) sharding.of(keys, row);
+      starts[shards[row] + 1]++;
+    }
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      starts[shard + 1] += starts[shard];
+    }
+    int[] next = starts.clone();
+    int[] rows = new int[shards.length];
+    for (int row = 0; row < shards.length; row++) {
+      rows[next[shards[row]]++] = row;
+    }
+    return new ByShard(rows, starts);
+  }
+
+  public int start(int shard) {
+    return starts[shard];
+  }
+
+  public int end(int shard) {
+    return starts[shard + 1];
+  }
+}

@@ -1,0 +1,188 @@
+package io.isochron.core.run;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * Where a node's threads run, and which give way. A lookup wakes several threads in turn, and on a
+ * core that it shares with bulk work each may wait out a time slice of milliseconds. So the first
+ * few cores are spared for lookups, and every node on a machine spares the same ones.
+ *
+ * <p>It needs no privilege. Elsewhere than on Linux, and where the system refuses, nothing changes.
+ */
+public final class Cores {
+  /** Leaves every thread where the system puts it. */
+  public static final Cores UNMANAGED = new Cores(new BitSet(), 0, false, false);
+
+  /** What a thread does. */
+  public enum Duty {
+    /** Work that a point read waits for. */
+    LOOKUP,
+    /** Timers and the catalog's feed, which point reads wait for in some nodes. */
+    CONTROL,
+    /** Moving rows, in short steps that other machines wait for. */
+    TRANSFER,
+    /** Other statements, and waiting for disks. */
+    ORDINARY,
+    QUERY,
+    WRITE,
+    BACKGROUND
+  }
+
+  /** A thread with the shorter time slice takes the core when it wakes. This is Linux's least. */
+  private static final long SHORT_SLICE_NANOS = 100_000;
+
+  /**
+   * Work that can wait asks for a long one, and so a late deadline. Any thread that wakes on its
+   * core then goes first, even another program's, where it would often wait for the next tick.
+   */
+  private static final long LONG_SLICE_NANOS = 20_000_000;
+
+  private static final int MANY_SPARED = 8;
+
+  private final BitSet spared = new BitSet();
+  private final BitSet all;
+  private final BitSet bulk;
+  private final boolean ranksThreads;
+  private final boolean answersFirst;
+
+  private Cores(BitSet all, int spare, boolean ranksThreads, boolean answersFirst) {
+    all.stream().limit(Math.clamp(all.cardinality() - 1, 0, spare)).forEach(spared::set);
+    this.all = all;
+    bulk = (BitSet) all.clone();
+    bulk.andNot(spared);
+    this.ranksThreads = ranksThreads;
+    this.answersFirst = answersFirst;
+  }
+
+  /**
+   * Spares some of the cores that the calling thread may use, but never all.
+   *
+   * @param answersFirst whether point reads go through this process while all is well
+   */
+  public static Cores sparing(int spare, boolean answersFirst) {
+    return Linux.IS_RUNNING ? new Cores(Linux.affinity(), spare, true, answersFirst) : UNMANAGED;
+  }
+
+  /** How many cores the calling thread may run on, whatever share of their time it may have. */
+  public static int allowed() {
+    return Linux.IS_RUNNING ? Linux.affinity().cardinality() : 0;
+  }
+
+  /** Whether the spared cores have room for more than the lookups of a whole local cluster. */
+  public boolean sparesMany() {
+    return sparedCount() >= MANY_SPARED;
+  }
+
+  public int sparedCount() {
+    return spared.cardinality();
+  }
+
+  /** The numbers of the spared cores, with commas between. */
+  public String sparedList() {
+    return spared.stream().mapToObj(String::valueOf).collect(Collectors.joining(","));
+  }
+
+  /** Keeps this program off the cores of a {@link #sparedList}, unless it may use no others. */
+  public static void keepOff(String list) {
+    BitSet rest = without(list, Linux.IS_RUNNING ? Linux.affinity() : new BitSet());
+    // The second pass finds the threads that were started during the first.
+    for (int pass = 0; pass < 2 && !rest.isEmpty(); pass++) {
+      Linux.threadNames().keySet().forEach(thread -> Linux.setAffinity(thread, rest));
+    }
+  }
+
+  static BitSet without(String list, BitSet cores) {
+    List<String> numbers = List.of(list.split(",", -1));
+    BitSet rest = new BitSet();
+    cores.stream().filter(core -> !numbers.contains(String.valueOf(core))).forEach(rest::set);
+    return rest;
+  }
+
+  /** Holds the calling lookup thread to the spared cores, or lets it use all again. */
+  public void holdToSpared(boolean holds) {
+    Linux.setAffinity(Linux.CALLER, holds ? spared : all);
+  }
+
+  /**
+   * Moves the threads so far, and with them those that they start, to the cores for a duty. But
+   * compilers are bulk work. So are collectors, unless lookups wait for their pauses, which last as
+   * long as one of their threads waits for a core.
+   */
+  public void placeProcess(Duty duty) {
+    if (spared.isEmpty()) {
+      return;
+    }
+    Linux.threadNames()
+        .forEach(
+            (thread, name) -> {
+              if (name.matches("ZWorker.*|ZDriver.*") && answersFirst && sparesMany()) {
+                Linux.setAffinity(thread, spared);
+                Linux.setShare(thread, 0, LONG_SLICE_NANOS);
+              } else if (name.matches("RuntimeWorker.*|VM Thread")) {
+                Linux.setAffinity(thread, of(Duty.CONTROL));
+              } else {
+                Linux.setAffinity(thread, of(name.matches("C[12] .*|Z.*") ? Duty.ORDINARY : duty));
+              }
+            });
+  }
+
+  /** Lookups that sleep are not held to the spared cores, which may be too few or busy. */
+  private BitSet of(Duty duty) {
+    return duty == Duty.LOOKUP || (duty == Duty.CONTROL && answersFirst) ? all : bulk;
+  }
+
+  /**
+   * Places the calling thread. A thread inherits its starter's niceness and can never lower it, so
+   * those that must be prompt have to be started ahead of need.
+   */
+  public void place(Duty duty) {
+    if (!spared.isEmpty()) {
+      Linux.setAffinity(Linux.CALLER, of(duty));
+    }
+    if (ranksThreads) {
+      Linux.setShare(Linux.CALLER, niceness(duty), sliceNanos(duty));
+    }
+  }
+
+  /**
+   * The same cores, for threads that never give way. One that talks to a database server would wait
+   * for a core at every round trip, with that server's connections and locks in its hands.
+   */
+  public Cores unranked() {
+    return new Cores(all, spared.cardinality(), false, answersFirst);
+  }
+
+  private static long sliceNanos(Duty duty) {
+    return switch (duty) {
+      case LOOKUP, CONTROL, TRANSFER -> SHORT_SLICE_NANOS;
+      case ORDINARY -> 0;
+      case QUERY, WRITE, BACKGROUND -> LONG_SLICE_NANOS;
+    };
+  }
+
+  /**
+   * A safepoint stops lookups until every thread of their process has reached it, which a thread
+   * cannot do while it waits for a core. So other processes' bulk work gives way to this one's.
+   */
+  private int niceness(Duty duty) {
+    return switch (duty) {
+      case LOOKUP, CONTROL, TRANSFER, ORDINARY -> 0;
+      case QUERY -> 5;
+      case WRITE -> answersFirst ? 0 : 10;
+      case BACKGROUND -> answersFirst ? 5 : 19;
+    };
+  }
+
+  boolean answersFirst() {
+    return answersFirst;
+  }
+
+  @Override
+  public String toString() {
+    return spared.isEmpty()
+        ? "no cores spared for lookups"
+        : "cores %s spared for lookups".formatted(sparedList());
+  }
+}

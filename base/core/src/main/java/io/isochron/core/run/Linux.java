@@ -1,0 +1,194 @@
+package io.isochron.core.run;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The system calls that Java has no way to make. Each says whether the system agreed. */
+public final class Linux {
+  /** Nothing else here may be used unless this is true. */
+  public static final boolean IS_RUNNING = System.getProperty("os.name").equals("Linux");
+
+  /** Stands for the calling thread. */
+  static final int CALLER = 0;
+
+  private static final int MASK_BYTES = 128;
+  private static final long SCHED_FLAG_RESET_ON_FORK = 1;
+
+  /** The C library has a function for it only from 2.41. Zero on other processors. */
+  private static final long SYS_SCHED_SETATTR =
+      switch (System.getProperty("os.arch")) {
+        case "amd64" -> 314;
+        case "aarch64" -> 274;
+        default -> 0;
+      };
+
+  private static final int READ_WRITE = 0x3;
+  private static final int PRIVATE_ANONYMOUS = 0x22;
+  private static final int READ_ONLY = 0;
+  private static final int FADV_DONTNEED = 4;
+  private static final int MADV_HUGEPAGE = 14;
+
+  /** Linked on first use, which takes some tens of milliseconds. */
+  private static final class C {
+    static final MethodHandle SET_PRIORITY = function("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
+    static final MethodHandle GET_AFFINITY =
+        function("sched_getaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
+    static final MethodHandle SET_AFFINITY =
+        function("sched_setaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
+    static final MethodHandle GET_PRIORITY = function("getpriority", JAVA_INT, JAVA_INT);
+    static final MethodHandle SYSTEM_CALL =
+        function("syscall", JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG);
+    static final MethodHandle ADVISE = function("madvise", ADDRESS, JAVA_LONG, JAVA_INT);
+    static final MethodHandle OPEN = function("open", ADDRESS, JAVA_INT);
+    static final MethodHandle SLEEP = function("usleep", JAVA_INT);
+    static final MethodHandle CLOSE = function("close", JAVA_INT);
+    static final MethodHandle ADVISE_FILE =
+        function("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+    static final MethodHandle FILL =
+        function("memset", FunctionDescriptor.of(ADDRESS, ADDRESS, JAVA_INT, JAVA_LONG));
+    static final MethodHandle UNMAP = function("munmap", ADDRESS, JAVA_LONG);
+    static final MethodHandle MAP =
+        function(
+            "mmap",
+            FunctionDescriptor.of(
+                ADDRESS, ADDRESS, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
+
+    static MethodHandle function(String name, MemoryLayout... arguments) {
+      return function(name, FunctionDescriptor.of(JAVA_INT, arguments));
+    }
+
+    static MethodHandle function(String name, FunctionDescriptor signature) {
+      Linker linker = Linker.nativeLinker();
+      return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+    }
+  }
+
+  private Linux() {}
+
+  /**
+   * Zeroed memory, in huge pages if there are any, that lasts as long as an arena; or null. The
+   * arena's own memory is touched, and so gets small pages, before anyone could ask.
+   */
+  static @Nullable MemorySegment mapHugePages(long bytes, Arena arena) {
+    MemorySegment mapped =
+        (MemorySegment)
+            invoke(C.MAP, MemorySegment.NULL, bytes, READ_WRITE, PRIVATE_ANONYMOUS, -1, 0L);
+    if (mapped.address() == -1) {
+      return null;
+    }
+    call(C.ADVISE, mapped, bytes, MADV_HUGEPAGE);
+    // Faulting the pages in from C holds up no safepoint.
+    invoke(C.FILL, mapped, 0, bytes);
+    return mapped.reinterpret(bytes, arena, memory -> call(C.UNMAP, memory, bytes));
+  }
+
+  /** Frees those of a file's cached pages that are on disk. */
+  public static boolean dropCachedPages(Path file) {
+    try (Arena arena = Arena.ofConfined()) {
+      int descriptor = (int) invoke(C.OPEN, arena.allocateFrom(file.toString()), READ_ONLY);
+      if (descriptor < 0) {
+        return false;
+      }
+      boolean dropped = call(C.ADVISE_FILE, descriptor, 0L, 0L, FADV_DONTNEED);
+      return call(C.CLOSE, descriptor) && dropped;
+    }
+  }
+
+  /** How many threads on this machine are running or waiting for a core; 0 if it will not say. */
+  public static int runnableThreads() {
+    try {
+      String load = Files.readString(Path.of("/proc/loadavg"), ISO_8859_1);
+      int slash = load.indexOf('/');
+      return Integer.parseInt(load, load.lastIndexOf(' ', slash) + 1, slash, 10);
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
+  /** This process's threads by their ids. Linux cuts a name to 15 characters. */
+  static Map<Integer, String> threadNames() {
+    Map<Integer, String> names = new HashMap<>();
+    for (File thread : requireNonNull(new File("/proc/self/task").listFiles())) {
+      try {
+        names.put(
+            Integer.valueOf(thread.getName()),
+            Files.readString(thread.toPath().resolve("comm"), ISO_8859_1).strip());
+      } catch (IOException e) {
+        // The thread has ended.
+      }
+    }
+    return names;
+  }
+
+  /**
+   * Makes a thread at least this nice, and asks for a time slice, or with 0 for the usual one.
+   * Kernels before 6.12 ignore the slice.
+   */
+  static boolean setShare(int thread, int niceness, long sliceNanos) {
+    int nicer = Math.max(niceness, (int) invoke(C.GET_PRIORITY, 0, thread));
+    if (SYS_SCHED_SETATTR == 0 || sliceNanos == 0) {
+      return call(C.SET_PRIORITY, 0, thread, nicer);
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(48, Long.BYTES);
+      attributes.set(JAVA_LONG, 8, SCHED_FLAG_RESET_ON_FORK);
+      attributes.set(JAVA_INT, 16, nicer);
+      attributes.set(JAVA_LONG, 24, sliceNanos);
+      return call(C.SYSTEM_CALL, SYS_SCHED_SETATTR, (long) thread, attributes, 0L);
+    }
+  }
+
+  /** Sleeps for a millisecond. A virtual thread keeps its carrier meanwhile. */
+  static void sleepBriefly() {
+    call(C.SLEEP, 1000);
+  }
+
+  /** The cores of the calling thread; none if the system will not say. */
+  static BitSet affinity() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocate(MASK_BYTES);
+      call(C.GET_AFFINITY, CALLER, (long) MASK_BYTES, mask);
+      return BitSet.valueOf(mask.toArray(JAVA_BYTE));
+    }
+  }
+
+  static boolean setAffinity(int thread, BitSet cores) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment mask =
+          arena.allocateFrom(JAVA_BYTE, Arrays.copyOf(cores.toByteArray(), MASK_BYTES));
+      return call(C.SET_AFFINITY, thread, (long) MASK_BYTES, mask);
+    }
+  }
+
+  private static boolean call(MethodHandle function, Object... arguments) {
+    return (int) invoke(function, arguments) == 0;
+  }
+
+  private static Object invoke(MethodHandle function, Object... arguments) {
+    try {
+      return function.invokeWithArguments(arguments);
+    } catch (Throwable e) {
+      throw new LinkageError("cannot call the C library", e);
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package io.isochron.core.run;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.core.run.Cores.Duty;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import jdk.management.VirtualThreadSchedulerMXBean;
+
+/** Real threads and real clocks. All its threads are daemons, and none is ever interrupted. */
+public final class SystemScheduler implements Scheduler, AutoCloseable {
+  /** The heap that a running scan may need for its batches and groups, with their garbage. */
+  private static final long QUERY_THREAD_BYTES = 64 << 20;
+
+  private final Consumer<Throwable> halt;
+  private final Consumer<Throwable> report;
+  private final Map<Pool, ThreadPoolExecutor> pools = new EnumMap<>(Pool.class);
+  private final ScheduledThreadPoolExecutor timers;
+  private final WorkGate background = new WorkGate(Duration.ofMillis(300));
+  private volatile boolean closed;
+
+  /** For a program that serves nobody else, and so calls {@code halt} for every bug. */
+  public SystemScheduler(int cores, Consumer<Throwable> halt) {
+    this(cores, cores, Cores.UNMANAGED, halt, halt);
+  }
+
+  /**
+   * For a node that shares its machine. Every node works on a write at the same moment, so each has
+   * only {@code writeCores} for it: more threads would just push each other out of the caches.
+   */
+  public SystemScheduler(
+      int cores,
+      int writeCores,
+      Cores placement,
+      Consumer<Throwable> halt,
+      Consumer<Throwable> report) {
+    this.halt = halt;
+    this.report = report;
+    timers = new ScheduledThreadPoolExecutor(1, threads("timer", placement, Duty.CONTROL));
+    timers.setRemoveOnCancelPolicy(true);
+    timers.prestartAllCoreThreads();
+    for (Pool pool : Pool.values()) {
+      int size =
+          switch (pool) {
+            case LOOKUP -> Math.max(2, cores);
+            case QUERY ->
+                Math.clamp(
+                    Runtime.getRuntime().maxMemory() / QUERY_THREAD_BYTES, 2, Math.max(2, cores));
+            case WRITE -> Math.max(2, writeCores);
+            case SYNC -> 16;
+            case COLD -> Math.max(8, cores);
+            case BACKGROUND -> Math.max(2, writeCores / 2);
+          };
+      Duty duty =
+          switch (pool) {
+            case LOOKUP -> Duty.LOOKUP;
+            case SYNC -> Duty.ORDINARY;
+            case QUERY, COLD -> Duty.QUERY;
+            case WRITE -> Duty.WRITE;
+            case BACKGROUND -> Duty.BACKGROUND;
+          };
+      String name = pool.name().toLowerCase(Locale.ROOT);
+      pools.put(
+          pool,
+          new ThreadPoolExecutor(
+              size,
+              size,
+              0,
+              TimeUnit.SECONDS,
+              new LinkedBlockingQueue<>(),
+              threads(name, placement, duty)));
+    }
+    if (placement.answersFirst()) {
+      LullCollector.start(this::bulkMark, background::whileClosed);
+    }
+  }
+
+  /** Whether a write or a scan is using a thread just now. */
+  public boolean hasBulkWork() {
+    return bulkMark() < 0;
+  }
+
+  private long bulkMark() {
+    long done = 0;
+    for (Pool kind : List.of(Pool.WRITE, Pool.SYNC, Pool.QUERY)) {
+      ThreadPoolExecutor pool = requireNonNull(pools.get(kind));
+      if (pool.getActiveCount() > 0) {
+        return -1;
+      }
+      done += pool.getCompletedTaskCount();
+    }
+    return done;
+  }
+
+  /**
+   * Starts every thread that carries virtual ones. Each would otherwise inherit the cores and the
+   * niceness of whichever thread first needed it. They end only if all are idle for 30 s.
+   */
+  public static void startCarriers() {
+    if (!Linux.IS_RUNNING) {
+      return;
+    }
+    int count =
+        ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class).getParallelism();
+    CountDownLatch running = new CountDownLatch(count);
+    long deadline = System.nanoTime() + Duration.ofMillis(200).toNanos();
+    Runnable holdCarrier =
+        () -> {
+          running.countDown();
+          while (running.getCount() > 0 && System.nanoTime() - deadline < 0) {
+            Linux.sleepBriefly();
+          }
+        };
+    for (int i = 0; i < count; i++) {
+      Thread.startVirtualThread(holdCarrier);
+    }
+  }
+
+  private static ThreadFactory threads(String name, Cores placement, Duty duty) {
+    ThreadFactory plain = Thread.ofPlatform().daemon().name(name + "-", 1).factory();
+    return work ->
+        plain.newThread(
+            () -> {
+              placement.place(duty);
+              work.run();
+            });
+  }
+
+  @Override
+  public long nanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public Instant now() {
+    return Instant.now();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return ThreadLocalRandom.current();
+  }
+
+  @Override
+  public <T> CompletableFuture<T> spawn(Supplier<T> task) {
+    return submit(Thread::startVirtualThread, task);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> compute(Pool pool, Supplier<T> task) {
+    return submit(
+        requireNonNull(pools.get(pool)),
+        pool == Pool.BACKGROUND ? () -> background.pass(task) : task);
+  }
+
+  private <T> CompletableFuture<T> submit(Executor executor, Supplier<T> task) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    if (!closed) {
+      executor.execute(() -> Futures.runInto(result, task, halt));
+    }
+    return result;
+  }
+
+  @Override
+  public Timer after(Duration delay, Runnable action) {
+    Runnable guarded =
+        () -> {
+          try {
+            action.run();
+          } catch (RuntimeException | Error e) {
+            halt(e);
+          }
+        };
+    var scheduled = timers.schedule(guarded, delay.toNanos(), TimeUnit.NANOSECONDS);
+    return () -> scheduled.cancel(false);
+  }
+
+  @Override
+  public void halt(Throwable cause) {
+    halt.accept(cause);
+  }
+
+  /** Ends its threads. Tasks that wait for a timer or a pool from now on wait for ever. */
+  @Override
+  public void close() {
+    closed = true;
+    timers.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    for (ThreadPoolExecutor pool :
+        Stream.concat(Stream.of(timers), pools.values().stream()).toList()) {
+      pool.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
+      pool.shutdown();
+    }
+    pools.values().forEach(ThreadPoolExecutor::close);
+  }
+
+  @Override
+  public void report(Throwable bug) {
+    report.accept(bug);
+  }
+}

@@ -1,0 +1,30 @@
+package io.isochron.rpc;
+
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What all the connections of one node share. */
+final class Endpoint {
+  /** A method that this node answers. */
+  record Served<Q, R>(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {}
+
+  final Credentials credentials;
+  final Consumer<Throwable> halt;
+  final Map<String, Served<?, ?>> served = new ConcurrentHashMap<>();
+
+  /** Accepted connections whose callers have yet to prove themselves. */
+  final PendingHandshakes strangers = new PendingHandshakes(Inbound.MOST_STRANGERS);
+
+  /** Null until the node has learned it. */
+  volatile @Nullable UUID cluster;
+
+  Endpoint(Credentials credentials, Consumer<Throwable> halt) {
+    this.credentials = credentials;
+    this.halt = halt;
+  }
+}

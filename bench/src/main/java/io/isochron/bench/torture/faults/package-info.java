@@ -1,5 +1,0 @@
-/** What goes wrong with a local cluster, all done from outside its processes. */
-@NullMarked
-package io.isochron.bench.torture.faults;
-
-import org.jspecify.annotations.NullMarked;

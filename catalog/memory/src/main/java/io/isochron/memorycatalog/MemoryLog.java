@@ -1,0 +1,78 @@
+package io.isochron.memorycatalog;
+
+import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.Outcome;
+import io.isochron.catalog.machine.Request;
+import io.isochron.catalog.member.CatalogServer;
+import io.isochron.catalog.member.Replica;
+import io.isochron.catalog.member.ReplicatedLog;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.Standing;
+import io.isochron.core.disk.Disk;
+import io.isochron.core.run.Scheduler;
+import io.isochron.rpc.Network;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReentrantLock;
+
+/** A log of one member that keeps nothing, for a node's rehearsal and for tests. Thread-safe. */
+public final class MemoryLog implements ReplicatedLog {
+  private final Standing.Electorate voters;
+  private final Replica replica;
+  private final Scheduler scheduler;
+  private final ReentrantLock lock = new ReentrantLock();
+  private volatile long index;
+
+  private MemoryLog(String name, Replica replica, Scheduler scheduler) {
+    voters = new Standing.Electorate(1, Set.of(name), Set.of());
+    this.replica = replica;
+    this.scheduler = scheduler;
+  }
+
+  /** Forms a cluster of these nodes under the disk's cluster id, and serves its catalog. */
+  public static MemoryLog serve(
+      String name, Network network, Scheduler scheduler, Disk disk, List<Node> nodes) {
+    MemoryLog log = new MemoryLog(name, new Replica(disk, scheduler), scheduler);
+    log.apply(new Entry(scheduler.now(), new Request.Bootstrap(disk.clusterId(), nodes)))
+        .accepted();
+    new CatalogServer(name, log.replica, log, scheduler::now, scheduler).serve(network);
+    return log;
+  }
+
+  @Override
+  public CompletableFuture<Outcome> append(Entry entry) {
+    return scheduler.spawn(() -> apply(entry));
+  }
+
+  private Outcome apply(Entry entry) {
+    lock.lock();
+    try {
+      long next = index + 1;
+      index = next;
+      return replica.apply(index, entry.encode());
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @Override
+  public boolean isLeader() {
+    return true;
+  }
+
+  @Override
+  public long term() {
+    return 1;
+  }
+
+  @Override
+  public Standing.Lead lead(long term) {
+    return new Standing.Lead(index, voters);
+  }
+
+  @Override
+  public boolean isQuietAfter(long known) {
+    return known == index;
+  }
+}

@@ -1,0 +1,130 @@
+package io.isochron.catalog.raft;
+
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what a member may start Raft with. A disk cannot show that it is not an old copy, so
+ * every start assumes that the member has forgotten votes that it cast and entries that it
+ * acknowledged.
+ *
+ * <p>There are two ways through, and {@code docs/start-gate.md} argues each: a leader commits a new
+ * entry without this member, or every other voter says how far it has got.
+ */
+final class Gate {
+  private final String self;
+  private final Peers peers;
+  private final List<String> seeds;
+
+  Gate(String self, Peers peers, List<String> seeds) {
+    this.self = self;
+    this.peers = peers;
+    this.seeds = seeds;
+  }
+
+  /**
+   * Makes one attempt, with replies to questions that were asked during it.
+   *
+   * @throws IsochronException {@code BAD_CONFIGURATION} if the others are of another cluster;
+   *     otherwise what the member has to wait for
+   */
+  RaftImage pass(MemberStatus own, @Nullable RaftImage stored) {
+    Set<String> addresses = new TreeSet<>(seeds);
+    if (own.log() != null) {
+      addresses.addAll(own.log().voters().all().values());
+    }
+    Map<String, MemberStatus> others = peers.survey(addresses);
+    others.values().removeIf(status -> status.name().equals(self));
+
+    for (Map.Entry<String, MemberStatus> other : others.entrySet()) {
+      if (other.getValue().leads() && mayCommit(other.getValue(), others.values())) {
+        return behindLeader(own, stored, other.getKey(), other.getValue());
+      }
+    }
+    return withEveryVoter(own, stored, others);
+  }
+
+  /** A leader that is kept busy never steps down, even with its majority waiting at their gates. */
+  private boolean mayCommit(MemberStatus leader, Collection<MemberStatus> others) {
+    Set<String> waiting = new TreeSet<>(Set.of(self));
+    others.stream().filter(it -> it.waitingFor() != null).forEach(it -> waiting.add(it.name()));
+    return leader.requireLog().voters().names().carries(voter -> !waiting.contains(voter));
+  }
+
+  /**
+   * An entry committed since this member stopped outranks every vote that it may have forgotten.
+   */
+  private RaftImage behindLeader(
+      MemberStatus own, @Nullable RaftImage stored, String address, MemberStatus leader) {
+    if (own.clusterId() != null && !own.clusterId().equals(leader.clusterId())) {
+      throw SqlState.BAD_CONFIGURATION.error(
+          "the data of %s belongs to cluster %s, but %s leads cluster %s; give it its own data folder or an empty one"
+              .formatted(self, own.clusterId(), leader.name(), leader.clusterId()));
+    }
+    RaftImage copy = peers.copy(address, true);
+    if (stored != null && copy.last().isBefore(stored.last())) {
+      throw waiting(
+          "%s to be stopped: it leads a catalog from before a recovery".formatted(leader.name()));
+    }
+    return copy.inTermAtLeast(own.term());
+  }
+
+  private RaftImage withEveryVoter(
+      MemberStatus own, @Nullable RaftImage stored, Map<String, MemberStatus> others) {
+    List<MemberStatus> statuses = Stream.concat(Stream.of(own), others.values().stream()).toList();
+    if (statuses.stream().map(MemberStatus::clusterId).filter(Objects::nonNull).distinct().count()
+        > 1) {
+      throw waiting("the members to agree on their cluster; one has the data folder of another");
+    }
+    MemberStatus best =
+        MemberStatus.best(statuses)
+            .orElseThrow(() -> waiting("`cluster bootstrap`, or a member that has the catalog"));
+    MemberStatus.Log log = best.requireLog();
+
+    Set<String> silent = new TreeSet<>(log.voters().all().keySet());
+    statuses.forEach(status -> silent.remove(status.name()));
+    if (!silent.isEmpty()) {
+      throw waiting("%s to answer; if gone for good, run `cluster recover`".formatted(silent));
+    }
+    Set<String> empty =
+        statuses.stream()
+            .filter(status -> status.log() == null)
+            .map(MemberStatus::name)
+            .collect(Collectors.toCollection(TreeSet::new));
+    if (!log.unused() && log.voters().couldCommitAlone(empty)) {
+      throw waiting(
+          "`cluster recover`: %s have lost their data, and may have held deltas that no other member has"
+              .formatted(empty));
+    }
+
+    RaftImage image = stored;
+    if (image == null || image.last().isBefore(log.last())) {
+      image = peers.copy(addressOf(best, others), false);
+      if (image.last().isBefore(log.last())) {
+        throw waiting("the log of %s to settle".formatted(best.name()));
+      }
+    }
+    return image.inTermAtLeast(statuses.stream().mapToLong(MemberStatus::term).max().orElseThrow());
+  }
+
+  static String addressOf(MemberStatus member, Map<String, MemberStatus> statuses) {
+    return statuses.entrySet().stream()
+        .filter(it -> it.getValue().name().equals(member.name()))
+        .findFirst()
+        .orElseThrow()
+        .getKey();
+  }
+
+  private static IsochronException waiting(String what) {
+    return SqlState.UNAVAILABLE.error(what);
+  }
+}

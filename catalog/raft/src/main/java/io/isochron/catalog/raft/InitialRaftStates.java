@@ -1,0 +1,86 @@
+package io.isochron.catalog.raft;
+
+import io.isochron.catalog.history.History;
+import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.Machine;
+import io.isochron.catalog.machine.Request;
+import io.isochron.catalog.member.Replica;
+import io.isochron.catalog.raft.MemberMethods.Force;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Node;
+import io.isochron.core.error.SqlState;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+
+/**
+ * Raft states that no leader made. A bootstrap or a recovery gives one to a single member, and the
+ * others copy it at their gates as they would any better log.
+ */
+final class InitialRaftStates {
+  /** Puts a recovered catalog beyond any term and index that the lost members can have reached. */
+  private static final long RECOVERY_GAP = 1L << 32;
+
+  private InitialRaftStates() {}
+
+  /** The first state of a cluster, built in a replica that is still unformed. */
+  static RaftImage formed(Replica replica, List<Node> nodes) {
+    Position first = new Position(1, 1);
+    replica
+        .apply(
+            first.index(),
+            Entry.untimed(new Request.Bootstrap(replica.clusterId(), nodes)).encode())
+        .accepted();
+    return seed(first, members(nodes), replica);
+  }
+
+  /** The first state of a restored cluster, in a replica on the disk that holds its history. */
+  static RaftImage restored(Replica replica, CatalogState state, History.Image history) {
+    replica.restore(
+        new Replica.Image(new Machine.Image(state, Map.of()), history),
+        file -> {
+          throw SqlState.DAMAGED.error(
+              "the file %s of the history was not stored whole; look at the disk, and restore again"
+                  .formatted(file));
+        });
+    return seed(
+        new Position(1, state.index()), members(List.copyOf(state.nodes().values())), replica);
+  }
+
+  /** Runs every entry of an image, committed or not, on a replica restored to its snapshot. */
+  static void replay(Replica replica, RaftImage image) {
+    image
+        .decodedEntries()
+        .filter(LogEntryProto::hasStateMachineLogEntry)
+        .forEach(
+            entry ->
+                replica.apply(
+                    entry.getIndex(), entry.getStateMachineLogEntry().getLogData().toByteArray()));
+  }
+
+  /** The state after a recovery, from a replica that has replayed the log that it keeps. */
+  static RaftImage recovered(Replica replica, Force force) {
+    Position position =
+        new Position(force.highestTerm() + RECOVERY_GAP, force.expected().index() + RECOVERY_GAP);
+    Request recover = new Request.Recover(List.copyOf(force.voters().keySet()));
+    replica.apply(position.index(), Entry.untimed(recover).encode()).accepted();
+    return seed(position, force.voters(), replica);
+  }
+
+  static Map<String, String> members(List<Node> nodes) {
+    Map<String, String> members = new TreeMap<>();
+    nodes.stream()
+        .filter(node -> node.role().equals(Node.CATALOG))
+        .forEach(node -> members.put(node.name(), node.address()));
+    return members;
+  }
+
+  private static RaftImage seed(Position position, Map<String, String> voters, Replica replica) {
+    return new RaftImage(
+        position.term(),
+        new Snapshot(
+            position, new Voters(position.index(), voters, Map.of()), true, replica.snapshot()),
+        List.of());
+  }
+}

@@ -1,0 +1,80 @@
+package io.isochron.catalog.raft;
+
+import io.isochron.catalog.history.History;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.EventRecord;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.Piece;
+import io.isochron.core.run.Done;
+import io.isochron.rpc.Lane;
+import io.isochron.rpc.Method;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/** What catalog members and their operator say to each other, apart from Raft's own messages. */
+final class MemberMethods {
+  static final Method<Done, MemberStatus> STATUS =
+      Method.of("member.status", Lane.CONTROL, Done.class, MemberStatus.class);
+
+  /** Sets an encoded {@link RaftImage} aside for the caller, and gives its first piece. */
+  static final Method<Export, Piece> EXPORT =
+      Method.of("member.export", Lane.BULK, Export.class, Piece.class);
+
+  static final Method<Piece.Wanted, Piece> PIECE =
+      Method.of("member.piece", Lane.BULK, Piece.Wanted.class, Piece.class);
+  static final Method<SegmentOf, byte[]> SEGMENT =
+      Method.of("member.segment", Lane.BULK, SegmentOf.class, byte[].class);
+  static final Method<Form, Done> FORM =
+      Method.of("member.form", Lane.CONTROL, Form.class, Done.class);
+
+  /** Gives the member that will take {@link #RESTORE} the next deltas and events of a backup. */
+  static final Method<Inherit, Done> INHERIT =
+      Method.of("member.inherit", Lane.BULK, Inherit.class, Done.class);
+
+  /** As {@link #FORM}, but the cluster begins in a given state. */
+  static final Method<CatalogState, Done> RESTORE =
+      Method.of("member.restore", Lane.BULK, CatalogState.class, Done.class);
+
+  static final Method<Node, Done> ADD =
+      Method.of("member.add", Lane.CONTROL, Node.class, Done.class);
+  static final Method<String, Done> REMOVE =
+      Method.of("member.remove", Lane.CONTROL, String.class, Done.class);
+
+  /** What the catalog would be if this member's whole log were committed. */
+  static final Method<Done, Preview> PREVIEW =
+      Method.of("member.preview", Lane.CONTROL, Done.class, Preview.class);
+
+  static final Method<Force, Done> FORCE =
+      Method.of("member.force", Lane.CONTROL, Force.class, Done.class);
+
+  private MemberMethods() {}
+
+  /**
+   * Asks for a member's Raft state.
+   *
+   * @param afterBarrier the member must first commit a new entry, as the leader
+   */
+  record Export(boolean afterBarrier) {}
+
+  record SegmentOf(UUID clusterId, History.File file) {}
+
+  record Form(UUID clusterId, List<Node> nodes) {
+    static Form of(CatalogState state) {
+      return new Form(state.clusterId(), List.copyOf(state.nodes().values()));
+    }
+  }
+
+  record Inherit(Form form, List<DeltaRecord> deltas, List<EventRecord> events) {}
+
+  record Preview(Position last, long lastDelta, List<Node> nodes) {}
+
+  /**
+   * Makes a member's whole log the truth.
+   *
+   * @param expected where its log ended when the operator was told what could be lost
+   * @param highestTerm of all the members that answered
+   */
+  record Force(UUID clusterId, Position expected, long highestTerm, Map<String, String> voters) {}
+}

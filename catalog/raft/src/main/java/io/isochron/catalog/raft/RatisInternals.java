@@ -1,0 +1,54 @@
+package io.isochron.catalog.raft;
+
+import java.lang.reflect.Field;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.apache.ratis.server.DivisionProperties;
+import org.apache.ratis.server.RaftServer;
+
+/** The two parts of a running Ratis that we replace, and for which it has no setting. */
+final class RatisInternals {
+  private RatisInternals() {}
+
+  static void setTimeouts(RaftServer.Division division, DivisionProperties timeouts) {
+    set(division, "divisionProperties", timeouts);
+  }
+
+  /**
+   * Has a follower answer an append on the thread that synced it. Ratis would wake one of its pool
+   * for that, which every commit would wait for.
+   */
+  static void answerFromTheLog(RaftServer.Division division, BooleanSupplier isLogThread) {
+    set(
+        division,
+        "serverExecutor",
+        new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            1,
+            TimeUnit.MINUTES,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().daemon().name("raft-server-", 1).factory()) {
+          @Override
+          public void execute(Runnable task) {
+            if (isLogThread.getAsBoolean()) {
+              task.run();
+            } else {
+              super.execute(task);
+            }
+          }
+        });
+  }
+
+  private static void set(RaftServer.Division division, String name, Object value) {
+    try {
+      Field field = division.getClass().getDeclaredField(name);
+      field.setAccessible(true);
+      field.set(division, value);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this release of Ratis keeps its " + name + " elsewhere", e);
+    }
+  }
+}

@@ -1,0 +1,410 @@
+package io.isochron.catalog.raft;
+
+import static io.isochron.core.error.Invariants.invariant;
+
+import io.isochron.catalog.history.History;
+import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.Outcome;
+import io.isochron.catalog.member.Replica;
+import io.isochron.catalog.member.ReplicatedLog;
+import io.isochron.catalog.wire.Standing;
+import io.isochron.core.disk.LocalDisk;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.RetryingTask;
+import io.isochron.core.run.Scheduler;
+import io.isochron.rpc.Network;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.function.CheckedSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run of a Ratis server. Thread-safe. */
+final class RatisLog implements ReplicatedLog, AutoCloseable {
+  /** Leaves room for Ratis's own fields in {@link RatisSettings#LARGEST_APPEND}. */
+  private static final int LARGEST_ENTRY_BYTES = 3 << 20;
+
+  /** How many elections in a row a quiet log may show. It bounds the work of a probe. */
+  private static final int MOST_NO_OPS = 8;
+
+  private static final Duration HANDOVER = Duration.ofSeconds(2);
+  private static final Duration BETWEEN_FETCHES = Duration.ofMillis(500);
+  private static final Duration CLOSING = Duration.ofSeconds(20);
+  private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
+
+  private final Scheduler scheduler;
+  private final Replica replica;
+  private final RatisMachine machine;
+  private final NetworkRpc rpc;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final ClientId client = ClientId.randomId();
+  private final AtomicLong calls = new AtomicLong();
+  private final AtomicBoolean stopped = new AtomicBoolean();
+
+  /** Starts on a folder that holds {@code start}, to which the replica has been restored. */
+  RatisLog(
+      MemberSettings settings,
+      Path storage,
+      Snapshot start,
+      Replica replica,
+      History.Source history,
+      Network network,
+      Scheduler scheduler) {
+    this.scheduler = scheduler;
+    this.replica = replica;
+    UUID clusterId = replica.clusterId();
+    RaftGroupId group = RaftGroupId.valueOf(clusterId);
+    Path folder = storage.resolve(clusterId.toString());
+    machine =
+        new RatisMachine(
+            replica,
+            new SnapshotFolder(folder, clusterId),
+            new RatisFolder(
+                new LocalDisk(folder.resolve(RaftStorageDirectory.CURRENT_DIR_NAME), clusterId)),
+            start,
+            RatisSettings.keptEntries(settings.snapshotEntries()),
+            file -> fetchPatiently(history, file),
+            this::fail);
+    RaftProperties properties = RatisSettings.of(storage, settings.snapshotEntries());
+    ElectionTimeouts pace = new ElectionTimeouts(properties);
+    rpc = new NetworkRpc(network, machine, pace);
+    try {
+      server =
+          RaftServer.newBuilder()
+              .setServerId(RaftPeerId.valueOf(settings.name()))
+              .setGroup(RaftGroup.valueOf(group))
+              .setOption(RaftStorage.StartupOption.RECOVER)
+              .setStateMachine(machine)
+              .setProperties(properties)
+              .setParameters(rpc.asParameters())
+              .build();
+      server.start();
+      division = server.getDivision(group);
+      pace.govern(division);
+      RatisInternals.answerFromTheLog(division, machine::isLogThread);
+      machine.follow(division.getRaftLog());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    int segmentBytes = RatisSettings.segmentBytes(settings.snapshotEntries());
+    Erasure erasure = new Erasure(this, division.getRaftLog(), machine, scheduler, segmentBytes);
+    RetryingTask.repeat(
+        scheduler,
+        "erasing purged tables from the log",
+        Erasure.PAUSE,
+        () -> {
+          if (!stopped.get()) {
+            whileOpen(Futures.asSupplier(erasure::step)::get);
+          }
+        });
+  }
+
+  /** Ratis has already installed the snapshot that needs this file, so there is no way back. */
+  private byte[] fetchPatiently(History.Source history, History.File file) {
+    while (true) {
+      CompletableFuture<byte[]> fetch = scheduler.spawn(() -> history.fetch(file));
+      // Closing waits for this thread, so it must not sit out the timeouts of silent members.
+      for (boolean done = false; !done; done = scheduler.awaitDone(fetch, BETWEEN_FETCHES)) {
+        if (stopped.get()) {
+          throw unsettled();
+        }
+      }
+      try {
+        return Futures.join(fetch);
+      } catch (IsochronException e) {
+        LOG.warn("Still waiting to load a snapshot: {}", e.getMessage());
+        scheduler.sleep(BETWEEN_FETCHES);
+      }
+    }
+  }
+
+  private void fail(Throwable cause) {
+    if (stopped.compareAndSet(false, true)) {
+      scheduler.halt(cause);
+    }
+  }
+
+  String name() {
+    return server.getId().toString();
+  }
+
+  Replica replica() {
+    return replica;
+  }
+
+  @Override
+  public boolean isLeader() {
+    return division.getInfo().isLeaderReady() && !stopped.get();
+  }
+
+  @Override
+  public CompletableFuture<Outcome> append(Entry entry) {
+    byte[] bytes = entry.encode();
+    if (bytes.length > LARGEST_ENTRY_BYTES) {
+      return CompletableFuture.failedFuture(
+          SqlState.LIMIT_EXCEEDED.error(
+              "a catalog command may take %d bytes, not %d; change fewer tables at once"
+                  .formatted(LARGEST_ENTRY_BYTES, bytes.length)));
+    }
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setServerId(server.getId())
+            .setGroupId(group())
+            .setCallId(calls.incrementAndGet())
+            .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(bytes)))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    // The division takes the request on this thread, where the server would hand it to another.
+    return askHere(
+            () -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request))
+        .thenApply(reply -> ((RatisMachine.Answer) reply.getMessage()).outcome());
+  }
+
+  /**
+   * Changes the voters if they are still the expected ones. A new one first catches up without a
+   * vote.
+   */
+  CompletableFuture<?> changeVoters(Map<String, String> expected, Map<String, String> wanted) {
+    SetConfigurationRequest.Arguments change =
+        SetConfigurationRequest.Arguments.newBuilder()
+            .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+            .setServersInCurrentConf(Voters.peers(expected))
+            .setListenersInCurrentConf(List.of())
+            .setServersInNewConf(Voters.peers(wanted))
+            .build();
+    return ask(
+        () ->
+            server.setConfigurationAsync(
+                new SetConfigurationRequest(
+                    client, server.getId(), group(), calls.incrementAndGet(), change)));
+  }
+
+  boolean isStopped() {
+    return stopped.get();
+  }
+
+  /** The last entry that is on this member's disk. */
+  long synced() {
+    return division.getRaftLog().getFlushIndex();
+  }
+
+  /** At a leader, the last entry that is on each other voter's disk. */
+  Map<String, Long> followers() {
+    Map<String, Long> held = new TreeMap<>();
+    voters().current().keySet().forEach(member -> held.put(member, rpc.matchIndex(member)));
+    held.remove(name());
+    return held;
+  }
+
+  CompletableFuture<?> handOverTo(String member) {
+    return ask(
+        () ->
+            server.transferLeadershipAsync(
+                new TransferLeadershipRequest(
+                    client,
+                    server.getId(),
+                    group(),
+                    calls.incrementAndGet(),
+                    RaftPeerId.valueOf(member),
+                    HANDOVER.toMillis())));
+  }
+
+  /** Ratis may block before it returns a future. */
+  private CompletableFuture<RaftClientReply> ask(
+      CheckedSupplier<CompletableFuture<RaftClientReply>, IOException> request) {
+    return scheduler.spawn(() -> Futures.join(askHere(request)));
+  }
+
+  /** Ratis refuses in three ways, which become one. */
+  private CompletableFuture<RaftClientReply> askHere(
+      CheckedSupplier<CompletableFuture<RaftClientReply>, IOException> request) {
+    CompletableFuture<RaftClientReply> result = new CompletableFuture<>();
+    Consumer<Throwable> refused =
+        cause ->
+            result.completeExceptionally(
+                SqlState.NODE_UNREACHABLE.error(name() + " could not commit: " + cause, cause));
+    try {
+      Futures.when(
+          request.get(),
+          reply -> {
+            if (reply.isSuccess()) {
+              result.complete(reply);
+            } else {
+              refused.accept(reply.getException());
+            }
+          },
+          refused);
+    } catch (IOException | RejectedExecutionException e) {
+      refused.accept(e);
+    }
+    return result;
+  }
+
+  private RaftGroupId group() {
+    return division.getMemberId().getGroupId();
+  }
+
+  Voters voters() {
+    return Voters.of(division.getRaftConf());
+  }
+
+  @Override
+  public long term() {
+    if (stopped.get()) {
+      throw unsettled();
+    }
+    return division.getInfo().getCurrentTerm();
+  }
+
+  /**
+   * Ratis raises its term before it steps down, so its role alone might be that of an older term.
+   */
+  @Override
+  public Standing.@Nullable Lead lead(long term) {
+    if (machine.ledTerm() != term || !isLeader()) {
+      return null;
+    }
+    long committed = division.getRaftLog().getLastCommittedIndex();
+    return new Standing.Lead(committed, voters().names());
+  }
+
+  @Override
+  public boolean isQuietAfter(long index) {
+    return whileOpen(
+        () -> {
+          RaftLog log = division.getRaftLog();
+          TermIndex logged = log.getLastEntryTermIndex();
+          // Read second, since installing a snapshot raises it before it empties the log.
+          long last = Math.max(logged == null ? 0 : logged.getIndex(), log.getLastCommittedIndex());
+          boolean quiet = index <= last && last - index <= MOST_NO_OPS;
+          for (long next = index + 1; quiet && next <= last; next++) {
+            quiet = isNoOp(log, next);
+          }
+          return quiet;
+        });
+  }
+
+  /** A term begins with its voters logged again. A change of voters begins with both halves. */
+  private static boolean isNoOp(RaftLog log, long index) throws IOException {
+    LogEntryProto entry = log.get(index);
+    return entry != null
+        && entry.hasConfigurationEntry()
+        && entry.getConfigurationEntry().getOldPeersCount() == 0;
+  }
+
+  private Position last() {
+    if (!division.getRaftLog().isOpened() || machine.isReloading()) {
+      throw unsettled();
+    }
+    TermIndex logged = division.getRaftLog().getLastEntryTermIndex();
+    Position applied = Position.of(machine.getLastAppliedTermIndex());
+    return logged == null || logged.getIndex() <= applied.index() ? applied : Position.of(logged);
+  }
+
+  /** May wait for Ratis's locks. The term is read last, so it is never behind the log. */
+  MemberStatus status() {
+    Position last = whileOpen(this::last);
+    return new MemberStatus(
+        name(),
+        replica.clusterId(),
+        term(),
+        new MemberStatus.Log(last, voters(), machine.isSeed(last)),
+        isLeader(),
+        null);
+  }
+
+  /** This member's Raft state at one moment. May wait for the disk. */
+  RaftImage image() {
+    return whileOpen(
+        () -> {
+          long term = term();
+          Snapshot snapshot = machine.picture();
+          Position last = last();
+          List<byte[]> entries = new ArrayList<>();
+          for (long index = snapshot.position().index() + 1; index <= last.index(); index++) {
+            LogEntryProto entry = division.getRaftLog().get(index);
+            if (entry == null) {
+              throw unsettled();
+            }
+            entries.add(entry.toByteArray());
+          }
+          // Within one term a log is cut back at most once, and that would have taken its last
+          // entry.
+          if ((!entries.isEmpty() && !division.getRaftLog().contains(last.toTermIndex()))
+              || term() != term) {
+            throw unsettled();
+          }
+          return new RaftImage(term, snapshot, entries);
+        });
+  }
+
+  private <T> T whileOpen(CheckedSupplier<T, IOException> read) {
+    try {
+      return read.get();
+    } catch (IOException e) {
+      fail(e);
+      throw unsettled();
+    } catch (IllegalArgumentException | IllegalStateException e) {
+      if (division.getRaftLog().isOpened()) {
+        throw e;
+      }
+      throw unsettled();
+    }
+  }
+
+  private IsochronException unsettled() {
+    return SqlState.NODE_UNREACHABLE.error("the log of " + name() + " is changing; ask again");
+  }
+
+  @Override
+  public void close() {
+    stopped.set(true);
+    // Ratis waits for ever if its state machine fails while it closes.
+    invariant(
+        scheduler.awaitDone(scheduler.spawn(Futures.asSupplier(this::closeServer)), CLOSING),
+        "Raft stops when it is told to");
+  }
+
+  private void closeServer() {
+    try {
+      server.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

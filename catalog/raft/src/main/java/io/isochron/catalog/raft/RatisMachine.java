@@ -1,0 +1,342 @@
+package io.isochron.catalog.raft;
+
+import io.isochron.catalog.history.History;
+import io.isochron.catalog.machine.Outcome;
+import io.isochron.catalog.member.Replica;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Locks;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+
+/** Lets Ratis drive a {@link Replica}: applying entries, and taking and installing snapshots. */
+final class RatisMachine extends BaseStateMachine {
+  /** An outcome on its way to the caller. It never leaves the process, so it needs no bytes. */
+  record Answer(Outcome outcome) implements Message {
+    @Override
+    public ByteString getContent() {
+      return ByteString.EMPTY;
+    }
+  }
+
+  private final Replica replica;
+  private final SnapshotFolder snapshots;
+  private final RatisFolder folder;
+  private final History.Source history;
+  private final Consumer<Throwable> failed;
+
+  /** The index of the seed that this run began at, or -1. */
+  private final long seedIndex;
+
+  /** Held to apply an entry, so that others can take a consistent picture between two. */
+  private final ReentrantLock lock = new ReentrantLock();
+
+  /** Held while a snapshot is saved, and taken before the other lock. */
+  private final ReentrantLock saving = new ReentrantLock();
+
+  private final AtomicBoolean due = new AtomicBoolean();
+
+  /** The index of a snapshot that has been saved, until Ratis is told of it. */
+  private final AtomicLong savedIndex = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
+
+  /**
+   * Ratis is told that a snapshot is this many entries older than it is, and so keeps them. Its own
+   * setting for that would keep them from {@link Erasure} too.
+   */
+  private final int keptEntries;
+
+  /** The last index that Ratis knows of as a snapshot's. It may not be told a lower one. */
+  private volatile long toldIndex;
+
+  private volatile long lastPurge;
+  private volatile LongSupplier committed = () -> 0;
+  private volatile boolean closed;
+
+  /** A snapshot could not be loaded, so the member is stopping and applies nothing more. */
+  private volatile boolean broken;
+
+  private Voters voters;
+  private volatile boolean reloading;
+  private volatile long ledTerm = -1;
+  private volatile @Nullable Thread logThread;
+
+  /** The replica must already be restored to {@code start}, which the folder holds. */
+  RatisMachine(
+      Replica replica,
+      SnapshotFolder snapshots,
+      RatisFolder folder,
+      Snapshot start,
+      int keptEntries,
+      History.Source history,
+      Consumer<Throwable> failed) {
+    this.replica = replica;
+    this.snapshots = snapshots;
+    this.folder = folder;
+    this.history = history;
+    this.failed = failed;
+    seedIndex = start.seed() ? start.position().index() : -1;
+    voters = start.voters();
+    this.keptEntries = keptEntries;
+    beginAt(start);
+    snapshots.offer(start.position());
+    setLastAppliedTermIndex(start.position().toTermIndex());
+  }
+
+  private void beginAt(Snapshot snapshot) {
+    CatalogState state = replica.state();
+    toldIndex = snapshot.position().index();
+    boolean anyPurged =
+        state.tableIds().values().stream().mapToInt(List::size).sum() > state.tables().size();
+    lastPurge = anyPurged ? snapshot.position().index() : RaftLog.INVALID_LOG_INDEX;
+  }
+
+  void follow(RaftLog log) {
+    committed = log::getLastCommittedIndex;
+  }
+
+  /** No entry after this index has purged a table. */
+  long lastPurge() {
+    return lastPurge;
+  }
+
+  boolean isSeed(Position position) {
+    return position.index() == seedIndex;
+  }
+
+  boolean isReloading() {
+    return reloading;
+  }
+
+  /**
+   * Ratis calls this on its log's thread, just before it syncs entries and counts them as stored.
+   */
+  @Override
+  public CompletableFuture<Void> flush(long index) {
+    logThread = Thread.currentThread();
+    stoppingOnFailure(Futures.asSupplier(folder::syncNewSegments));
+    return CompletableFuture.completedFuture(null);
+  }
+
+  boolean isLogThread() {
+    return Thread.currentThread().equals(logThread);
+  }
+
+  void syncVote() {
+    stoppingOnFailure(Futures.asSupplier(folder::syncNames));
+  }
+
+  /** Makes a snapshot durable that has just been received, unless loading it has done so. */
+  void syncReceivedSnapshot() {
+    if (reloading) {
+      snapshots.syncInstalled();
+    }
+  }
+
+  /** The replica as of the last applied entry. */
+  Snapshot picture() {
+    return locked(
+        () -> {
+          Position applied = Position.of(getLastAppliedTermIndex());
+          return new Snapshot(applied, voters, isSeed(applied), replica.snapshot());
+        });
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    if (broken) {
+      return CompletableFuture.completedFuture(Message.EMPTY);
+    }
+    LogEntryProto entry = transaction.getLogEntry();
+    return orFail(
+        () -> {
+          int tables = replica.state().tables().size();
+          Outcome outcome =
+              replica.apply(
+                  entry.getIndex(),
+                  entry.getStateMachineLogEntry().getLogData().toByteArray(),
+                  committed.getAsLong());
+          updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+          if (replica.needsSpill()) {
+            beginSnapshot();
+          }
+          if (replica.state().tables().size() < tables) {
+            lastPurge = entry.getIndex();
+          }
+          return CompletableFuture.completedFuture(new Answer(outcome));
+        });
+  }
+
+  @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto entry) {
+    // With a snapshot, Ratis also passes on the leader's latest voters, committed or not, in term
+    // 0.
+    if (term > 0) {
+      locked(
+          () -> {
+            voters = Voters.of(index, entry);
+            replica.skip(index);
+            return updateLastAppliedTermIndex(term, index);
+          });
+    }
+  }
+
+  /** Ratis calls this right after it has applied the entry that began this member's term. */
+  @Override
+  public void notifyLeaderReady() {
+    ledTerm = getLastAppliedTermIndex().getTerm();
+  }
+
+  /** The last term in which this run has committed as the leader. */
+  long ledTerm() {
+    return ledTerm;
+  }
+
+  /**
+   * Ratis calls this on the thread that applies entries, again and again until it gets a recent
+   * index. So the work is done on another, and commits do not wait for it.
+   */
+  @Override
+  public long takeSnapshot() {
+    long saved = savedIndex.getAndSet(RaftLog.INVALID_LOG_INDEX);
+    if (saved != RaftLog.INVALID_LOG_INDEX) {
+      long told = Math.max(toldIndex, saved - keptEntries);
+      toldIndex = told;
+      return told;
+    }
+    beginSnapshot();
+    return saved;
+  }
+
+  private void beginSnapshot() {
+    if (due.compareAndSet(false, true)) {
+      Thread.ofPlatform().daemon().name("snapshot").start(this::saveDueSnapshot);
+    }
+  }
+
+  private void saveDueSnapshot() {
+    Locks.holding(
+        saving,
+        () -> {
+          savedIndex.set(saveSnapshot());
+          due.set(false);
+        });
+  }
+
+  /** Saves the state as it is now, and returns its index; or an invalid one if it cannot. */
+  long saveSnapshot() {
+    saving.lock();
+    try {
+      if (!reloading && !closed) {
+        replica.spill();
+        Snapshot snapshot = picture();
+        snapshots.save(snapshot);
+        return snapshot.position().index();
+      }
+    } catch (RuntimeException | Error e) {
+      failed.accept(e);
+    } finally {
+      saving.unlock();
+    }
+    return RaftLog.INVALID_LOG_INDEX;
+  }
+
+  /** Ratis is about to swap the folder of snapshots, so this waits for any that is being saved. */
+  @Override
+  public void pause() {
+    Locks.holding(
+        saving,
+        () -> {
+          locked(() -> reloading = true);
+          savedIndex.set(RaftLog.INVALID_LOG_INDEX);
+        });
+  }
+
+  @Override
+  public void reinitialize() {
+    try {
+      reload();
+    } catch (IsochronException reported) {
+      broken = true; // If this reached Ratis while it was closing, it would never finish.
+    }
+  }
+
+  private void reload() {
+    orFail(
+        () -> {
+          snapshots.syncInstalled();
+          Snapshot snapshot = snapshots.load();
+          replica.restore(snapshot.replica(), history);
+          voters = snapshot.voters();
+          beginAt(snapshot);
+          setLastAppliedTermIndex(snapshot.position().toTermIndex());
+          reloading = false;
+          return Done.DONE;
+        });
+  }
+
+  @Override
+  public LifeCycle.State getLifeCycleState() {
+    return reloading ? LifeCycle.State.PAUSED : LifeCycle.State.RUNNING;
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return snapshots;
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+    failed.accept(cause);
+  }
+
+  /** Ratis also closes itself, when this member is removed. */
+  @Override
+  public void close() {
+    Locks.holding(saving, () -> closed = true);
+    failed.accept(
+        SqlState.BAD_CONFIGURATION.error(
+            "Raft has stopped: this member was removed from the catalog, or the log above says why"));
+  }
+
+  private <T> T locked(Supplier<T> work) {
+    lock.lock();
+    try {
+      return work.get();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private <T> T orFail(Supplier<T> work) {
+    return stoppingOnFailure(() -> locked(work));
+  }
+
+  /** Ratis would log a failure and close quietly. The node must stop, and say why. */
+  private <T> T stoppingOnFailure(Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (RuntimeException | Error e) {
+      failed.accept(e);
+      throw e;
+    }
+  }
+}

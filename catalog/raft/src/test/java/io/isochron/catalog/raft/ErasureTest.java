@@ -1,0 +1,75 @@
+package io.isochron.catalog.raft;
+
+import static io.isochron.catalog.raft.Members.THREE;
+import static io.isochron.catalog.raft.Members.without;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.Command;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Schema;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class ErasureTest {
+  private static final String SECRET = "a row that must not outlive its table";
+  private static final int KEY = ColumnIds.of(0, true);
+  private static final Schema SCHEMA =
+      new Schema(List.of(new Column(KEY, "key", DataType.BYTEA, true, null)), List.of(KEY));
+
+  @TempDir Path root;
+
+  @Test
+  void aPurgedTablesRowsLeaveEveryMembersDiskAlsoThatOfOneThatWasCutOff() {
+    try (Members members = new Members(root, THREE, 1000).form()) {
+      Catalog catalog = members.join("gateway-1");
+      Consumer<Command> run = command -> catalog.submit(command, members.deadline());
+      Stream.of("row-1", "row-2").forEach(it -> run.accept(new Command.AddNode(members.node(it))));
+      run.accept(new Command.CreateTable("t", SCHEMA, List.of("row"), "ada", null));
+      Command.Open open = new Command.Open("ada", new Command.Claim(List.of(1), null, null, false));
+      List<Command.Rows> rows = List.of(new Command.Rows(1, 0, 1, SECRET.getBytes(UTF_8)));
+      run.accept(new Command.WriteRows(new Command.OpenLate(open, 1), rows, null));
+      members.await("all hold the row", () -> THREE.stream().allMatch(it -> holds(members, it)));
+      String away = without(THREE, members.leaderAmong(THREE)).getFirst();
+      members.cut(away, THREE);
+
+      run.accept(new Command.DropTable(1, true, false, "ada", null));
+
+      members.await(
+          "only the absent member holds the row",
+          () -> without(THREE, away).stream().noneMatch(it -> holds(members, it)));
+      members.heal();
+      members.await("none holds the row", () -> !holds(members, away));
+      members.stopAll(THREE);
+      THREE.forEach(members::start);
+      assertThat(members.commit(catalog, 1)).isEqualTo(4);
+    }
+  }
+
+  /** A file that goes while it is being read leaves the question open. */
+  private static boolean holds(Members members, String name) {
+    try {
+      for (Path file : members.files(name, "")) {
+        if (Files.readString(file, ISO_8859_1).contains(SECRET)) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException | UncheckedIOException e) {
+      return holds(members, name);
+    }
+  }
+}

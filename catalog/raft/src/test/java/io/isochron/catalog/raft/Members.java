@@ -1,0 +1,416 @@
+package io.isochron.catalog.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.client.CatalogClient;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.Standing;
+import io.isochron.core.disk.LocalDisk;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
+import io.isochron.core.run.SystemScheduler;
+import io.isochron.rpc.Address;
+import io.isochron.rpc.Credentials;
+import io.isochron.rpc.Method;
+import io.isochron.rpc.NettyNetwork;
+import io.isochron.rpc.Network;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Real members and nodes on loopback ports, in one process, with links that a test can cut. */
+final class Members implements AutoCloseable {
+  static final List<String> THREE = List.of("catalog-1", "catalog-2", "catalog-3");
+  static final List<String> FIVE =
+      List.of("catalog-1", "catalog-2", "catalog-3", "catalog-4", "catalog-5");
+  private static final int FIRST_PORT = 11500;
+  private static final int LAST_PORT = 11649;
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  /** One run of one process. Its port stays with its name, and answers nothing between runs. */
+  private final class Run implements Network {
+    final String name;
+    final List<Throwable> halts = new CopyOnWriteArrayList<>();
+    final Scheduler scheduler = new SystemScheduler(2, halts::add);
+    final NettyNetwork port;
+    volatile boolean dead;
+    volatile Standing frozen;
+    volatile AutoCloseable program = () -> {};
+
+    Run(String name) {
+      this.name = name;
+      port = port(name);
+    }
+
+    @Override
+    public <Q, R> CompletableFuture<R> call(
+        String address, Method<Q, R> method, Q request, Duration timeout) {
+      if (dead || isCut(name, address)) {
+        CompletableFuture<R> lost = new CompletableFuture<>();
+        scheduler.after(timeout, () -> lost.completeExceptionally(unreachable()));
+        return lost;
+      }
+      return port.call(address, method, request, timeout);
+    }
+
+    @Override
+    public <Q, R> void serve(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+      port.serve(
+          method,
+          request ->
+              dead
+                  ? CompletableFuture.failedFuture(unreachable())
+                  : answer(method, handler, request));
+    }
+
+    @SuppressWarnings("unchecked") // The probe's reply is a Standing.
+    private <Q, R> CompletableFuture<R> answer(
+        Method<Q, R> method, Function<Q, CompletableFuture<R>> handler, Q request) {
+      return frozen != null && method.equals(CatalogMethods.PROBE)
+          ? CompletableFuture.completedFuture((R) frozen)
+          : handler.apply(request);
+    }
+  }
+
+  private final Path root;
+  private final List<String> founders;
+  private final int snapshotEntries;
+  private final int segmentDeltas;
+  private final Map<String, NettyNetwork> ports = new ConcurrentHashMap<>();
+  private final Map<String, String> addresses = new ConcurrentHashMap<>();
+  private final Map<String, Run> runs = new ConcurrentHashMap<>();
+  private final Set<List<String>> cuts = ConcurrentHashMap.newKeySet();
+  private final List<Throwable> unexpected = new CopyOnWriteArrayList<>();
+  private final byte[] secret = UUID.randomUUID().toString().getBytes(UTF_8);
+  private final Run operator;
+
+  Members(Path root, List<String> founders, int snapshotEntries) {
+    this(root, founders, snapshotEntries, 16);
+  }
+
+  Members(Path root, List<String> founders, int snapshotEntries, int segmentDeltas) {
+    this.segmentDeltas = segmentDeltas;
+    this.root = root;
+    this.founders = founders;
+    this.snapshotEntries = snapshotEntries;
+    operator = new Run("operator");
+  }
+
+  private static IsochronException unreachable() {
+    return SqlState.NODE_UNREACHABLE.error("cut off by the test");
+  }
+
+  private NettyNetwork port(String name) {
+    return ports.computeIfAbsent(
+        name,
+        _ -> {
+          NettyNetwork port =
+              new NettyNetwork(new Credentials(name, secret, null), 1, 1, unexpected::add);
+          addresses.put(name, "127.0.0.1:" + listen(port));
+          return port;
+        });
+  }
+
+  private static int listen(NettyNetwork network) {
+    for (int port = FIRST_PORT; ; port++) {
+      try {
+        return network.listen(new Address("127.0.0.1", port));
+      } catch (IsochronException taken) {
+        if (port == LAST_PORT) {
+          throw taken;
+        }
+      }
+    }
+  }
+
+  String address(String name) {
+    port(name);
+    return addresses.get(name);
+  }
+
+  private List<String> seeds() {
+    return founders.stream().map(this::address).toList();
+  }
+
+  Node node(String name) {
+    return Node.of(name, name.substring(0, name.indexOf('-')), address(name), name);
+  }
+
+  List<Node> nodes() {
+    return Stream.concat(founders.stream(), Stream.of("gateway-1", "gateway-2"))
+        .map(this::node)
+        .toList();
+  }
+
+  Members form() {
+    founders.forEach(this::start);
+    admin().bootstrap(nodes(), deadline());
+    founders.forEach(this::awaitRunning);
+    return this;
+  }
+
+  Deadline deadline() {
+    return within(PATIENCE);
+  }
+
+  Deadline within(Duration span) {
+    return operator.scheduler.deadline(span);
+  }
+
+  CatalogAdmin admin() {
+    return new CatalogAdmin(operator, operator.scheduler, seeds());
+  }
+
+  CatalogAdmin adminThrough(String member) {
+    return new CatalogAdmin(operator, operator.scheduler, List.of(address(member)));
+  }
+
+  Path folder(String name) {
+    return root.resolve(name);
+  }
+
+  void start(String name) {
+    startBeside(name, founders);
+  }
+
+  void startBeside(String name, List<String> others) {
+    Run run = new Run(name);
+    assertThat(runs.put(name, run)).isNull();
+    run.program =
+        CatalogMember.start(
+            new MemberSettings(
+                name,
+                others.stream().map(this::address).toList(),
+                folder(name),
+                snapshotEntries,
+                segmentDeltas),
+            run,
+            run.scheduler);
+  }
+
+  CatalogClient join(String name) {
+    stop(name);
+    Run run = new Run(name);
+    runs.put(name, run);
+    CatalogClient client = CatalogClient.join(run, run.scheduler, seeds(), name, null);
+    run.program = client;
+    return client;
+  }
+
+  /** The network goes first, so the others see a crash. */
+  void stop(String name) {
+    Run run = runs.remove(name);
+    if (run != null) {
+      run.dead = true;
+      unexpected.addAll(run.halts);
+      try {
+        run.program.close();
+      } catch (Exception e) {
+        throw new AssertionError(e);
+      }
+    }
+  }
+
+  void stopAll(List<String> names) {
+    names.stream()
+        .map(name -> operator.scheduler.spawn(Futures.asSupplier(() -> stop(name))))
+        .toList()
+        .forEach(Futures::join);
+  }
+
+  /** Waits for a process to halt itself, and ends it. */
+  Throwable awaitHalt(String name) {
+    List<Throwable> halts = runs.get(name).halts;
+    await(name + " halts", () -> !halts.isEmpty());
+    Throwable cause = halts.getFirst();
+    halts.clear();
+    stop(name);
+    return cause;
+  }
+
+  void wipe(String name) {
+    new LocalDisk(root, UUID.randomUUID()).delete(name);
+  }
+
+  void copyFolder(String from, String to) throws IOException {
+    wipe(to);
+    for (Path file : files(from, "")) {
+      Path copy = folder(to).resolve(folder(from).relativize(file));
+      Files.createDirectories(copy.getParent());
+      Files.copy(file, copy);
+    }
+  }
+
+  List<Path> files(String name, String prefix) throws IOException {
+    try (Stream<Path> paths = Files.walk(folder(name))) {
+      return paths
+          .filter(Files::isRegularFile)
+          .filter(path -> path.getFileName().toString().startsWith(prefix))
+          .sorted()
+          .toList();
+    }
+  }
+
+  private boolean isCut(String from, String toAddress) {
+    return cuts.contains(List.of(from, toAddress));
+  }
+
+  /** Loses every request between one process and these others, without any sign. */
+  void cut(String name, Collection<String> others) {
+    for (String other : others) {
+      if (!other.equals(name)) {
+        cuts.add(List.of(name, address(other)));
+        cuts.add(List.of(other, address(name)));
+      }
+    }
+  }
+
+  void mend(String one, String other) {
+    cuts.remove(List.of(one, address(other)));
+    cuts.remove(List.of(other, address(one)));
+  }
+
+  Standing probe(String name, long committed) {
+    UUID cluster = Futures.join(member(name).clusterId());
+    return Futures.join(
+        operator.call(
+            address(name),
+            CatalogMethods.PROBE,
+            new CatalogMethods.Probe(cluster, committed),
+            PATIENCE));
+  }
+
+  /**
+   * Makes a leader answer probes as it does now until {@link #heal}. So does a paused process at
+   * the instant that it wakes, before its timers make it step down.
+   */
+  void freeze(String leader) {
+    runs.get(leader).frozen = probe(leader, probe(leader, 0).lead().committed());
+  }
+
+  void heal() {
+    runs.values().forEach(run -> run.frozen = null);
+    cuts.clear();
+  }
+
+  CatalogMember member(String name) {
+    return (CatalogMember) runs.get(name).program;
+  }
+
+  boolean leads(String name) {
+    return runs.get(name) != null
+        && runs.get(name).program instanceof CatalogMember member
+        && member.isLeader();
+  }
+
+  String leaderAmong(Collection<String> names) {
+    AtomicReference<String> leader = new AtomicReference<>();
+    await(
+        "one of " + names + " leads",
+        () -> {
+          names.stream().filter(this::leads).forEach(leader::set);
+          return leader.get() != null;
+        });
+    return leader.get();
+  }
+
+  /** The voters, as the leader has them. */
+  Set<String> voters() {
+    return status(leaderAmong(runs.keySet())).orElseThrow().requireLog().voters().all().keySet();
+  }
+
+  Optional<MemberStatus> status(String name) {
+    return new Peers(operator, operator.scheduler)
+        .askAll(List.of(address(name)), MemberMethods.STATUS).values().stream().findFirst();
+  }
+
+  void awaitRunning(String name) {
+    await(
+        name + " runs Raft",
+        () -> status(name).filter(status -> status.waitingFor() == null).isPresent());
+  }
+
+  void awaitWaitingFor(String name, String reason) {
+    await(
+        name + " waits for " + reason,
+        () ->
+            status(name)
+                .map(MemberStatus::waitingFor)
+                .filter(what -> what.contains(reason))
+                .isPresent());
+  }
+
+  void await(String what, BooleanSupplier condition) {
+    Deadline deadline = deadline();
+    while (!condition.getAsBoolean()) {
+      assertThat(deadline.hasPassed())
+          .as(() -> "gave up waiting until " + what + "; halts " + halts() + admin().survey())
+          .isFalse();
+      operator.scheduler.sleep(Duration.ofMillis(10));
+    }
+  }
+
+  private List<Throwable> halts() {
+    return runs.values().stream().flatMap(run -> run.halts.stream()).toList();
+  }
+
+  /** Commits empty writes, each labelled with its delta, and gives the last delta. */
+  long commit(Catalog catalog, int writes) {
+    long delta = Futures.join(catalog.fresh(PATIENCE)).lastDelta();
+    for (int i = 0; i < writes; i++) {
+      Command.Claim claim = new Command.Claim(List.of(), null, "label-" + ++delta, false);
+      long write = catalog.submit(new Command.Open("ada", claim), deadline()).index();
+      assertThat(
+              catalog
+                  .submit(new Command.Commit(write, List.of(), List.of(), null), deadline())
+                  .delta())
+          .isEqualTo(delta);
+    }
+    return delta;
+  }
+
+  /** The catalog has exactly the deltas that {@link #commit} acknowledged, and takes another. */
+  void assertHolds(Catalog catalog, long deltas) {
+    assertThat(Futures.join(catalog.fresh(PATIENCE)).lastDelta()).isEqualTo(deltas);
+    assertThat(catalog.deltas(0, Integer.MAX_VALUE, deadline()))
+        .extracting(DeltaRecord::label)
+        .containsExactlyElementsOf(
+            LongStream.rangeClosed(1, deltas).mapToObj(delta -> "label-" + delta).toList());
+    commit(catalog, 1);
+  }
+
+  static List<String> without(List<String> names, String... gone) {
+    return names.stream().filter(name -> !List.of(gone).contains(name)).toList();
+  }
+
+  @Override
+  public void close() {
+    stopAll(List.copyOf(runs.keySet()));
+    ports.values().forEach(NettyNetwork::close);
+    assertThat(unexpected).isEmpty();
+    assertThat(operator.halts).isEmpty();
+  }
+}

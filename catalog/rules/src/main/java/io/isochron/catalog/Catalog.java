@@ -1,0 +1,73 @@
+package io.isochron.catalog;
+
+import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.EventRecord;
+import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Signal;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A node's link to the catalog, from the moment that its start is in the log. Thread-safe.
+ *
+ * <p>That start ends the node's earlier runs: their writes roll back and their commands are
+ * refused.
+ */
+public interface Catalog {
+  /** This run of this node. */
+  Boot boot();
+
+  /** The newest state that this node has heard of. It never goes back. */
+  CatalogState state();
+
+  /** Raised each time that {@link #state} moves on. */
+  Signal changed();
+
+  /** Asks for news now, which a busy engine node otherwise hears a moment late. Does not block. */
+  void hurry();
+
+  /**
+   * A state at least as new as any that anyone had seen when the call began, resting on no clock.
+   * Does not block, and is cheap enough to call for every read. Fails with {@code UNAVAILABLE}
+   * after about {@code limit}. Callbacks may run on a network thread.
+   */
+  CompletableFuture<CatalogState> fresh(Duration limit);
+
+  /**
+   * As {@link #fresh}, but only as new as a read of a table can tell: see {@link
+   * CatalogState#readsAs}. So it does not wait to hear of writes that open or end a stream.
+   */
+  CompletableFuture<CatalogState> freshForReads(Duration limit);
+
+  /**
+   * Runs a command at most once, retrying across members, and waits until {@link #state} shows it.
+   * Only a {@link Command.WriteRows} that commits is not waited for: it leaves its sender nothing
+   * to look up, and whoever reads next asks for a {@link #fresh} state.
+   *
+   * @throws IsochronException the catalog's refusal, or {@code OUTCOME_UNKNOWN} at the deadline;
+   *     the command may then still take effect later
+   */
+  Accepted submit(Command command, Deadline deadline);
+
+  /** Up to {@code limit} deltas after one, in order; at least all those that {@link #state} has. */
+  List<DeltaRecord> deltas(long after, int limit, Deadline deadline);
+
+  /** The next few events after one, in order; at least one if {@link #state} has a later one. */
+  List<EventRecord> events(long after, Deadline deadline);
+
+  /** The delta that committed under a label, if {@link #state} has one. */
+  Optional<DeltaRecord> labelled(String label, Deadline deadline);
+
+  /**
+   * The last delta committed by a time, or 0. The time must be before {@code state().stampedAt()}.
+   */
+  long deltaAt(Instant time, Deadline deadline);
+
+  /** The member that last answered as leader. A hint. */
+  Optional<String> leader();
+}

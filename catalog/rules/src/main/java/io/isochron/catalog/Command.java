@@ -1,0 +1,261 @@
+package io.isochron.catalog;
+
+import io.isochron.catalog.state.Age;
+import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.ColdRange;
+import io.isochron.catalog.state.Deed;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Patch;
+import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Staged;
+import io.isochron.catalog.state.User;
+import io.isochron.catalog.state.View;
+import io.isochron.core.bytes.Since;
+import io.isochron.core.schema.Schema;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node may ask of the catalog. Each is one log entry, which takes effect whole or is
+ * refused. A command about a write that is no longer open is refused with {@code ROLLED_BACK}.
+ */
+public sealed interface Command {
+  /** A command that a user's statement may make, outside any open write. */
+  sealed interface Definition extends Command {}
+
+  /** Runs a command if a user has the right to it, and gives them what it creates. */
+  record As(String user, Definition command) implements Command {}
+
+  /**
+   * A supervisor's command. {@code ROLLED_BACK} if another has run since the state that it was
+   * decided from, whose index is {@code known}.
+   */
+  record Decided(long known, Command command) implements Command {}
+
+  /** Changes nothing but the catalog's time. */
+  record Tick() implements Command {}
+
+  /**
+   * What a write asks for.
+   *
+   * @param tables to lock; {@code TABLE_BUSY} if another write holds one
+   * @param readDelta the transaction's snapshot; {@code ROLLED_BACK} if a table changed after it
+   * @param label {@code TABLE_BUSY} if an open write has it, {@code UNIQUE_VIOLATION} if a delta
+   *     has
+   * @param shared lets other connections join from now on
+   */
+  record Claim(
+      List<Integer> tables, @Nullable Long readDelta, @Nullable String label, boolean shared) {}
+
+  /** Opens a write for the sender. Its id, and that of its first stream, is this entry's index. */
+  record Open(String user, Claim claim, @Since(2) boolean brief) implements Command {
+    public Open(String user, Claim claim) {
+      this(user, claim, false);
+    }
+  }
+
+  /**
+   * Opens a write that has worked from a delta on as if it held its tables. {@code TABLE_BUSY} if
+   * another has changed since then the columns of one, or a shard that this write has read.
+   *
+   * @param unread a bit for each shard that it neither has read nor will
+   * @param knownAt the stamp of the state that it worked from; its user must be no younger
+   */
+  record OpenLate(Open open, long since, @Since(2) long unread, @Since(2) @Nullable Instant knownAt)
+      implements Command {
+    public OpenLate(Open open, long since) {
+      this(open, since, 0, null);
+    }
+  }
+
+  /** Adds to what an open write holds. It is no longer brief. */
+  record Extend(long write, Claim claim) implements Command {}
+
+  /**
+   * Opens a stream of a shared write, locking tables for it. Its id is this entry's index.
+   *
+   * @param readDelta as in a {@link Claim}, for the transaction that sends the stream
+   */
+  record OpenStream(long write, String user, List<Integer> tables, @Nullable Long readDelta)
+      implements Command {}
+
+  /** Closes a stream that has sent everything. */
+  record CloseStream(
+      long write, long stream, List<Staged> staged, @Since(2) Map<Long, Patch> patches)
+      implements Command {}
+
+  /** The nodes that have a shard's whole stage on disk. */
+  record Seal(Staged staged, List<Boot> sealers) {}
+
+  /**
+   * Gives a write the next delta, and frees its tables. Only the gateway that opened it may.
+   *
+   * <p>Refused with {@code UNAVAILABLE}, leaving the write open to be sealed again, if a shard
+   * lacks two machines among those of its sealers that are still members and on the same boot.
+   * Refused with {@code ROLLED_BACK}, and rolled back, if a stream is open or the seals are not
+   * exactly the sum of {@code own} and the closed streams.
+   *
+   * @param own what the write's first stream staged, which needs no entries of its own
+   */
+  record Commit(long write, List<Staged> own, List<Seal> seals, @Nullable String fingerprint)
+      implements Command {}
+
+  /**
+   * A few changes to one shard.
+   *
+   * @param changes how many there were, before repeated keys were dropped
+   * @param packed a {@code PackedBatch} of changes, in key order, with no key twice
+   */
+  record Rows(int table, int shard, int changes, byte[] packed) {}
+
+  /** Commits a write that was never shared and has staged nothing, with all its rows. */
+  record CommitRows(long write, List<Rows> rows, @Nullable String fingerprint) implements Command {}
+
+  /** Opens a write and commits it with all its rows, or is refused as the open would be. */
+  record WriteRows(OpenLate open, List<Rows> rows, @Nullable String fingerprint)
+      implements Command {}
+
+  /** Says what an open write does beyond changing rows, for the event that its commit will be. */
+  record Describe(long write, Deed deed) implements Command {}
+
+  /** Rolls a write back. Any node may. */
+  record Abort(long write) implements Command {}
+
+  /** Creates a table as a delta of its own, and places its shards. */
+  record CreateTable(
+      String name,
+      Schema schema,
+      List<String> engines,
+      @Nullable Age hotFor,
+      @Nullable Age retainFor,
+      String user,
+      @Nullable String label)
+      implements Definition {
+    /** A table that keeps all its history hot. */
+    public CreateTable(
+        String name, Schema schema, List<String> engines, String user, @Nullable String label) {
+      this(name, schema, engines, null, null, user, label);
+    }
+  }
+
+  /**
+   * Drops a table as a delta of its own. {@code TABLE_BUSY} if a write holds it. With {@code
+   * cascade}, the views that read it go too.
+   */
+  record DropTable(int table, boolean purge, boolean cascade, String user, @Nullable String label)
+      implements Definition {}
+
+  /** Changes a table's columns as a delta of its own. {@code TABLE_BUSY} if a write holds it. */
+  record ChangeColumns(int table, ColumnChange change, String user, @Nullable String label)
+      implements Definition {}
+
+  /** Names a table's engines, and registers the copies that it lacks. None is let go here. */
+  record SetEngines(int table, List<String> engines) implements Definition {}
+
+  /** Tags a delta of some tables, or of all that it had if none is named. */
+  record CreateTag(String name, long delta, List<Integer> tables, String user)
+      implements Definition {}
+
+  record DropTag(String name) implements Definition {}
+
+  /** Has a table's copies in the row engine keep an index over the columns of these names. */
+  record CreateIndex(int table, String name, List<String> columns) implements Definition {}
+
+  record DropIndexes(List<String> names) implements Definition {}
+
+  /** Keeps a view, under an id that the catalog chooses. */
+  record CreateView(View view, boolean replace) implements Definition {}
+
+  /** Drops those of the views that exist, and with {@code cascade} those that read them. */
+  record DropViews(List<String> names, boolean cascade) implements Definition {}
+
+  record CreateUser(String name, boolean superuser, User.@Nullable Verifier verifier)
+      implements Definition {}
+
+  /**
+   * Changes a user.
+   *
+   * @param superuser null to leave it as it is
+   * @param verifier counts only if {@code setsPassword}; then null takes the password away
+   */
+  record AlterUser(
+      String name,
+      @Nullable Boolean superuser,
+      boolean setsPassword,
+      User.@Nullable Verifier verifier)
+      implements Definition {}
+
+  /** Drops users with their rights, and rolls back their writes. */
+  record DropUsers(List<String> names, boolean ifExists) implements Definition {}
+
+  /** Gives or takes rights. A write that loses the right to one of its tables is rolled back. */
+  record Grant(boolean revoke, List<Right> rights, List<Securable> things, List<String> users)
+      implements Definition {}
+
+  record SetOwner(Securable thing, String owner) implements Definition {}
+
+  /** For each shard of a table, lets go of the stages of the changes up to a delta. */
+  record Release(int table, long[] through) implements Command {}
+
+  /** The releases of many tables. */
+  record ReleaseAll(List<Release> releases) implements Command {}
+
+  /** Sets how long a table's history stays hot, and how long it is kept; null is for ever. */
+  record SetPolicies(int table, @Nullable Age hotFor, @Nullable Age retainFor)
+      implements Definition {}
+
+  /** Makes a table's deltas before {@code floor} unreadable. A floor never falls. */
+  record RaiseFloor(int table, long floor) implements Definition {}
+
+  /**
+   * Records verified cold files, in place of any that they cover, and raises the horizon to their
+   * end. {@code ROLLED_BACK} unless the table is still in the epoch.
+   */
+  record Archive(int table, long epoch, ColdRange range) implements Command {}
+
+  /** Gives up the moves of an epoch, if the table is still in it, so that their files can go. */
+  record EndEpoch(int table, long epoch) implements Command {}
+
+  /** Notes what a scrub found of a cold file, if the table still has it. */
+  record MarkColdFile(int table, String name, boolean damaged) implements Command {}
+
+  /**
+   * Records a mark that the sender is about to leave in the cold store.
+   *
+   * @param stored the index of the latest mark that it found there
+   * @param place what identifies its data folder
+   */
+  record ClaimColdStore(long token, long stored, long place) implements Command {}
+
+  /** Gives a shard new holders, if it still has the expected ones. */
+  record Move(int table, int shard, List<String> expected, List<String> holders) {}
+
+  /** Makes those of the moves that still apply and that name only members. */
+  record Place(List<Move> moves) implements Command {}
+
+  /**
+   * Marks a run of a node as up or down. Down rolls back the writes that it opened or streams to.
+   */
+  record Mark(Boot boot, boolean up) implements Command {}
+
+  /** Makes a gateway or an engine node a member. */
+  record AddNode(Node node) implements Command {}
+
+  /** Asks for a node's copies to be moved away. */
+  record RetireNode(String name) implements Command {}
+
+  /**
+   * Forgets a node that holds no copy, and rolls back its writes.
+   *
+   * @param unlessSealer refuses while it has sealed a change that is not released; false only in a
+   *     log of format 1
+   */
+  record RemoveNode(String name, @Since(2) boolean unlessSealer) implements Command {
+    public RemoveNode(String name) {
+      this(name, true);
+    }
+  }
+}

@@ -1,0 +1,216 @@
+package io.isochron.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.state.Node;
+import io.isochron.core.batch.Shards;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Which nodes should hold a shard. The answer is stable once it is followed.
+ *
+ * <p>Where a shard has holders to spare, the later in its list stay. So adding a holder at the end
+ * is all that it takes to move a copy, and a new supervisor finishes what the last one began.
+ */
+public final class Placement {
+  /** The machines that a shard is kept on where the table's engines have the nodes. */
+  public static final int WANTED_MACHINES = 3;
+
+  /** The machines without which a shard cannot be written. */
+  public static final int FEWEST_MACHINES = 2;
+
+  private final Map<String, Node> nodes;
+  private final Set<String> excluded;
+  private final Map<String, List<Node>> usable;
+
+  /** A leaving or excluded node gets no copy. */
+  public Placement(Map<String, Node> nodes, Set<String> excluded) {
+    this.nodes = nodes;
+    this.excluded = excluded;
+    usable =
+        nodes.values().stream()
+            .filter(this::isUsable)
+            .sorted(Comparator.comparing(Node::name))
+            .collect(Collectors.groupingBy(Node::role));
+  }
+
+  public boolean isUsable(Node node) {
+    return !node.leaving() && !excluded.contains(node.name());
+  }
+
+  /** The nodes of an engine that may get copies. */
+  public List<Node> usable(String engine) {
+    return usable.getOrDefault(engine, List.of());
+  }
+
+  public List<Node> nodes(List<String> names) {
+    return names.stream().map(name -> requireNonNull(nodes.get(name))).toList();
+  }
+
+  /** The present holders that would stay if no other node could be had. */
+  public List<Node> kept(List<String> copies, List<String> present) {
+    Choice choice = new Choice(copies, present);
+    choice.keepSpares();
+    choice.keepLastResorts();
+    return choice.chosen;
+  }
+
+  /**
+   * A holder for each of the table's copies, then any that it takes to reach three machines.
+   * Present holders stay where they can, in their order. New ones follow, and are added to the
+   * loads.
+   *
+   * <p>A node that is not usable keeps its copy only if its engine would otherwise have none, or
+   * the shard would be on fewer than two machines.
+   *
+   * @param copies an engine's name for each copy that it should have
+   */
+  public List<String> wanted(int table, List<String> copies, List<String> present, Loads loads) {
+    Choice choice = new Choice(copies, present);
+    choice.fillEngines(table, loads);
+    choice.keepSpares();
+    choice.addMachines(table, loads);
+    choice.keepLastResorts();
+    List<String> names = choice.chosen.stream().map(Node::name).toList();
+    List<String> order = Stream.concat(present.stream(), names.stream()).distinct().toList();
+    if (order.size() == present.size()) {
+      return order.stream().filter(names::contains).toList();
+    }
+    nodes(order.subList(present.size(), order.size())).forEach(node -> loads.add(node, table));
+    // A node that was added for its machine may make an earlier one of its engine needless.
+    return wanted(table, copies, order, loads);
+  }
+
+  /** A node that could take a copy, with what speaks for and against it. */
+  private record Candidate(
+      Node node,
+      Separation separation,
+      boolean hasItsShare,
+      boolean addsNoMachine,
+      int copies,
+      long bytes) {
+    static final Comparator<Candidate> BEST_FIRST =
+        Comparator.comparing(Candidate::separation, Comparator.reverseOrder())
+            .thenComparing(Candidate::hasItsShare)
+            .thenComparing(Candidate::addsNoMachine)
+            .thenComparingInt(Candidate::copies)
+            .thenComparingLong(Candidate::bytes);
+  }
+
+  /** The holders of one shard, as they are chosen. */
+  private final class Choice {
+    final List<Node> chosen = new ArrayList<>();
+    private final List<String> copies;
+    private final List<String> engines;
+    private final List<Node> latestFirst;
+
+    Choice(List<String> copies, List<String> present) {
+      this.copies = copies;
+      engines = copies.stream().distinct().toList();
+      latestFirst =
+          nodes(present.reversed()).stream().filter(node -> engines.contains(node.role())).toList();
+      for (Node node : latestFirst) {
+        if (isUsable(node) && lacking(node.role()) > 0) {
+          chosen.add(node);
+        }
+      }
+    }
+
+    private int lacking(String engine) {
+      return Collections.frequency(copies, engine) - chosenIn(engine);
+    }
+
+    private int chosenIn(String engine) {
+      return (int) chosen.stream().filter(node -> node.role().equals(engine)).count();
+    }
+
+    /** The engines with the least choice go first, so that the others can avoid their machines. */
+    void fillEngines(int table, Loads loads) {
+      List<String> wanting =
+          engines.stream()
+              .filter(engine -> lacking(engine) > 0)
+              .sorted(Comparator.comparingInt(engine -> usable(engine).size()))
+              .toList();
+      for (String engine : wanting) {
+        for (int more = lacking(engine); more > 0; more--) {
+          best(usable(engine).stream(), table, loads).ifPresent(chosen::add);
+        }
+      }
+    }
+
+    void keepSpares() {
+      for (Node node : latestFirst) {
+        boolean irreplaceable = usable(node.role()).isEmpty() && chosenIn(node.role()) == 0;
+        if (irreplaceable) {
+          chosen.add(node);
+        }
+      }
+      keepUpTo(WANTED_MACHINES, latestFirst.stream().filter(Placement.this::isUsable).toList());
+    }
+
+    void addMachines(int table, Loads loads) {
+      for (int more = WANTED_MACHINES - Separation.allMachines(chosen); more > 0; more--) {
+        Stream<Node> candidates = engines.stream().flatMap(engine -> usable(engine).stream());
+        best(candidates.filter(this::isOnNewMachine), table, loads).ifPresent(chosen::add);
+      }
+    }
+
+    void keepLastResorts() {
+      keepUpTo(FEWEST_MACHINES, latestFirst);
+    }
+
+    private void keepUpTo(int machines, List<Node> holders) {
+      for (Node node : holders) {
+        if (isOnNewMachine(node) && Separation.allMachines(chosen) < machines) {
+          chosen.add(node);
+        }
+      }
+    }
+
+    private boolean isOnNewMachine(Node node) {
+      return node.durable()
+          && chosen.stream()
+              .noneMatch(other -> other.durable() && other.machine().equals(node.machine()));
+    }
+
+    /**
+     * For a new shard, a fourth machine is worth less than an even spread; the first three are not.
+     */
+    private Optional<Node> best(Stream<Node> candidates, int table, Loads loads) {
+      List<Node> with = new ArrayList<>(chosen);
+      Set<String> machines =
+          chosen.stream().filter(Node::durable).map(Node::machine).collect(Collectors.toSet());
+      return candidates
+          .filter(node -> !chosen.contains(node))
+          .map(
+              node -> {
+                with.add(node);
+                Separation separation = Separation.of(with);
+                with.removeLast();
+                int held = loads.copies(node, table);
+                return new Candidate(
+                    node,
+                    separation,
+                    latestFirst.isEmpty() && held >= fairShare(node),
+                    !node.durable() || machines.contains(node.machine()),
+                    held,
+                    loads.bytes(node));
+              })
+          .min(Candidate.BEST_FIRST)
+          .map(Candidate::node);
+    }
+
+    private int fairShare(Node node) {
+      return Math.ceilDiv(
+          Shards.COUNT * Collections.frequency(copies, node.role()), usable(node.role()).size());
+    }
+  }
+}

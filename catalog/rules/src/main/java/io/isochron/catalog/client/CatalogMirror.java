@@ -1,0 +1,164 @@
+package io.isochron.catalog.client;
+
+import static io.isochron.core.error.Invariants.invariant;
+
+import io.isochron.catalog.feed.Feed;
+import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.Labels;
+import io.isochron.catalog.machine.Rules;
+import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.CatalogMethods.Event;
+import io.isochron.catalog.wire.CatalogMethods.Known;
+import io.isochron.catalog.wire.CatalogMethods.News;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Scheduler;
+import io.isochron.core.run.Signal;
+import io.isochron.core.run.Watermark;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** This node's copy of the state, kept current by replaying the leader's feed. Thread-safe. */
+final class CatalogMirror {
+  /** Enough for the nodes that poll this one, which are seldom more than a moment behind. */
+  private static final int RELAY_BYTES = 1 << 20;
+
+  private final Scheduler scheduler;
+  private final Signal changed = new Signal();
+  private final Watermark reached = new Watermark();
+  private final Feed feed;
+  private volatile Runnable whenAwaited = () -> {};
+  private volatile @Nullable Boot boot;
+  private volatile boolean stopped;
+
+  CatalogMirror(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    feed = new Feed(scheduler, RELAY_BYTES);
+  }
+
+  CatalogState state() {
+    return feed.state();
+  }
+
+  Known known(UUID clusterId) {
+    CatalogState now = state();
+    return new Known(clusterId, now.index(), now.stampedAt());
+  }
+
+  Signal changed() {
+    return changed;
+  }
+
+  /** Sets what to do when somebody has to wait for a later state. */
+  void whenAwaited(Runnable action) {
+    whenAwaited = action;
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  /** From now on, halts the node if this run of it ends. */
+  void guard(Boot run) {
+    boot = run;
+    haltIfEnded();
+  }
+
+  /** Completes once the state has this index, which must be one that the catalog has reached. */
+  CompletableFuture<CatalogState> reach(long index) {
+    if (state().index() < index) {
+      whenAwaited.run();
+    }
+    return reached.reach(index).thenApply(_ -> state());
+  }
+
+  /** Checks freshness, and halts the node if the catalog proves to be behind what it has seen. */
+  CompletableFuture<Freshness.Proof> checkWith(Freshness freshness) {
+    long seen = state().index();
+    return freshness
+        .check()
+        .thenApply(
+            proof -> {
+              if (proof.index() < seen) {
+                IsochronException lost = CatalogMethods.entriesLost();
+                halt(lost);
+                throw lost;
+              }
+              return proof;
+            });
+  }
+
+  /** Takes a whole state, unless it has a later one. */
+  void advance(CatalogState whole) {
+    synchronized (this) {
+      if (whole.index() > state().index()) {
+        feed.reset(whole);
+      }
+    }
+    announce();
+  }
+
+  /** Replays those that it lacks of some events, which follow a state that it has had. */
+  void advance(List<Event> events) {
+    synchronized (this) {
+      CatalogState next = state();
+      List<Feed.Kept> replayed = new ArrayList<>();
+      for (Event event : events) {
+        if (event.index() > next.index()) {
+          next = Rules.apply(next, event.index(), Entry.decode(event.entry()), Labels.NONE).state();
+          invariant(
+              next.index() == event.index(),
+              "an entry that changed the leader's state changes a follower's");
+          replayed.add(new Feed.Kept(event, next.stampedAt()));
+        }
+      }
+      if (replayed.isEmpty()) {
+        return;
+      }
+      feed.publish(replayed, next);
+    }
+    announce();
+  }
+
+  /** Answers another node's poll. One that is too far behind has to ask the leader. */
+  CompletableFuture<News> relay(Known known) {
+    return feed.hold(known.index())
+        .thenApply(_ -> new News(Objects.requireNonNullElse(feed.after(known), List.of()), null));
+  }
+
+  private void announce() {
+    haltIfEnded();
+    reached.raise(state().index());
+    changed.raise();
+  }
+
+  private void haltIfEnded() {
+    Boot run = boot;
+    CatalogState now = state();
+    if (run != null && !now.isCurrent(run)) {
+      halt(
+          SqlState.BAD_CONFIGURATION.error(
+              now.nodes().containsKey(run.node())
+                  ? "this run of %s was ended by a later start under its name, or by a recovery of the catalog; run each node once"
+                      .formatted(run.node())
+                  : "%s has been removed from the cluster".formatted(run.node())));
+    }
+  }
+
+  void halt(Throwable cause) {
+    if (!stopped) {
+      stopped = true;
+      scheduler.halt(cause);
+    }
+  }
+}

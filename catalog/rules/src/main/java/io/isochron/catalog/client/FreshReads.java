@@ -1,0 +1,250 @@
+package io.isochron.catalog.client;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Node;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.MedianLatency;
+import io.isochron.core.run.Scheduler;
+import io.isochron.rpc.Loop;
+import io.isochron.rpc.Network;
+import io.isochron.rpc.PerLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets all of a node's reads share checks of freshness. A read is served by the first check to
+ * succeed among those that began after it arrived. Checks overlap, so a read never waits for the
+ * end of an earlier one. Thread-safe, and loops share no lock.
+ */
+final class FreshReads {
+  /** How long after one check the next waits for more reads to share it... */
+  private static final long PATIENCE_NANOS = 250_000;
+
+  /** ...unless this many have come. */
+  private static final int COMPANY = 8;
+
+  /** The least time between the checks of all gateways together, which the leader must answer. */
+  private static final long CLUSTER_GAP_NANOS = 40_000;
+
+  /** How many checks begin in the time that one takes. So a catalog that is busy is asked less. */
+  private static final int OVERLAP = 3;
+
+  /** How often reads that still wait are checked for again, or timed out. */
+  private static final Duration SWEEP = Duration.ofMillis(5);
+
+  /** Reads with the same limit that arrived between the same two checks share a future. */
+  private record Group(
+      long firstCheck, Duration limit, long since, CompletableFuture<CatalogState> fresh) {}
+
+  /** A check that has yet to begin, and how many reads have called for it. */
+  private record Check(long number, AtomicInteger callers) {}
+
+  private record Gateways(Map<String, Node> among, long count) {}
+
+  private final Freshness freshness;
+  private final CatalogMirror follower;
+  private final Scheduler clock;
+  private final Network network;
+  private final Waiters forAll;
+  private final Waiters forReads;
+  private final MedianLatency usual =
+      new MedianLatency(Duration.ofNanos(50_000), SWEEP.multipliedBy(4));
+
+  private final AtomicReference<Check> next =
+      new AtomicReference<>(new Check(0, new AtomicInteger()));
+  private volatile long checkedAt;
+  private volatile Gateways gateways = new Gateways(Map.of(), 0);
+
+  FreshReads(Freshness freshness, CatalogMirror follower, Network network, Scheduler clock) {
+    this.freshness = freshness;
+    this.follower = follower;
+    this.network = network;
+    this.clock = clock;
+    checkedAt = clock.nanoTime() - SWEEP.toNanos();
+    forAll = new Waiters();
+    forReads = new Waiters();
+  }
+
+  CompletableFuture<CatalogState> fresh(Duration limit) {
+    return await(forAll.own.get(), limit);
+  }
+
+  CompletableFuture<CatalogState> freshForReads(Duration limit) {
+    return await(forReads.own.get(), limit);
+  }
+
+  private CompletableFuture<CatalogState> await(Queue queue, Duration limit) {
+    long now = clock.nanoTime();
+    CompletableFuture<CatalogState> fresh = queue.join(limit, now);
+    // Read again, since the check that it has just queued for may be over already.
+    Check check = next.get();
+    int callers = check.callers.incrementAndGet();
+    if (callers == 1 || callers == COMPANY) {
+      // Loops poll to make reads quick, and then a check wakes nobody.
+      long patience = PATIENCE_NANOS - queue.loop.pollNanos();
+      long gap = Math.max(leastGapNanos(), callers == 1 ? patience : 0);
+      queue.loop.after(Duration.ofNanos(Math.max(0, checkedAt + gap - now)), () -> begin(check));
+    }
+    return fresh;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // States share the parts that did not change.
+  private long leastGapNanos() {
+    Map<String, Node> nodes = follower.state().nodes();
+    Gateways known = gateways;
+    if (known.among != nodes) {
+      known =
+          new Gateways(
+              nodes, nodes.values().stream().filter(it -> it.role().equals(Node.GATEWAY)).count());
+      gateways = known;
+    }
+    return Math.max(known.count * CLUSTER_GAP_NANOS, usual.nanos() / OVERLAP);
+  }
+
+  /** Begins a check, unless it has begun. */
+  private void begin(Check check) {
+    if (!next.compareAndSet(check, new Check(check.number + 1, new AtomicInteger()))) {
+      return;
+    }
+    long number = check.number;
+    long began = clock.nanoTime();
+    checkedAt = began;
+    Futures.when(
+        follower.checkWith(freshness),
+        proof -> {
+          usual.record(clock.nanoTime() - began);
+          forReads.serveOnceAt(proof.readIndex(), number);
+          forAll.serveOnceAt(proof.index(), number);
+        },
+        _ -> {});
+  }
+
+  /** The reads, on all loops, that need the same part of a proof. */
+  private final class Waiters {
+    private final List<Queue> queues = new CopyOnWriteArrayList<>();
+    final PerLoop<Queue> own =
+        new PerLoop<>(
+            network,
+            clock,
+            loop -> {
+              Queue queue = new Queue(loop);
+              queues.add(queue);
+              return queue;
+            });
+
+    void serveOnceAt(long index, long check) {
+      if (follower.state().index() >= index) {
+        serve(check);
+      } else if (queues.stream().anyMatch(queue -> queue.oldestCheck <= check)) {
+        Futures.always(follower.reach(index), () -> serve(check));
+      }
+    }
+
+    /** Other loops are woken first, so that they work beside this one. */
+    private void serve(long check) {
+      Loop here = network.currentLoop();
+      Queue local = null;
+      for (Queue queue : queues) {
+        if (queue.oldestCheck > check) {
+          continue;
+        }
+        if (queue.loop.equals(here)) {
+          local = queue;
+        } else if (queue.isOnNetwork) {
+          queue.loop.after(Duration.ZERO, () -> queue.serve(check));
+        } else {
+          queue.serve(check);
+        }
+      }
+      if (local != null) {
+        local.serve(check);
+      }
+    }
+  }
+
+  /** The reads that wait on one loop, in order of arrival. Mostly only that loop takes the lock. */
+  private final class Queue {
+    final Loop loop;
+    final boolean isOnNetwork;
+
+    /** The first check that would serve any of them. */
+    volatile long oldestCheck = Long.MAX_VALUE;
+
+    private final Deque<Group> waiting = new ArrayDeque<>();
+    private boolean sweepDue;
+
+    Queue(Loop loop) {
+      this.loop = loop;
+      isOnNetwork = loop.equals(network.currentLoop());
+    }
+
+    synchronized CompletableFuture<CatalogState> join(Duration limit, long now) {
+      long first = next.get().number;
+      Group group = waiting.peekLast();
+      if (group == null || group.firstCheck != first || !group.limit.equals(limit)) {
+        group = new Group(first, limit, now, new CompletableFuture<>());
+        waiting.add(group);
+        noteOldest();
+        sweepSoon();
+      }
+      return group.fresh;
+    }
+
+    private void noteOldest() {
+      oldestCheck = waiting.isEmpty() ? Long.MAX_VALUE : waiting.element().firstCheck;
+    }
+
+    void serve(long check) {
+      CatalogState state = follower.state();
+      for (Group group = takeServedBy(check); group != null; group = takeServedBy(check)) {
+        group.fresh.complete(state);
+      }
+    }
+
+    private synchronized @Nullable Group takeServedBy(long check) {
+      Group oldest = oldestCheck <= check ? waiting.remove() : null;
+      noteOldest();
+      return oldest;
+    }
+
+    private void sweepSoon() {
+      if (!sweepDue) {
+        sweepDue = true;
+        loop.after(SWEEP, this::sweep);
+      }
+    }
+
+    private void sweep() {
+      List<Group> late = new ArrayList<>();
+      long now = clock.nanoTime();
+      boolean stillWaiting;
+      synchronized (this) {
+        waiting.removeIf(group -> now - group.since >= group.limit.toNanos() && late.add(group));
+        noteOldest();
+        sweepDue = false;
+        stillWaiting = !waiting.isEmpty();
+        if (stillWaiting) {
+          sweepSoon();
+        }
+      }
+      if (stillWaiting && now - checkedAt >= Math.max(SWEEP.toNanos() / 2, leastGapNanos())) {
+        begin(next.get());
+      }
+      for (Group group : late) {
+        group.fresh.completeExceptionally(
+            SqlState.UNAVAILABLE.error(
+                "the catalog did not confirm the latest delta in time; check that a majority of its members is up"));
+      }
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package io.isochron.catalog.client;
+
+import java.util.concurrent.CompletableFuture;
+
+/** A way to learn, resting on no clock, how far the catalog has got. */
+@FunctionalInterface
+interface Freshness {
+  /**
+   * How far a node must follow the feed.
+   *
+   * @param index that of a state that holds everything committed before the check
+   * @param readIndex that of one in which every table reads the same, which may be earlier
+   */
+  record Proof(long index, long readIndex) {}
+
+  /**
+   * Does not block. If it cannot tell, the future fails or is abandoned, so the caller asks again
+   * without waiting for it.
+   */
+  CompletableFuture<Proof> check();
+}

@@ -1,0 +1,225 @@
+package io.isochron.catalog.client;
+
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.Standing;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.MedianLatency;
+import io.isochron.core.run.Scheduler;
+import io.isochron.rpc.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks members how they stand, and takes the first answers that prove a state fresh ({@link
+ * Tally}). It costs one round trip and no disk. While all goes well it asks only the leader and as
+ * many as make a majority; whom it asks decides how long a proof takes, never what it proves.
+ * Thread-safe.
+ */
+final class MajorityProbe implements Freshness {
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  /** A member that owes this many answers is not asked for more. */
+  private static final int MOST_UNANSWERED = 512;
+
+  /** A member is late after this many usual waits. */
+  private static final int USUAL_TIMES = 4;
+
+  /** A committed place in the log, with the voters there and a state that holds all before it. */
+  private record Anchor(long committed, Standing.Electorate voters, Proof state) {}
+
+  private static final class Member {
+    final String address;
+    final AtomicInteger unanswered = new AtomicInteger();
+
+    /** When it last answered, or was asked while it owed nothing. */
+    volatile long owesSince;
+
+    volatile boolean hasFailed;
+
+    Member(String address) {
+      this.address = address;
+    }
+  }
+
+  /** The members among one state's nodes, so that they are not picked out for every probe. */
+  private record Roll(Map<String, Node> nodes, List<Member> members) {}
+
+  private final Network network;
+  private final Scheduler clock;
+  private final UUID clusterId;
+  private final List<String> seeds;
+  private final CatalogMirror follower;
+  private final Leader leader;
+  private final Map<String, Member> known = new ConcurrentHashMap<>();
+  private final AtomicReference<@Nullable Anchor> newest = new AtomicReference<>();
+  private final MedianLatency usual =
+      new MedianLatency(Duration.ofNanos(200_000), Duration.ofMillis(20));
+  private volatile @Nullable Roll roll;
+
+  /** A leader and those who last confirmed it; empty until there are any. */
+  private volatile List<Member> quorum = List.of();
+
+  MajorityProbe(
+      Network network,
+      Scheduler clock,
+      UUID clusterId,
+      List<String> seeds,
+      CatalogMirror follower,
+      Leader leader) {
+    this.clock = clock;
+    this.network = network;
+    this.clusterId = clusterId;
+    this.seeds = seeds;
+    this.follower = follower;
+    this.leader = leader;
+  }
+
+  @Override
+  public CompletableFuture<Proof> check() {
+    Round round = new Round(newest.get());
+    List<Member> few = quorum;
+    boolean arePrompt = !few.isEmpty();
+    for (Member member : few) {
+      arePrompt &= isPrompt(member, round.began);
+    }
+    round.ask(arePrompt ? few : members());
+    return round.fresh;
+  }
+
+  private boolean isPrompt(Member member, long now) {
+    return !member.hasFailed
+        && (member.unanswered.get() == 0 || now - member.owesSince < USUAL_TIMES * usual.nanos());
+  }
+
+  /** The catalog lists a member from before it gets a vote until after it has lost it. */
+  @SuppressWarnings("ReferenceEquality") // States share the parts that did not change.
+  private List<Member> members() {
+    Map<String, Node> nodes = follower.state().nodes();
+    Roll last = roll;
+    if (last == null || last.nodes() != nodes) {
+      List<String> listed = Leader.listedIn(nodes);
+      last = new Roll(nodes, (listed.isEmpty() ? seeds : listed).stream().map(this::at).toList());
+      roll = last;
+    }
+    return last.members();
+  }
+
+  private Member at(String address) {
+    return known.computeIfAbsent(address, Member::new);
+  }
+
+  /** What a leader has committed stays so, even if it has been deposed. */
+  private void learn(Standing.Lead lead, Proof state) {
+    Anchor old = newest.get();
+    if (lead.voters().index() <= lead.committed()
+        && (old == null || old.committed() < lead.committed())) {
+      newest.compareAndSet(old, new Anchor(lead.committed(), lead.voters(), state));
+    }
+  }
+
+  private static Proof proofBy(Standing leader) {
+    return new Proof(leader.stateIndex(), leader.readIndex());
+  }
+
+  private final class Round {
+    final CompletableFuture<Proof> fresh = new CompletableFuture<>();
+    final long began = clock.nanoTime();
+    private final @Nullable Anchor anchor;
+    private final CatalogMethods.Probe probe;
+
+    // Guarded by this.
+    private final Tally tally = new Tally();
+    private final List<Member> asked = new ArrayList<>();
+    private final List<Member> answered = new ArrayList<>();
+    private int failures;
+    private boolean hasConfirmed;
+
+    Round(@Nullable Anchor anchor) {
+      this.anchor = anchor;
+      probe = new CatalogMethods.Probe(clusterId, anchor == null ? 0 : anchor.committed());
+    }
+
+    /** Asks those of these members that it has not asked yet. */
+    void ask(List<Member> members) {
+      List<Member> fresh = new ArrayList<>();
+      synchronized (this) {
+        for (Member member : members) {
+          if (!asked.contains(member) && member.unanswered.get() < MOST_UNANSWERED) {
+            fresh.add(member);
+          }
+        }
+        asked.addAll(fresh);
+      }
+      fresh.forEach(this::ask);
+    }
+
+    private void ask(Member member) {
+      if (member.unanswered.getAndIncrement() == 0) {
+        member.owesSince = clock.nanoTime();
+      }
+      Futures.when(
+          network.call(member.address, CatalogMethods.PROBE, probe, TIMEOUT),
+          answer -> hear(member, answer),
+          _ -> hear(member, null));
+    }
+
+    private void hear(Member member, @Nullable Standing answer) {
+      long now = clock.nanoTime();
+      member.unanswered.decrementAndGet();
+      member.owesSince = now;
+      member.hasFailed = answer == null;
+      if (answer != null) {
+        usual.record(now - began);
+        count(member, answer);
+      }
+      boolean needsMore;
+      synchronized (this) {
+        failures += answer == null ? 1 : 0;
+        needsMore = !hasConfirmed && (failures > 0 || answered.size() == asked.size());
+      }
+      // Also after a quiet majority, to find the leader again.
+      if (needsMore) {
+        ask(members());
+      }
+    }
+
+    private void count(Member member, Standing answer) {
+      if (answer.lead() != null) {
+        learn(answer.lead(), proofBy(answer));
+      }
+      Standing confirmed;
+      boolean quiet;
+      synchronized (this) {
+        tally.add(answer);
+        answered.add(member);
+        confirmed = hasConfirmed ? null : tally.confirmedLeader();
+        quiet = anchor != null && tally.isQuiet(anchor.voters());
+        if (confirmed != null) {
+          hasConfirmed = true;
+          quorum = fewestOf(confirmed);
+        }
+      }
+      if (confirmed != null) {
+        // The feed may be stuck at an earlier leader, and reads are about to wait for it.
+        leader.confirm(confirmed.member(), clusterId, follower.state());
+        fresh.complete(proofBy(confirmed));
+      } else if (quiet && anchor != null) {
+        fresh.complete(anchor.state());
+      }
+    }
+
+    /** The leader, and the first to answer of the others, as far as it needs them. */
+    private List<Member> fewestOf(Standing confirmed) {
+      return tally.supporters(confirmed).stream().mapToObj(answered::get).toList();
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.isochron.catalog.client;
+
+import io.isochron.catalog.wire.Standing;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answers to one probe, and the two ways in which they can prove a state fresh. {@code
+ * docs/latest-delta.md} argues each. One thread at a time.
+ */
+final class Tally {
+  private final List<Standing> answers = new ArrayList<>();
+
+  void add(Standing answer) {
+    answers.add(answer);
+  }
+
+  /** A leader that nobody can have replaced, since a majority of its voters knows no later term. */
+  @Nullable Standing confirmedLeader() {
+    for (Standing leader : answers) {
+      if (leader.lead() != null
+          && agree(leader.lead().voters(), it -> it.term() <= leader.term())) {
+        return leader;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * The positions among the answers of a confirmed leader, and of the first few that confirm it.
+   */
+  BitSet supporters(Standing leader) {
+    BitSet chosen = new BitSet();
+    chosen.set(answers.indexOf(leader));
+    Tally few = new Tally();
+    few.add(leader);
+    for (int i = 0; few.confirmedLeader() == null; i++) {
+      if (!chosen.get(i) && answers.get(i).term() <= leader.term()) {
+        chosen.set(i);
+        few.add(answers.get(i));
+      }
+    }
+    return chosen;
+  }
+
+  /**
+   * Whether nothing can have committed after the index that the probe named, since a majority of
+   * the voters at that index holds nothing later.
+   */
+  boolean isQuiet(Standing.Electorate voters) {
+    return agree(voters, Standing::quiet);
+  }
+
+  private boolean agree(Standing.Electorate voters, Predicate<Standing> agrees) {
+    return voters.carries(
+        voter -> {
+          for (Standing answer : answers) {
+            if (answer.member().equals(voter) && agrees.test(answer)) {
+              return true;
+            }
+          }
+          return false;
+        });
+  }
+}

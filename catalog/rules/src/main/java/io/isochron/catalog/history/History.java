@@ -1,0 +1,184 @@
+package io.isochron.catalog.history;
+
+import io.isochron.catalog.history.Segment.Series;
+import io.isochron.catalog.machine.Labels;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.EventRecord;
+import io.isochron.core.bytes.Since;
+import io.isochron.core.disk.Disk;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/**
+ * The catalog's deltas and events, in order. Thread-safe; reads may wait for the disk.
+ *
+ * <p>Recent ones are in the heap and in snapshots. Each full run of older ones is a {@link
+ * Segment}, which has the same contents on every member, so that any can replace another's.
+ */
+public final class History implements Labels {
+  /** The deltas in one file, unless a test asks for fewer. */
+  public static final int SEGMENT_DELTAS = 16_384;
+
+  /** An event may take this many times the bytes of a delta, so a file holds fewer. */
+  private static final int DELTAS_AN_EVENT = 16;
+
+  private static final int MOST_RECENT_EVENTS = 4096;
+
+  /** What a snapshot holds of the history: how many files there are, and what comes after them. */
+  public record Image(
+      int segments,
+      List<DeltaRecord> recent,
+      @Since(2) int eventSegments,
+      @Since(2) List<EventRecord> recentEvents) {}
+
+  /** One of the files of deltas or of events. */
+  public record File(String series, int number) {
+    @Override
+    public String toString() {
+      return series + "-" + number;
+    }
+  }
+
+  /** Where a missing or damaged file comes from. It may block. */
+  @FunctionalInterface
+  public interface Source {
+    /** As {@link History#contents} gives it. */
+    byte[] fetch(File file);
+  }
+
+  /** The labels are those of the recent deltas. The index has the others. */
+  private record View(
+      Annals<DeltaRecord> deltas,
+      LabelIndex index,
+      PSortedMap<String, DeltaRecord> labels,
+      Annals<EventRecord> events) {
+    View plus(DeltaRecord delta) {
+      String label = delta.label();
+      return new View(
+          deltas.plus(delta), index, label == null ? labels : labels.plus(label, delta), events);
+    }
+  }
+
+  private final Disk disk;
+  private volatile View view;
+
+  /** Starts empty, whatever the disk holds. One thread may add while another spills. */
+  public History(Disk disk, int segmentDeltas) {
+    this.disk = disk;
+    view =
+        new View(
+            Annals.empty(disk, Series.DELTAS, segmentDeltas),
+            new LabelIndex(disk),
+            TreePMap.empty(),
+            Annals.empty(disk, Series.EVENTS, Math.ceilDiv(segmentDeltas, DELTAS_AN_EVENT)));
+  }
+
+  public synchronized void add(DeltaRecord delta) {
+    view = view.plus(delta);
+  }
+
+  public synchronized void add(EventRecord event) {
+    view = new View(view.deltas, view.index, view.labels, view.events.plus(event));
+  }
+
+  public Image image() {
+    View now = view;
+    return new Image(
+        now.deltas.files().size(),
+        now.deltas.recent(),
+        now.events.files().size(),
+        now.events.recent());
+  }
+
+  /** One entry can make many events, so they may not wait for the usual snapshot. */
+  public boolean needsSpill() {
+    return view.events.recent().size() > MOST_RECENT_EVENTS;
+  }
+
+  /** Moves every full run of recent records to a durable file, and describes the result. */
+  public Image spill() {
+    View before = view;
+    Annals<DeltaRecord> deltas =
+        before.deltas.spilled((full, number) -> before.index.add(LabelRun.of(disk, number, full)));
+    Annals<EventRecord> events = before.events.spilled((_, _) -> {});
+    boolean labelsMoved = deltas.files().size() > before.deltas.files().size();
+    synchronized (this) {
+      Annals<DeltaRecord> now = view.deltas.withFilesOf(deltas);
+      view =
+          new View(
+              now,
+              view.index,
+              labelsMoved ? labels(now) : view.labels,
+              view.events.withFilesOf(events));
+    }
+    return image();
+  }
+
+  private static PSortedMap<String, DeltaRecord> labels(Annals<DeltaRecord> deltas) {
+    PSortedMap<String, DeltaRecord> labels = TreePMap.empty();
+    for (DeltaRecord delta : deltas.recent()) {
+      labels = delta.label() == null ? labels : labels.plus(delta.label(), delta);
+    }
+    return labels;
+  }
+
+  /** Becomes what a snapshot describes, verifying each file and fetching those that fail. */
+  public void restore(Image image, Source source) {
+    Annals<DeltaRecord> deltas = view.deltas.restored(image.segments(), image.recent(), source);
+    view =
+        new View(
+            deltas,
+            LabelIndex.restore(disk, deltas.files()),
+            labels(deltas),
+            view.events.restored(image.eventSegments(), image.recentEvents(), source));
+  }
+
+  /** What a file holds, for another member that lacks it. Needs no restored history. */
+  public static byte[] read(Disk disk, File file) {
+    Series<?> series = isOfEvents(file) ? Series.EVENTS : Series.DELTAS;
+    return read(disk, series, file.number());
+  }
+
+  private static <T> byte[] read(Disk disk, Series<T> series, int number) {
+    return series.encoder().apply(Segment.verify(disk, series, number).read(0, Integer.MAX_VALUE));
+  }
+
+  /** What a file holds, or will hold after the next spill. */
+  public byte[] contents(File file) {
+    return (isOfEvents(file) ? view.events : view.deltas).contents(file.number());
+  }
+
+  private static boolean isOfEvents(File file) {
+    return file.series().equals(Series.EVENTS.name());
+  }
+
+  /** Up to {@code limit} deltas after one, in order. */
+  public List<DeltaRecord> after(long delta, int limit) {
+    return view.deltas.after(delta, limit);
+  }
+
+  /** Up to {@code limit} events after one, in order. */
+  public List<EventRecord> eventsAfter(long event, int limit) {
+    return view.events.after(event, limit);
+  }
+
+  @Override
+  public Optional<DeltaRecord> labelled(String label) {
+    View now = view;
+    return Optional.ofNullable(now.labels().get(label))
+        .or(
+            () ->
+                now.index().candidates(label).stream()
+                    .flatMap(delta -> after(delta - 1, 1).stream())
+                    .filter(delta -> label.equals(delta.label()))
+                    .findFirst());
+  }
+
+  /** The last delta committed at or before a time. */
+  public Optional<DeltaRecord> lastBy(Instant time) {
+    return view.deltas.lastBy(time);
+  }
+}

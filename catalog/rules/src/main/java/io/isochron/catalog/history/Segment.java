@@ -1,0 +1,147 @@
+package io.isochron.catalog.history;
+
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.EventRecord;
+import io.isochron.core.bytes.ByteSource;
+import io.isochron.core.bytes.Codec;
+import io.isochron.core.disk.BlockReader;
+import io.isochron.core.disk.BlockRef;
+import io.isochron.core.disk.BlockWriter;
+import io.isochron.core.disk.Disk;
+import io.isochron.core.disk.FileKind;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** An immutable file of consecutive deltas or events. Only its first time stays in the heap. */
+final class Segment<T> {
+  private static final FileKind KIND = new FileKind("HIST");
+  private static final int PAGE_RECORDS = 128;
+
+  private record Page(List<DeltaRecord> deltas) {}
+
+  private record EventPage(List<EventRecord> events) {}
+
+  private record PageRef(BlockRef block, Instant firstCommit) {}
+
+  private record Footer(List<PageRef> pages) {}
+
+  /** One kind of record: the name of its files, and how a list of them is stored. */
+  record Series<T>(
+      String name,
+      Function<List<T>, byte[]> encoder,
+      Function<ByteSource, List<T>> decoder,
+      Function<T, Instant> time) {
+    static final Series<DeltaRecord> DELTAS =
+        new Series<>(
+            "deltas",
+            deltas -> Codec.of(Page.class).encode(new Page(deltas)),
+            in -> Codec.of(Page.class).read(in).deltas(),
+            DeltaRecord::committedAt);
+
+    static final Series<EventRecord> EVENTS =
+        new Series<>(
+            "events",
+            events -> Codec.of(EventPage.class).encode(new EventPage(events)),
+            in -> Codec.of(EventPage.class).read(in).events(),
+            EventRecord::happenedAt);
+
+    History.File file(int number) {
+      return new History.File(name, number);
+    }
+  }
+
+  private final Disk disk;
+  private final Series<T> series;
+  private final int number;
+  private final Instant firstTime;
+
+  private Segment(Disk disk, Series<T> series, int number, Footer footer) {
+    this.disk = disk;
+    this.series = series;
+    this.number = number;
+    firstTime = footer.pages().getFirst().firstCommit();
+  }
+
+  static <T> Segment<T> write(Disk disk, Series<T> series, int number, List<T> records) {
+    String name = series.file(number).toString();
+    String temporary = name + ".new";
+    Footer footer;
+    try (BlockWriter writer = new BlockWriter(disk, temporary, KIND)) {
+      List<PageRef> pages = new ArrayList<>();
+      for (int from = 0; from < records.size(); from += PAGE_RECORDS) {
+        List<T> page = records.subList(from, Math.min(records.size(), from + PAGE_RECORDS));
+        pages.add(
+            new PageRef(
+                writer.append(series.encoder.apply(page)), series.time.apply(page.getFirst())));
+      }
+      footer = new Footer(pages);
+      writer.finish(Codec.of(Footer.class).encode(footer));
+      writer.sync();
+    }
+    disk.rename(temporary, name);
+    disk.sync();
+    return new Segment<>(disk, series, number, footer);
+  }
+
+  /** Opens a file after checking every block, or throws {@code DAMAGED}. */
+  static <T> Segment<T> verify(Disk disk, Series<T> series, int number) {
+    try (BlockReader reader = BlockReader.open(disk, series.file(number).toString(), KIND)) {
+      Footer footer = Codec.of(Footer.class).read(reader.footer());
+      footer.pages().forEach(page -> reader.read(page.block()));
+      return new Segment<>(disk, series, number, footer);
+    }
+  }
+
+  Instant firstTime() {
+    return firstTime;
+  }
+
+  /** Up to {@code limit} records from a position in this file. */
+  List<T> read(int from, int limit) {
+    try (BlockReader reader = open()) {
+      List<PageRef> pages = pages(reader);
+      return pages.subList(from / PAGE_RECORDS, pages.size()).stream()
+          .flatMap(page -> read(reader, page).stream())
+          .skip(from % PAGE_RECORDS)
+          .limit(limit)
+          .toList();
+    }
+  }
+
+  Optional<T> lastBy(Instant time) {
+    try (BlockReader reader = open()) {
+      return lastBy(pages(reader), PageRef::firstCommit, time)
+          .flatMap(page -> lastBy(read(reader, page), series.time, time));
+    }
+  }
+
+  /** Of things in order of time, the last that is not after {@code time}. */
+  static <T> Optional<T> lastBy(List<T> things, Function<T, Instant> timeOf, Instant time) {
+    int low = 0;
+    int high = things.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (timeOf.apply(things.get(middle)).isAfter(time)) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low == 0 ? Optional.empty() : Optional.of(things.get(low - 1));
+  }
+
+  private static List<PageRef> pages(BlockReader reader) {
+    return Codec.of(Footer.class).read(reader.footer()).pages();
+  }
+
+  private BlockReader open() {
+    return BlockReader.open(disk, series.file(number).toString(), KIND);
+  }
+
+  private List<T> read(BlockReader reader, PageRef page) {
+    return series.decoder.apply(reader.read(page.block()));
+  }
+}

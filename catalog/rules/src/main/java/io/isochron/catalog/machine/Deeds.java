@@ -1,0 +1,171 @@
+package io.isochron.catalog.machine;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.ColumnChange;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.EngineList;
+import io.isochron.catalog.state.Age;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Deed;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.Tag;
+import io.isochron.catalog.state.User;
+import io.isochron.catalog.state.View;
+import java.util.List;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Puts into words what a command has done, for {@code sys.events}. No password is among them. */
+final class Deeds {
+  private Deeds() {}
+
+  /** Of a user's command that has just run in a draft. The first is what the user asked for. */
+  static List<Deed> of(Command.Definition command, Draft draft) {
+    CatalogState before = draft.before;
+    Stream<Deed> asked =
+        switch (command) {
+          case Command.CreateTable it -> one("create_table", it.name(), definition(it));
+          case Command.DropTable it ->
+              one(
+                  it.purge() ? "purge_table" : "drop_table",
+                  table(before, it.table()),
+                  it.purge() ? "every delta of it is destroyed" : "its old deltas stay readable");
+          case Command.ChangeColumns it ->
+              one("alter_table", table(before, it.table()), words(it.change()));
+          case Command.SetEngines it ->
+              one("set_engines", table(before, it.table()), EngineList.print(it.engines()));
+          case Command.SetPolicies it ->
+              one("set_policy", table(before, it.table()), policies(it.hotFor(), it.retainFor()));
+          case Command.RaiseFloor it -> Stream.of(truncation(draft.table(it.table())));
+          case Command.CreateTag it ->
+              one(
+                  "create_tag",
+                  it.name(),
+                  words(requireNonNull(draft.tags.get(it.name())), before));
+          case Command.DropTag it ->
+              one("drop_tag", it.name(), words(before.tag(it.name()), before));
+          case Command.CreateView(View view, _) ->
+              one(
+                  before.views().containsKey(view.name()) ? "replace_view" : "create_view",
+                  view.name(),
+                  view.query());
+          case Command.CreateIndex it ->
+              one(
+                  "create_index",
+                  it.name(),
+                  "on %s (%s)"
+                      .formatted(table(before, it.table()), String.join(", ", it.columns())));
+          case Command.DropIndexes it ->
+              it.names().stream()
+                  .distinct()
+                  .map(name -> Deed.of("drop_index", name, "on " + before.indexed(name).name()));
+          case Command.DropViews _ -> Stream.empty();
+          case Command.CreateUser it ->
+              one("create_user", it.name(), account(it.superuser(), true, it.verifier()));
+          case Command.AlterUser it ->
+              one(
+                  "alter_user",
+                  it.name(),
+                  account(it.superuser(), it.setsPassword(), it.verifier()));
+          case Command.DropUsers it ->
+              it.names().stream()
+                  .distinct()
+                  .filter(before.access().users()::containsKey)
+                  .map(name -> Deed.of("drop_user", name, "with every right that they held"));
+          case Command.Grant it -> grants(it, before);
+          case Command.SetOwner it ->
+              one(
+                  "set_owner",
+                  before.nameOf(it.thing()),
+                  "from " + before.access().on(it.thing()).owner() + " to " + it.owner());
+        };
+    // Views also go with a table or a column.
+    Stream<Deed> droppedViews =
+        before.views().values().stream()
+            .filter(view -> !draft.views.containsKey(view.name()))
+            .map(view -> Deed.of("drop_view", view.name(), view.query()));
+    return Stream.concat(asked, droppedViews).toList();
+  }
+
+  static Deed truncation(Table table) {
+    return Deed.of(
+        "truncate_history", table.name(), "the oldest readable delta is " + table.floor());
+  }
+
+  static Deed about(Node node, String kind) {
+    return Deed.of(
+        kind, node.name(), node.role() + " at " + node.address() + ", on " + node.machine());
+  }
+
+  /** Says from where on the numbers of a recovered or restored cluster are its own. */
+  static Deed fork(String kind, CatalogState from, String how) {
+    return Deed.of(
+        kind,
+        "cluster " + from.clusterId(),
+        "deltas after " + from.lastDelta() + " are this cluster's own; " + how);
+  }
+
+  private static Stream<Deed> one(String kind, String object, String detail) {
+    return Stream.of(Deed.of(kind, object, detail));
+  }
+
+  private static String table(CatalogState state, int id) {
+    return state.nameOf(Securable.table(id));
+  }
+
+  private static String definition(Command.CreateTable create) {
+    return create.schema().columns().stream()
+            .map(column -> column.name() + " " + column.type())
+            .collect(Collectors.joining(", ", "(", "), "))
+        + policies(create.hotFor(), create.retainFor());
+  }
+
+  private static String policies(@Nullable Age hotFor, @Nullable Age retainFor) {
+    return "hot_history: "
+        + Objects.toString(hotFor, "for ever")
+        + ", retain_history: "
+        + Objects.toString(retainFor, "for ever");
+  }
+
+  private static String words(ColumnChange change) {
+    return switch (change) {
+      case ColumnChange.Add add -> "add column " + add.name() + " " + add.type();
+      case ColumnChange.Drop drop -> "drop column " + drop.name();
+      case ColumnChange.Rename rename -> "rename column " + rename.from() + " to " + rename.to();
+    };
+  }
+
+  private static String words(Tag tag, CatalogState state) {
+    return tag.tables().stream()
+        .map(id -> table(state, id))
+        .collect(Collectors.joining(", ", "delta " + tag.delta() + " of ", ""));
+  }
+
+  private static String account(
+      @Nullable Boolean superuser, boolean setsPassword, User.@Nullable Verifier verifier) {
+    StringJoiner words = new StringJoiner(", ");
+    if (superuser != null) {
+      words.add(superuser ? "a superuser" : "not a superuser");
+    }
+    if (setsPassword) {
+      words.add(verifier == null ? "no password" : "a new password");
+    }
+    return words.toString();
+  }
+
+  private static Stream<Deed> grants(Command.Grant grant, CatalogState state) {
+    String detail =
+        grant.rights().stream().map(Right::name).collect(Collectors.joining(", "))
+            + (grant.revoke() ? " from " : " to ")
+            + String.join(", ", grant.users());
+    return grant.things().stream()
+        .map(thing -> Deed.of(grant.revoke() ? "revoke" : "grant", state.nameOf(thing), detail));
+  }
+}

@@ -1,0 +1,229 @@
+package io.isochron.catalog.machine;
+
+import io.isochron.catalog.state.Access;
+import io.isochron.catalog.state.Backlog;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.ColdClaims;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.Tag;
+import io.isochron.catalog.state.View;
+import io.isochron.core.error.Failure;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/** The next state while one entry works on it. A refusal is thrown, and the draft thrown away. */
+final class Draft {
+  /** One member's damaged file. It must not pass for a refusal, which all members have to share. */
+  static final class HistoryUnreadable extends RuntimeException {
+    private static final long serialVersionUID = 1;
+    private final IsochronException damage;
+
+    HistoryUnreadable(IsochronException damage) {
+      super(damage);
+      this.damage = damage;
+    }
+
+    IsochronException damage() {
+      return damage;
+    }
+  }
+
+  final CatalogState before;
+  final long index;
+
+  /** In whole microseconds, and later than every earlier stamp whatever the clocks do. */
+  final Instant stamp;
+
+  final Recorder recorder;
+
+  UUID clusterId;
+  int formatVersion;
+  PSortedMap<String, Node> nodes;
+  PSortedMap<Integer, Table> tables;
+  PSortedMap<String, List<Integer>> tableIds;
+  PSortedMap<Long, OpenWrite> writes;
+  PSortedMap<Long, Integer> stages;
+  List<Long> recoveries;
+  PSortedMap<String, Tag> tags;
+  PSortedMap<String, View> views;
+  Access access;
+  @Nullable ColdClaims coldClaims;
+  Backlog backlog;
+
+  private final boolean audited;
+  private final Labels labels;
+  private long decidedAt;
+  private @Nullable DeltaRecord delta;
+  private @Nullable Failure refusal;
+
+  Draft(CatalogState state, long index, Instant time, boolean audited, Labels labels) {
+    Instant earliest = state.stampedAt().plus(1, ChronoUnit.MICROS);
+    this.before = state;
+    this.index = index;
+    this.stamp = time.isAfter(earliest) ? time.truncatedTo(ChronoUnit.MICROS) : earliest;
+    this.audited = audited;
+    this.labels = labels;
+    recorder = new Recorder(state.audit());
+    clusterId = state.clusterId();
+    formatVersion = state.formatVersion();
+    nodes = persistent(state.nodes());
+    tables = persistent(state.tables());
+    tableIds = persistent(state.tableIds());
+    writes = persistent(state.writes());
+    stages = persistent(state.stages());
+    recoveries = state.recoveries();
+    tags = persistent(state.tags());
+    views = persistent(state.views());
+    access = state.access();
+    backlog = state.backlog();
+    decidedAt = state.decidedAt();
+    coldClaims = state.coldClaims();
+  }
+
+  /** Copies only the plain maps of a state that was just decoded. */
+  static <K extends Comparable<K>, V> PSortedMap<K, V> persistent(Map<K, V> map) {
+    return map instanceof PSortedMap<K, V> sorted ? sorted : TreePMap.from(map);
+  }
+
+  Node node(String name) {
+    Node node = nodes.get(name);
+    if (node == null) {
+      throw SqlState.UNDEFINED_OBJECT.error(
+          "node \"%s\" is not a member of this cluster; check its name, or add it with `cluster add`"
+              .formatted(name));
+    }
+    return node;
+  }
+
+  /** A table that has not been purged. */
+  Table table(int id) {
+    Table table = tables.get(id);
+    if (table == null) {
+      throw SqlState.UNDEFINED_TABLE.error(
+          "table %d does not exist, or has been purged".formatted(id));
+    }
+    return table;
+  }
+
+  Table livingTable(int id) {
+    Table table = table(id);
+    if (table.droppedAt() != 0) {
+      throw SqlState.UNDEFINED_TABLE.error(
+          "table \"%s\" was dropped by delta %d".formatted(table.name(), table.droppedAt()));
+    }
+    return table;
+  }
+
+  OpenWrite write(long id) {
+    OpenWrite write = writes.get(id);
+    if (write == null) {
+      throw SqlState.ROLLED_BACK.error("write %d is no longer open; start a new one".formatted(id));
+    }
+    return write;
+  }
+
+  Optional<DeltaRecord> labelled(String label) {
+    try {
+      return labels.labelled(label);
+    } catch (IsochronException e) {
+      throw new HistoryUnreadable(e);
+    }
+  }
+
+  void put(Node node) {
+    nodes = nodes.plus(node.name(), node);
+  }
+
+  void put(Table table) {
+    tables = tables.plus(table.id(), table);
+  }
+
+  void put(OpenWrite write) {
+    writes = writes.plus(write.id(), write);
+  }
+
+  void forgetNode(String name) {
+    nodes = nodes.minus(name);
+    backlog = backlog.without(name);
+    recorder.left(name);
+  }
+
+  /** Makes this entry the supervisors' latest decision, if it was made knowing the one before. */
+  void decide(long known) {
+    if (known < decidedAt) {
+      throw SqlState.ROLLED_BACK.error("a supervisor has released or moved something meanwhile");
+    }
+    decidedAt = index;
+  }
+
+  /** The number that this entry's delta gets, if it makes one. */
+  long nextDelta() {
+    return before.lastDelta() + 1;
+  }
+
+  void makeDelta(
+      long write,
+      @Nullable String label,
+      String user,
+      List<String> changed,
+      long rows,
+      @Nullable String fingerprint) {
+    recorder.committed(write, user);
+    delta =
+        new DeltaRecord(nextDelta(), stamp, write, label, user, changed, rows, fingerprint, null);
+  }
+
+  /** Answers with a refusal, yet keeps what this entry has changed. */
+  void refuseKeepingChanges(IsochronException error) {
+    refusal = Failure.of(error);
+  }
+
+  Step finish() {
+    CatalogState next = state();
+    Outcome outcome = new Outcome(index, next.lastDelta(), refusal);
+    if (!audited) {
+      return new Step(next, outcome, delta, List.of());
+    }
+    return new Step(
+        next,
+        outcome,
+        delta == null ? null : delta.ofKind(recorder.kind().orElse(DeltaRecord.WRITE)),
+        recorder.events(stamp, next.lastDelta()));
+  }
+
+  /** The state as it stands so far. */
+  CatalogState state() {
+    long lastDelta = delta == null ? before.lastDelta() : delta.delta();
+    return new CatalogState(
+        index,
+        clusterId,
+        formatVersion,
+        lastDelta,
+        stamp,
+        nodes,
+        tables,
+        tableIds,
+        writes,
+        stages,
+        recoveries,
+        tags,
+        views,
+        access,
+        decidedAt,
+        coldClaims,
+        backlog,
+        audited ? recorder.audit(writes, tables) : before.audit());
+  }
+}

@@ -1,0 +1,40 @@
+package io.isochron.catalog.machine;
+
+import io.isochron.core.bytes.ByteSink;
+import io.isochron.core.bytes.ByteSource;
+import io.isochron.core.bytes.Codec;
+import io.isochron.core.bytes.Format;
+import io.isochron.core.bytes.Since;
+import java.time.Instant;
+
+/**
+ * What the log stores.
+ *
+ * @param time the time that the members agreed on, which may step either way
+ * @param audited whether it may make events. One of format 1 may not, since some members replay it
+ *     and others have it in a snapshot.
+ */
+public record Entry(Instant time, Request request, @Since(2) boolean audited) {
+  private static final Codec<Entry> CODEC = Codec.of(Entry.class);
+
+  public Entry(Instant time, Request request) {
+    this(time, request, true);
+  }
+
+  /** For a member that has compared its clock with no other. The stamp stays about where it is. */
+  public static Entry untimed(Request request) {
+    return new Entry(Instant.EPOCH, request);
+  }
+
+  public byte[] encode() {
+    ByteSink out = new ByteSink();
+    out.writeByte(Format.CURRENT);
+    CODEC.write(this, out);
+    return out.toArray();
+  }
+
+  public static Entry decode(byte[] bytes) {
+    ByteSource in = new ByteSource(bytes);
+    return CODEC.read(in.inFormat(Format.requireKnown(in.readByte(), "a catalog entry")));
+  }
+}

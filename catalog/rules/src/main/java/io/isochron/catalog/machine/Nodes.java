@@ -1,0 +1,161 @@
+package io.isochron.catalog.machine;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.bytes.Format;
+import io.isochron.core.error.SqlState;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Who belongs to the cluster, and which run of each node counts. */
+final class Nodes {
+  private Nodes() {}
+
+  static void bootstrap(Draft draft, Request.Bootstrap bootstrap) {
+    if (draft.before.index() != 0) {
+      throw SqlState.DUPLICATE_OBJECT.error(
+          "cluster %s has already been formed".formatted(draft.clusterId));
+    }
+    draft.clusterId = bootstrap.clusterId();
+    draft.formatVersion = Format.CURRENT;
+    bootstrap.nodes().forEach(node -> admit(draft, node));
+  }
+
+  static void start(Draft draft, Request.Start start) {
+    Node node = draft.node(start.node());
+    if (node.boot() != start.previous()) {
+      throw SqlState.ROLLED_BACK.error(
+          "another run of %s has started meanwhile; try again".formatted(node.name()));
+    }
+    draft.formatVersion = Format.CURRENT;
+    beginRun(draft, node, true);
+    if (start.heapBytes() > 0) {
+      draft.backlog = draft.backlog.withHeap(node, start.heapBytes());
+    }
+    draft.recorder.timeIsKnown();
+  }
+
+  private static void beginRun(Draft draft, Node node, boolean up) {
+    Writes.endThoseOf(draft, node.currentBoot());
+    draft.put(node.withRun(draft.index, up));
+  }
+
+  static void recover(Draft draft, List<String> members) {
+    draft.recoveries =
+        Stream.concat(draft.recoveries.stream(), Stream.of(draft.before.lastDelta())).toList();
+    draft.recorder.addOnceTimed(
+        Deeds.fork(
+            "recover", draft.before, "the catalog goes on with " + String.join(", ", members)));
+    for (Node node : draft.nodes.values()) {
+      beginRun(draft, node, false);
+      if (node.role().equals(Node.CATALOG) && !members.contains(node.name())) {
+        draft.forgetNode(node.name());
+        draft.recorder.addOnceTimed(Deeds.about(node, "remove_node"));
+      }
+    }
+  }
+
+  /** What is said of an earlier run changes nothing. */
+  static void mark(Draft draft, Boot boot, boolean up) {
+    if (!draft.before.isCurrent(boot)) {
+      return;
+    }
+    Node node = draft.node(boot.node());
+    if (node.up() != up) {
+      draft.put(node.withRun(node.boot(), up));
+    }
+    if (!up) {
+      Writes.endThoseOf(draft, boot);
+    }
+  }
+
+  static void add(Draft draft, Node node) {
+    requireOutsideRaft(node);
+    join(draft, node);
+  }
+
+  static void join(Draft draft, Node node) {
+    admit(draft, node);
+    if (!draft.before.nodes().containsKey(node.name())) {
+      draft.recorder.addByOperator(Deeds.about(node, "add_node"));
+    }
+  }
+
+  static void forget(Draft draft, String name) {
+    Node node = draft.nodes.get(name);
+    if (node != null) {
+      draft.forgetNode(name);
+      draft.recorder.addByOperator(Deeds.about(node, "remove_node"));
+    }
+  }
+
+  /** Admitting the same node again changes nothing, so that an operator can repeat a command. */
+  static void admit(Draft draft, Node node) {
+    Node fresh = unstarted(node);
+    for (Node other : draft.nodes.values()) {
+      if (unstarted(other).equals(fresh)) {
+        return;
+      }
+      if (other.name().equals(node.name()) || other.address().equals(node.address())) {
+        throw SqlState.DUPLICATE_OBJECT.error(
+            "node \"%s\" at %s is already a member; choose another name and address, or remove it first"
+                .formatted(other.name(), other.address()));
+      }
+    }
+    draft.put(fresh);
+  }
+
+  private static Node unstarted(Node node) {
+    return Node.of(node.name(), node.role(), node.address(), node.machine())
+        .inZone(node.zone())
+        .withDurability(node.durable());
+  }
+
+  static void retire(Draft draft, String name) {
+    Node node = draft.node(name);
+    requireOutsideRaft(node);
+    draft.put(node.asLeaving());
+    Tables.requireOtherHolders(draft, name);
+    if (!node.leaving()) {
+      draft.recorder.addByOperator(Deeds.about(node, "retire_node"));
+    }
+  }
+
+  static void remove(Draft draft, Command.RemoveNode remove) {
+    String name = remove.name();
+    Node node = draft.node(name);
+    requireOutsideRaft(node);
+    for (Table table : draft.tables.values()) {
+      if (table.shards().stream().anyMatch(shard -> shard.holders().contains(name))) {
+        throw SqlState.UNAVAILABLE.error(
+            "node \"%s\" still holds copies of table \"%s\"; retire it, and wait until they have moved"
+                .formatted(name, table.name()));
+      }
+      // A commit may have counted on its disk since the supervisor looked.
+      if (remove.unlessSealer()
+          && table.shards().stream()
+              .flatMap(shard -> shard.pending().stream())
+              .anyMatch(change -> change.sealers().contains(name))) {
+        throw SqlState.UNAVAILABLE.error(
+            "node \"%s\" still has a write to table \"%s\" that not every copy has; wait until they do"
+                .formatted(name, table.name()));
+      }
+    }
+    Writes.endThoseOf(draft, node.currentBoot());
+    forget(draft, name);
+  }
+
+  private static void requireOutsideRaft(Node node) {
+    if (node.role().equals(Node.CATALOG)) {
+      throw SqlState.INVALID_PARAMETER.error(
+          "\"%s\" is a catalog member, which only `cluster add` and `cluster remove` can change"
+              .formatted(node.name()));
+    }
+  }
+
+  static long machines(List<Node> nodes) {
+    return nodes.stream().map(Node::machine).distinct().count();
+  }
+}

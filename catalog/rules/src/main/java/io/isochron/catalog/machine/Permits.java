@@ -1,0 +1,85 @@
+package io.isochron.catalog.machine;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Rights;
+import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Tag;
+import io.isochron.catalog.state.View;
+import io.isochron.core.error.SqlState;
+import java.util.List;
+
+/**
+ * The right that each of a user's commands needs. It is checked in the entry that acts, so no
+ * revoke can come between the two.
+ */
+final class Permits {
+  private Permits() {}
+
+  static void require(Draft draft, Command.As as) {
+    Rights rights = draft.before.rights(as.user());
+    switch (as.command()) {
+      case Command.CreateTable _ -> rights.require(Right.CREATE, Securable.SCHEMA);
+      case Command.DropTable drop -> rights.require(Right.OWNER, draft.table(drop.table()));
+      case Command.ChangeColumns it -> rights.require(Right.OWNER, draft.table(it.table()));
+      case Command.SetEngines set -> rights.require(Right.OWNER, draft.table(set.table()));
+      case Command.SetPolicies set -> rights.require(Right.OWNER, draft.table(set.table()));
+      case Command.RaiseFloor raise -> rights.require(Right.OWNER, draft.table(raise.table()));
+      case Command.CreateTag create -> {
+        if (create.tables().isEmpty()) {
+          rights.requireSuperuser("tag all tables; name your own with FOR TABLE");
+        }
+        create.tables().forEach(id -> rights.require(Right.OWNER, draft.table(id)));
+      }
+      case Command.DropTag drop -> {
+        Tag tag = draft.before.tag(drop.name());
+        if (!rights.controls(tag.user(), tag.createdAt())) {
+          rights.requireSuperuser("drop another user's tag");
+        }
+      }
+      case Command.CreateIndex it -> rights.require(Right.OWNER, draft.table(it.table()));
+      case Command.DropIndexes drop ->
+          drop.names().forEach(name -> rights.require(Right.OWNER, draft.before.indexed(name)));
+      case Command.CreateView create -> {
+        rights.require(Right.CREATE, Securable.SCHEMA);
+        views(draft, List.of(create.view().name()))
+            .forEach(old -> rights.require(Right.OWNER, Securable.view(old.id())));
+      }
+      case Command.DropViews drop ->
+          views(draft, drop.names()).forEach(view -> requireDroppable(rights, view));
+      case Command.CreateUser _ -> rights.requireSuperuser("create users");
+      case Command.DropUsers drop -> {
+        rights.requireSuperuser("drop users");
+        if (drop.names().contains(as.user())) {
+          throw SqlState.OBJECT_IN_USE.error("current user cannot be dropped");
+        }
+      }
+      case Command.AlterUser alter -> {
+        if (!alter.name().equals(as.user()) || alter.superuser() != null) {
+          rights.requireSuperuser("alter a user, other than by setting their own password");
+        }
+      }
+      case Command.Grant grant ->
+          grant.things().forEach(thing -> rights.require(Right.OWNER, thing));
+      case Command.SetOwner set -> {
+        rights.require(Right.OWNER, set.thing());
+        // A view reads as its owner, so handing one over would borrow the other's rights.
+        if (set.thing().kind() == Securable.Kind.VIEW && !set.owner().equals(as.user())) {
+          rights.requireSuperuser("give a view to another user");
+        }
+      }
+    }
+  }
+
+  private static List<View> views(Draft draft, List<String> names) {
+    return names.stream().filter(draft.views::containsKey).map(draft.views::get).toList();
+  }
+
+  /** A view keeps its tables from being dropped, so their owners may drop it too. */
+  private static void requireDroppable(Rights rights, View view) {
+    if (view.tables().values().stream()
+        .noneMatch(id -> rights.has(Right.OWNER, Securable.table(id)))) {
+      rights.require(Right.OWNER, Securable.view(view.id()));
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package io.isochron.catalog.machine;
+
+import io.isochron.catalog.state.Audit;
+import io.isochron.catalog.state.Deed;
+import io.isochron.catalog.state.EventRecord;
+import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.User;
+import io.isochron.core.error.SqlState;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePVector;
+
+/** Gathers the events of one entry, and keeps the state's {@link Audit}. */
+final class Recorder {
+  private static final int MOST_DEEDS_A_WRITE = 1000;
+
+  /** A policy may raise a floor every two seconds. */
+  private static final Duration BETWEEN_TRIMS = Duration.ofHours(1);
+
+  private record Act(@Nullable String user, Deed deed) {}
+
+  private final Audit before;
+  private final List<Act> acts = new ArrayList<>();
+  private Map<Long, List<Deed>> ofWrites;
+  private List<Deed> untimed;
+  private Map<Integer, Instant> trimmedAt;
+  private List<String> formerNodes;
+
+  Recorder(Audit before) {
+    this.before = before;
+    ofWrites = before.ofWrites();
+    untimed = before.untimed();
+    trimmedAt = before.trimmedAt();
+    formerNodes = before.formerNodes();
+  }
+
+  void add(@Nullable String user, Deed deed) {
+    acts.add(new Act(user, deed));
+  }
+
+  /** Whoever holds the cluster's secrets is its administrator. */
+  void addByOperator(Deed deed) {
+    add(User.ADMIN, deed);
+  }
+
+  /** Records an operator's deed at the next start of a node. */
+  void addOnceTimed(Deed deed) {
+    untimed = TreePVector.from(untimed).plus(deed);
+  }
+
+  void timeIsKnown() {
+    untimed.forEach(this::addByOperator);
+    untimed = List.of();
+  }
+
+  /** Records a deed if and when a write commits. */
+  void addAtCommit(long write, Deed deed) {
+    List<Deed> earlier = ofWrites.getOrDefault(write, List.of());
+    if (earlier.size() >= MOST_DEEDS_A_WRITE) {
+      throw SqlState.LIMIT_EXCEEDED.error(
+          "a write may restore or revert at most %d times".formatted(MOST_DEEDS_A_WRITE));
+    }
+    ofWrites = Draft.persistent(ofWrites).plus(write, TreePVector.from(earlier).plus(deed));
+  }
+
+  void committed(long write, String user) {
+    ofWrites.getOrDefault(write, List.of()).forEach(deed -> add(user, deed));
+  }
+
+  /** Records what a table's policy did, unless it has lately recorded the same. */
+  void addByPolicy(int table, Instant now, Deed deed) {
+    Instant last = trimmedAt.get(table);
+    if (last == null || now.isAfter(last.plus(BETWEEN_TRIMS))) {
+      trimmedAt = Draft.persistent(trimmedAt).plus(table, now);
+      add(null, deed);
+    }
+  }
+
+  void left(String node) {
+    formerNodes = Stream.concat(formerNodes.stream(), Stream.of(node)).distinct().toList();
+  }
+
+  /** The kind of the first event of this entry, if it has one. */
+  Optional<String> kind() {
+    return acts.isEmpty() ? Optional.empty() : Optional.of(acts.getFirst().deed.kind());
+  }
+
+  List<EventRecord> events(Instant stamp, long latestDelta) {
+    List<EventRecord> events = new ArrayList<>();
+    for (Act each : acts) {
+      long number = before.lastEvent() + events.size() + 1;
+      events.add(new EventRecord(number, stamp, latestDelta, each.user, each.deed));
+    }
+    return events;
+  }
+
+  /** Leaves out what concerned writes and tables that are gone. */
+  Audit audit(Map<Long, OpenWrite> writes, Map<Integer, Table> tables) {
+    return new Audit(
+        before.lastEvent() + acts.size(),
+        within(ofWrites, writes),
+        untimed,
+        acts.isEmpty() ? trimmedAt : within(trimmedAt, tables),
+        formerNodes);
+  }
+
+  private static <K extends Comparable<K>, V> Map<K, V> within(Map<K, V> map, Map<K, ?> living) {
+    return map.isEmpty()
+        ? map
+        : Draft.persistent(map)
+            .minusAll(map.keySet().stream().filter(key -> !living.containsKey(key)).toList());
+  }
+}

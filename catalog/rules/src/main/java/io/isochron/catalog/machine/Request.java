@@ -1,0 +1,48 @@
+package io.isochron.catalog.machine;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.Node;
+import io.isochron.core.bytes.Since;
+import java.util.List;
+import java.util.UUID;
+
+/** What one log entry asks for. */
+public sealed interface Request {
+  /** Changes nothing. That it commits proves that the member who logged it still led. */
+  record Barrier() implements Request {}
+
+  /** Changes nothing, and takes up room: it fills a file of the log, which can then be deleted. */
+  record Padding(byte[] zeros) implements Request {}
+
+  /** Forms the cluster, once. */
+  record Bootstrap(UUID clusterId, List<Node> nodes) implements Request {}
+
+  /**
+   * Begins a run of a node, and ends its earlier ones.
+   *
+   * @param previous the boot that it replaces, so that a late duplicate cannot end a later run
+   * @param nonce tells a retry from another run that replaces the same boot
+   * @param heapBytes the most that its heap may hold, or 0 if it does not say
+   */
+  record Start(String node, long previous, long nonce, @Since(2) long heapBytes)
+      implements Request {}
+
+  /**
+   * A node's command, to be run at most once.
+   *
+   * @param settled the sender no longer waits for any sequence below this one
+   */
+  record Submit(Boot boot, long sequence, long settled, Command command) implements Request {}
+
+  /**
+   * Lists a catalog member, so that nodes can find it. Raft's own configuration gives it a vote.
+   */
+  record Seat(Node member) implements Request {}
+
+  /** Takes a catalog member off that list. */
+  record Unseat(String member) implements Request {}
+
+  /** After a recovery: keeps only these catalog members, and ends every run of every node. */
+  record Recover(List<String> members) implements Request {}
+}

@@ -1,0 +1,91 @@
+package io.isochron.catalog.machine;
+
+import io.isochron.catalog.Placement;
+import io.isochron.catalog.Separation;
+import io.isochron.catalog.state.Backlog;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Shard;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.TableHistory;
+import io.isochron.catalog.state.Tag;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.pcollections.TreePMap;
+
+/**
+ * The first state of a cluster that is restored from a backup. It is the old cluster's state but
+ * for what concerns its nodes, so whatever else a state holds comes along.
+ */
+public final class RestoredState {
+  private RestoredState() {}
+
+  /**
+   * Every change counts as released, so each new copy must be built whole. The index carries on
+   * from the old one, so no write's id is used twice.
+   *
+   * @param histories by table, what the backup holds, which may have a higher floor than {@code
+   *     old}
+   * @param keep picks the tags that are wanted
+   */
+  public static CatalogState of(
+      CatalogState old,
+      UUID clusterId,
+      List<Node> nodes,
+      Function<Integer, TableHistory> histories,
+      Predicate<Tag> keep) {
+    Draft draft = new Draft(old, old.index() + 1, old.stampedAt(), true, _ -> Optional.empty());
+
+    draft.recorder.addOnceTimed(
+        Deeds.fork("restore", old, "it was restored from a backup, as cluster " + clusterId));
+    draft.clusterId = clusterId;
+    draft.nodes = TreePMap.empty();
+    draft.tables = TreePMap.empty();
+    draft.writes = TreePMap.empty();
+    draft.stages = TreePMap.empty();
+    draft.backlog = Backlog.NONE;
+    draft.recoveries = List.of();
+    nodes.forEach(node -> Nodes.admit(draft, node));
+    for (Table table : old.tables().values()) {
+      List<String> copies = copies(table, nodes);
+      List<Shard> unplaced =
+          table.shards().stream()
+              .map(it -> new Shard(List.of(), it.lastChange(), List.of()))
+              .toList();
+      draft.put(
+          table
+              .withLock(0)
+              .withHistory(histories.apply(table.id()))
+              .withCopies(copies)
+              .withShards(Tables.place(draft, table.id(), copies, unplaced)));
+    }
+    for (Tag tag : old.tags().values()) {
+      // Only a tag that was dropped during the backup can have been passed by a floor.
+      if (!keep.test(tag)
+          || tag.tables().stream().anyMatch(id -> draft.table(id).floor() > tag.delta())) {
+        draft.tags = draft.tags.minus(tag.name());
+      }
+    }
+    return draft.finish().state();
+  }
+
+  /** The table's copies for which there are nodes; every engine if those are too few to be safe. */
+  private static List<String> copies(Table table, List<Node> nodes) {
+    List<Node> engines = nodes.stream().filter(Node::isEngine).toList();
+    List<String> roles = new ArrayList<>(engines.stream().map(Node::role).toList());
+    List<String> copies = new ArrayList<>();
+    for (String copy : table.copies()) {
+      if (roles.remove(copy)) {
+        copies.add(copy);
+      }
+    }
+    List<Node> usable = engines.stream().filter(node -> copies.contains(node.role())).toList();
+    return Separation.allMachines(usable) >= Placement.FEWEST_MACHINES
+        ? List.copyOf(copies)
+        : engines.stream().map(Node::role).distinct().toList();
+  }
+}

@@ -1,0 +1,102 @@
+package io.isochron.catalog.machine;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.core.error.IsochronException;
+
+/** The function from a state and an entry to the next state. Members and followers all run it. */
+public final class Rules {
+
+  private Rules() {}
+
+  /** A refusal returns the state that it was given, unless it also rolls a write back. */
+  public static Step apply(CatalogState state, long index, Entry entry, Labels labels) {
+    if (entry.request() instanceof Request.Barrier || entry.request() instanceof Request.Padding) {
+      return Step.unchanged(state, new Outcome(state.index(), state.lastDelta(), null));
+    }
+    Draft draft = new Draft(state, index, entry.time(), entry.audited(), labels);
+    try {
+      run(draft, entry.request());
+    } catch (IsochronException refusal) {
+      return Step.unchanged(state, Outcome.refused(state, refusal));
+    } catch (Draft.HistoryUnreadable e) {
+      throw e.damage();
+    }
+    return draft.finish();
+  }
+
+  private static void run(Draft draft, Request request) {
+    switch (request) {
+      case Request.Barrier _, Request.Padding _ -> {}
+      case Request.Bootstrap bootstrap -> Nodes.bootstrap(draft, bootstrap);
+      case Request.Start start -> Nodes.start(draft, start);
+      case Request.Seat seat -> Nodes.join(draft, seat.member());
+      case Request.Unseat unseat -> Nodes.forget(draft, unseat.member());
+      case Request.Recover recover -> Nodes.recover(draft, recover.members());
+      case Request.Submit submit -> {
+        run(draft, submit.boot(), submit.command());
+        if (submit.command() instanceof Command.RaiseFloor raise) {
+          Retention.recordPolicy(draft, raise);
+        }
+      }
+    }
+  }
+
+  private static void run(Draft draft, Boot sender, Command command) {
+    Views.makeWayFor(draft, command);
+    switch (command) {
+      case Command.As as -> {
+        Permits.require(draft, as);
+        run(draft, sender, as.command());
+        Ownership.adopt(draft, as);
+        Deeds.of(as.command(), draft).forEach(deed -> draft.recorder.add(as.user(), deed));
+      }
+      case Command.Decided decided -> {
+        draft.decide(decided.known());
+        run(draft, sender, decided.command());
+      }
+      case Command.Tick _ -> {}
+      case Command.Open open -> Writes.open(draft, sender, open);
+      case Command.OpenLate late -> Writes.openLate(draft, sender, late);
+      case Command.Extend extend ->
+          Writes.claim(draft, draft.write(extend.write()).prolonged(), extend.claim());
+      case Command.OpenStream open -> Writes.openStream(draft, sender, open);
+      case Command.CloseStream close -> Writes.closeStream(draft, sender, close);
+      case Command.Commit commit -> Commits.commit(draft, sender, commit);
+      case Command.CommitRows commit -> SmallCommits.commit(draft, sender, commit);
+      case Command.WriteRows write -> SmallCommits.openAndCommit(draft, sender, write);
+      case Command.Describe it ->
+          draft.recorder.addAtCommit(draft.write(it.write()).id(), it.deed());
+      case Command.Abort abort -> Writes.end(draft, draft.write(abort.write()));
+      case Command.CreateTable create -> Tables.create(draft, create);
+      case Command.DropTable drop -> Tables.drop(draft, drop);
+      case Command.ChangeColumns change -> Columns.change(draft, change);
+      case Command.SetEngines set -> Tables.setEngines(draft, set);
+      case Command.CreateTag create -> Tags.create(draft, create);
+      case Command.DropTag drop -> Tags.drop(draft, drop);
+      case Command.CreateIndex create -> Indexes.create(draft, create);
+      case Command.DropIndexes drop -> Indexes.drop(draft, drop);
+      case Command.CreateView create -> Views.create(draft, create);
+      case Command.DropViews drop -> Views.drop(draft, drop);
+      case Command.CreateUser create -> Users.create(draft, create);
+      case Command.AlterUser alter -> Users.alter(draft, alter);
+      case Command.DropUsers drop -> Users.drop(draft, drop);
+      case Command.Grant grant -> Ownership.grant(draft, grant);
+      case Command.SetOwner set -> Ownership.setOwner(draft, set);
+      case Command.Release release -> Tables.release(draft, release);
+      case Command.ReleaseAll all -> all.releases().forEach(it -> Tables.release(draft, it));
+      case Command.SetPolicies set -> Retention.setPolicies(draft, set);
+      case Command.RaiseFloor raise -> Retention.raiseFloor(draft, raise);
+      case Command.Archive archive -> Retention.archive(draft, archive);
+      case Command.EndEpoch end -> Retention.endEpoch(draft, end);
+      case Command.MarkColdFile mark -> Retention.mark(draft, mark);
+      case Command.ClaimColdStore claim -> Retention.claimStore(draft, sender, claim);
+      case Command.Place place -> place.moves().forEach(move -> Tables.move(draft, move));
+      case Command.Mark mark -> Nodes.mark(draft, mark.boot(), mark.up());
+      case Command.AddNode add -> Nodes.add(draft, add.node());
+      case Command.RetireNode retire -> Nodes.retire(draft, retire.name());
+      case Command.RemoveNode remove -> Nodes.remove(draft, remove);
+    }
+  }
+}

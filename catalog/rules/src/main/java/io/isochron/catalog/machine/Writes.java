@@ -1,0 +1,275 @@
+package io.isochron.catalog.machine;
+
+import static io.isochron.core.error.IsochronException.Field.CONSTRAINT;
+import static io.isochron.core.error.IsochronException.Field.TABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.Manifest;
+import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.Patch;
+import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Rights;
+import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Staged;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.User;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Open writes, and the tables, labels and streams that they hold. */
+final class Writes {
+  static final int MOST_LABEL_BYTES = 1024;
+  private static final int MOST_OPEN_WRITES = 100_000;
+  private static final int MOST_OPEN_STREAMS = 10_000;
+
+  private static final Comparator<Staged> BY_SHARD =
+      Comparator.comparingInt(Staged::table).thenComparingInt(Staged::shard);
+
+  private Writes() {}
+
+  static void open(Draft draft, Boot sender, Command.Open open) {
+    if (draft.writes.size() >= MOST_OPEN_WRITES) {
+      throw SqlState.LIMIT_EXCEEDED.error(
+          MOST_OPEN_WRITES + " writes are open; end some, and retry");
+    }
+    if (open.claim().tables().isEmpty() && !draft.before.rights(open.user()).writesAnything()) {
+      throw SqlState.NOT_PERMITTED.error(
+          "permission denied; user \"%s\" needs the right WRITE on some table to open a write"
+              .formatted(open.user()));
+    }
+    showAlive(draft, sender);
+    claim(
+        draft,
+        new OpenWrite(
+            draft.index,
+            sender,
+            open.user(),
+            null,
+            draft.stamp,
+            List.of(),
+            false,
+            Map.of(),
+            List.of(),
+            Map.of(),
+            open.brief()),
+        open.claim());
+  }
+
+  static void openLate(Draft draft, Boot sender, Command.OpenLate late) {
+    User user = draft.access.users().get(late.open().user());
+    if (user != null && late.knownAt() != null && user.createdAt().isAfter(late.knownAt())) {
+      throw SqlState.NOT_PERMITTED.error("user \"%s\" has been dropped".formatted(user.name()));
+    }
+    open(draft, sender, late.open());
+    for (int id : late.open().claim().tables()) {
+      Table table = draft.table(id);
+      if (hasChanged(table, late)) {
+        throw SqlState.TABLE_BUSY
+            .error(
+                "table \"%s\" was taken meanwhile by the write of delta %d; retry"
+                    .formatted(table.name(), table.lastDelta()))
+            .with(TABLE, table.name());
+      }
+    }
+  }
+
+  private static boolean hasChanged(Table table, Command.OpenLate late) {
+    boolean changed = table.schemas().getLast().since() > late.since();
+    for (long read = ~late.unread(); read != 0 && !changed; read &= read - 1) {
+      changed = table.shards().get(Long.numberOfTrailingZeros(read)).lastChange() > late.since();
+    }
+    return changed;
+  }
+
+  static void claim(Draft draft, OpenWrite write, Command.Claim claim) {
+    Rights rights = draft.before.rights(write.user());
+    claim.tables().forEach(id -> rights.require(Right.WRITE, draft.table(id)));
+    String label = write.label();
+    if (claim.label() != null && !claim.label().equals(label)) {
+      label = claim.label();
+      requireFreeLabel(draft, label, write.user());
+    }
+    Set<Integer> held = new LinkedHashSet<>(write.tables());
+    Long readDelta = claim.readDelta();
+    for (int id : claim.tables()) {
+      Table table = draft.livingTable(id);
+      if (held.add(id)) {
+        requireUnlocked(draft, table);
+        draft.put(table.withLock(write.id()));
+      }
+      if (readDelta != null && table.lastDelta() > readDelta) {
+        throw SqlState.ROLLED_BACK
+            .error(
+                "table \"%s\" was changed by delta %d, after this transaction's delta %d; retry the transaction"
+                    .formatted(table.name(), table.lastDelta(), readDelta))
+            .with(TABLE, table.name());
+      }
+    }
+    draft.put(write.withClaim(List.copyOf(held), label, write.shared() || claim.shared()));
+  }
+
+  static void requireUnlocked(Draft draft, Table table) {
+    if (table.lockedBy() != 0) {
+      throw busy("table \"%s\"".formatted(table.name()), draft.write(table.lockedBy()))
+          .with(TABLE, table.name());
+    }
+  }
+
+  /** A user is told nothing of a write that they may not see, nor that it was their own. */
+  static void requireFreeLabel(Draft draft, @Nullable String label, String user) {
+    if (label == null) {
+      return;
+    }
+    if (label.getBytes(UTF_8).length > MOST_LABEL_BYTES) {
+      throw SqlState.LIMIT_EXCEEDED.error(
+          "a label may take at most %d bytes".formatted(MOST_LABEL_BYTES));
+    }
+    Optional<DeltaRecord> committed = draft.labelled(label);
+    Rights rights = draft.before.rights(user);
+    if (committed.isPresent() && !rights.sees(committed.get())) {
+      throw foreign(label);
+    }
+    if (committed.isPresent()) {
+      throw SqlState.UNIQUE_VIOLATION
+          .error(
+              "label \"%s\" has already committed as delta %d"
+                  .formatted(label, committed.get().delta()))
+          .with(CONSTRAINT, "label");
+    }
+    for (OpenWrite other : draft.writes.values()) {
+      if (label.equals(other.label())) {
+        throw rights.sees(other) ? busy("label \"%s\"".formatted(label), other) : foreign(label);
+      }
+    }
+  }
+
+  private static IsochronException foreign(String label) {
+    return SqlState.NOT_PERMITTED.error(
+        "label \"%s\" is taken by another user's write; choose another".formatted(label));
+  }
+
+  private static IsochronException busy(String what, OpenWrite holder) {
+    return SqlState.TABLE_BUSY.error(
+        "%s is held by write %d (user \"%s\", gateway %s, opened at %s); retry when it ends, or end it with cancel_write('%d')"
+            .formatted(
+                what,
+                holder.id(),
+                holder.user(),
+                holder.gateway().node(),
+                holder.openedAt(),
+                holder.id()));
+  }
+
+  static void openStream(Draft draft, Boot sender, Command.OpenStream open) {
+    OpenWrite write = draft.write(open.write());
+    if (!write.user().equals(open.user())) {
+      throw SqlState.NOT_PERMITTED.error(
+          "write %d belongs to another user; join it as that user".formatted(write.id()));
+    }
+    if (!write.shared()) {
+      throw SqlState.INVALID_PARAMETER.error(
+          "write %d cannot be joined yet; read write_id() in it first".formatted(write.id()));
+    }
+    if (write.streams().size() >= MOST_OPEN_STREAMS) {
+      throw SqlState.LIMIT_EXCEEDED.error(
+          "a write may have at most %d streams at once".formatted(MOST_OPEN_STREAMS));
+    }
+    showAlive(draft, sender);
+    claim(
+        draft,
+        write.withStreams(
+            Draft.persistent(write.streams()).plus(draft.index, sender), write.staged()),
+        new Command.Claim(open.tables(), open.readDelta(), null, true));
+  }
+
+  static void closeStream(Draft draft, Boot sender, Command.CloseStream close) {
+    OpenWrite write = draft.write(close.write());
+    if (!sender.equals(write.streams().get(close.stream()))) {
+      throw SqlState.INVALID_PARAMETER.error(
+          "write %d has no open stream %d from %s"
+              .formatted(write.id(), close.stream(), sender.node()));
+    }
+    if (write.patches().size() + close.patches().size() > Patch.MOST_IN_A_WRITE) {
+      throw Patch.tooMany();
+    }
+    draft.put(
+        write
+            .withStreams(
+                Draft.persistent(write.streams()).minus(close.stream()),
+                sum(write.staged(), close.staged()))
+            .withPatches(Draft.persistent(write.patches()).plusAll(close.patches())));
+  }
+
+  /** One manifest for each shard that got anything, by table and shard. */
+  static List<Staged> sum(List<Staged> some, List<Staged> others) {
+    if (some.isEmpty() && isSummed(others)) {
+      return others;
+    }
+    Map<Staged, Manifest> sums = new TreeMap<>(BY_SHARD);
+    Stream.concat(some.stream(), others.stream())
+        .filter(staged -> !staged.manifest().equals(Manifest.EMPTY))
+        .forEach(staged -> sums.merge(staged, staged.manifest(), Manifest::plus));
+    return sums.entrySet().stream()
+        .map(sum -> new Staged(sum.getKey().table(), sum.getKey().shard(), sum.getValue()))
+        .toList();
+  }
+
+  /** Most lists are, and every node runs every commit. */
+  private static boolean isSummed(List<Staged> parts) {
+    Staged last = null;
+    for (Staged part : parts) {
+      if (part.manifest().equals(Manifest.EMPTY)
+          || last != null && BY_SHARD.compare(last, part) >= 0) {
+        return false;
+      }
+      last = part;
+    }
+    return true;
+  }
+
+  /** Frees what a write holds. Unless the same entry commits it, that rolls it back. */
+  static void end(Draft draft, OpenWrite write) {
+    write.tables().forEach(id -> draft.put(draft.table(id).withLock(0)));
+    draft.writes = draft.writes.minus(write.id());
+  }
+
+  /** Rolls back the writes that a run opened or streams to. */
+  static void endThoseOf(Draft draft, Boot boot) {
+    for (OpenWrite write : draft.writes.values()) {
+      if (write.gateway().equals(boot) || write.streams().containsValue(boot)) {
+        end(draft, write);
+      }
+    }
+  }
+
+  /** Rolls back the writes whose user is gone, or may no longer write one of their tables. */
+  static void endUnpermitted(Draft draft) {
+    CatalogState state = draft.state();
+    for (OpenWrite write : state.writes().values()) {
+      Rights rights = state.rights(write.user());
+      if (!rights.controls(write.user(), write.openedAt())
+          || !write.tables().stream()
+              .allMatch(id -> rights.has(Right.WRITE, Securable.table(id)))) {
+        end(draft, write);
+      }
+    }
+  }
+
+  /** A run that holds anything counts as up, so that its death is noticed and frees it again. */
+  private static void showAlive(Draft draft, Boot sender) {
+    Nodes.mark(draft, sender, true);
+  }
+}

@@ -1,0 +1,181 @@
+package io.isochron.catalog.member;
+
+import io.isochron.catalog.client.Detours;
+import io.isochron.catalog.feed.Source;
+import io.isochron.catalog.history.History;
+import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.Outcome;
+import io.isochron.catalog.machine.Request;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.CatalogMethods.Deltas;
+import io.isochron.catalog.wire.CatalogMethods.Events;
+import io.isochron.catalog.wire.CatalogMethods.Known;
+import io.isochron.catalog.wire.CatalogMethods.Leading;
+import io.isochron.catalog.wire.CatalogMethods.News;
+import io.isochron.catalog.wire.CatalogMethods.Proposal;
+import io.isochron.catalog.wire.CatalogMethods.Query;
+import io.isochron.catalog.wire.Standing;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Scheduler;
+import io.isochron.rpc.Network;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Answers {@link CatalogMethods} from a replica and its log. */
+public final class CatalogServer {
+  /** More than two members' readings of the agreed time can differ by. */
+  private static final Duration MOST_AHEAD = Duration.ofSeconds(3);
+
+  private final String name;
+  private final Replica replica;
+  private final ReplicatedLog log;
+  private final InstantSource clock;
+  private final Scheduler scheduler;
+  private final Source source;
+
+  /** The replica must be that of the log, and of a cluster that has been formed. */
+  public CatalogServer(
+      String name, Replica replica, ReplicatedLog log, InstantSource clock, Scheduler scheduler) {
+    this.name = name;
+    this.replica = replica;
+    this.log = log;
+    this.clock = clock;
+    this.scheduler = scheduler;
+    source = new Source(replica.feed(), scheduler);
+  }
+
+  public void serve(Network network) {
+    network.serve(CatalogMethods.LEADER, _ -> leading());
+    network.serve(
+        CatalogMethods.MEMBERS,
+        _ ->
+            CompletableFuture.completedFuture(
+                CatalogMethods.Members.among(replica.state().nodes())));
+    network.serve(CatalogMethods.SUBMIT, this::submit);
+    network.serve(CatalogMethods.FEED, this::poll);
+
+    network.serve(
+        CatalogMethods.STATE, wanted -> CompletableFuture.completedFuture(source.piece(wanted)));
+    network.serve(CatalogMethods.PROBE, this::stand);
+    network.serve(
+        CatalogMethods.HISTORY, search -> search(search.known(), () -> answer(search.query())));
+    network.serve(
+        CatalogMethods.EVENTS, after -> search(after.known(), () -> events(after.event())));
+    Detours.offer(network, replica::state);
+  }
+
+  private CompletableFuture<Leading> leading() {
+    requireLeaderOf(replica.clusterId());
+    return CompletableFuture.completedFuture(new Leading(name, replica.clusterId()));
+  }
+
+  private CompletableFuture<Outcome> submit(Proposal proposal) {
+    requireLeaderOf(proposal.clusterId());
+    if (!(proposal.request() instanceof Request.Start
+        || proposal.request() instanceof Request.Submit)) {
+      throw SqlState.NOT_PERMITTED.error(
+          "only the catalog's members may log " + proposal.request().getClass().getSimpleName());
+    }
+    return log.append(new Entry(clock.instant(), proposal.request()));
+  }
+
+  /** Followers hear of a commit later than the leader does, so they leave the feed to it. */
+  private CompletableFuture<News> poll(Known known) {
+    requireLeaderOf(known.clusterId());
+    return source.poll(known);
+  }
+
+  private CompletableFuture<Standing> stand(CatalogMethods.Probe probe) {
+    requireCluster(probe.clusterId());
+    long term = log.term();
+    Standing.Lead lead = log.lead(term);
+    boolean quiet = log.isQuietAfter(probe.committed());
+    // Once deposed, a member may take another leader's voters and commit index.
+    long termAfter = log.term();
+    if (lead == null || termAfter != term) {
+      return CompletableFuture.completedFuture(standing(termAfter, quiet, null));
+    }
+    // States skip the entries that change nothing, so only the replica can tell which one is fresh.
+    return replica.reach(lead.committed()).thenApply(_ -> standing(term, quiet, lead));
+  }
+
+  private Standing standing(long term, boolean quiet, Standing.@Nullable Lead lead) {
+    long stateIndex = replica.state().index();
+    return new Standing(name, term, quiet, lead, stateIndex, replica.feed().readIndex());
+  }
+
+  private <R> CompletableFuture<R> search(Known known, Supplier<R> answer) {
+    requireLeaderOf(known.clusterId());
+    if (replica.state().index() < known.index()) {
+      throw SqlState.NODE_UNREACHABLE.error(name + " is still catching up");
+    }
+    return scheduler.compute(Scheduler.Pool.LOOKUP, answer);
+  }
+
+  private Events events(long after) {
+    return new Events(read(history -> history.eventsAfter(after, CatalogMethods.MOST_EVENTS)));
+  }
+
+  private Deltas answer(Query query) {
+    List<DeltaRecord> found = find(query);
+    if (query instanceof Query.LastBy(Instant time)) {
+      long last = found.isEmpty() ? 0 : found.getFirst().delta();
+      find(new Query.After(last, 1)).forEach(next -> requireStampedInThePast(next, time));
+    }
+    return new Deltas(found);
+  }
+
+  /** A stamp that is yet to come does not say whether its delta had committed by a time. */
+  private void requireStampedInThePast(DeltaRecord delta, Instant time) {
+    if (delta.committedAt().isAfter(clock.instant().plus(MOST_AHEAD))) {
+      throw SqlState.UNAVAILABLE.error(
+          "cannot tell which delta was the latest at %s: delta %d is stamped %s, since the clocks of most catalog members were ahead; name a delta instead"
+              .formatted(time, delta.delta(), delta.committedAt()));
+    }
+  }
+
+  private List<DeltaRecord> find(Query query) {
+    return read(
+        history ->
+            switch (query) {
+              case Query.After after ->
+                  history.after(after.delta(), Math.min(after.limit(), CatalogMethods.MOST_DELTAS));
+              case Query.Labelled labelled -> history.labelled(labelled.label()).stream().toList();
+              case Query.LastBy lastBy -> history.lastBy(lastBy.time()).stream().toList();
+            });
+  }
+
+  private <R> R read(Function<History, R> question) {
+    try {
+      return question.apply(replica.history());
+    } catch (IsochronException damage) {
+      // Another member takes over, and this one fetches the file when it starts again.
+      scheduler.halt(damage);
+      throw SqlState.NODE_UNREACHABLE.error(name + " has a damaged history", damage);
+    }
+  }
+
+  private void requireCluster(UUID clusterId) {
+    if (!clusterId.equals(replica.clusterId())) {
+      throw SqlState.BAD_CONFIGURATION.error(
+          "%s belongs to cluster %s, not %s; check the addresses in the configuration"
+              .formatted(name, replica.clusterId(), clusterId));
+    }
+  }
+
+  private void requireLeaderOf(UUID clusterId) {
+    requireCluster(clusterId);
+    if (!log.isLeader()) {
+      throw SqlState.NODE_UNREACHABLE.error(name + " does not lead the catalog");
+    }
+  }
+}

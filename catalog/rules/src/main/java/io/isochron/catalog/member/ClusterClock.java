@@ -1,0 +1,189 @@
+package io.isochron.catalog.member;
+
+import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.CatalogMethods.Time;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.RetryingTask;
+import io.isochron.core.run.Scheduler;
+import io.isochron.rpc.Network;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The time of day that a majority of the catalog's members agree on, so that no one clock decides
+ * what a commit is stamped with. Members compare clocks in the background, and reading this waits
+ * for nobody. Thread-safe.
+ *
+ * <p>A clock that a majority confirms is read as it is. Otherwise the time runs on by the monotonic
+ * clock, and moves only as far as a majority says it must.
+ */
+public final class ClusterClock implements InstantSource {
+  /** Clocks agree if they are this close, give or take the time that comparing them took. */
+  public static final Duration TOLERANCE = Duration.ofMillis(250);
+
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
+  private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(1);
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  /**
+   * What a clock showed when this member's monotonic clock showed 0. That stays the same until the
+   * clock is stepped, so readings from different moments can be compared.
+   */
+  private record Origin(Instant earliest, Instant latest) {
+    boolean confirms(Instant origin) {
+      return origin.isAfter(earliest.minus(TOLERANCE)) && origin.isBefore(latest.plus(TOLERANCE));
+    }
+  }
+
+  /** The origins of this member's own clock and of the agreed time, at the last comparison. */
+  private record Agreement(Instant own, Instant agreed) {
+    Duration error() {
+      return Duration.between(agreed, own);
+    }
+  }
+
+  private final Network network;
+  private final Scheduler scheduler;
+
+  private final RetryingTask comparing;
+  private volatile @Nullable Agreement agreement;
+
+  /** Is given the other voters' addresses, or nothing while this member does not run Raft. */
+  public ClusterClock(
+      Network network, Scheduler scheduler, Supplier<Optional<Collection<String>>> otherVoters) {
+    this.network = network;
+    this.scheduler = scheduler;
+
+    comparing =
+        new RetryingTask(
+            scheduler, "comparing clocks", () -> otherVoters.get().ifPresent(this::compare));
+  }
+
+  /** Answers the other members from now on, and keeps asking them. */
+  public void start() {
+    network.serve(CatalogMethods.CLOCK, _ -> CompletableFuture.completedFuture(reading()));
+    comparing.wake();
+    RetryingTask.repeat(scheduler, "timing comparisons", BETWEEN_ROUNDS, comparing::wake);
+  }
+
+  /**
+   * {@inheritDoc}
+   *
+   * @throws IsochronException {@code NODE_UNREACHABLE} after a start or a step of this member's
+   *     clock, until a majority has answered
+   */
+  @Override
+  public Instant instant() {
+    Instant agreed = reading().agreed();
+    if (agreed == null) {
+      comparing.wake();
+      throw SqlState.NODE_UNREACHABLE.error("this member is comparing its clock with the others'");
+    }
+    return agreed;
+  }
+
+  /** How far this member's own clock is ahead of the agreed time; zero if it is confirmed. */
+  public Duration error() {
+    Agreement last = agreement;
+    return last == null ? Duration.ZERO : last.error();
+  }
+
+  private Time reading() {
+    Agreement last = agreement;
+    Instant now = scheduler.now();
+    Instant origin = now.minusNanos(scheduler.nanoTime());
+    boolean steady = last != null && new Origin(last.own, last.own).confirms(origin);
+    return new Time(now, last != null && steady ? now.minus(last.error()) : null);
+  }
+
+  private void compare(Collection<String> others) {
+    Round round = new Round(others.size());
+    others.forEach(round::ask);
+    scheduler.awaitDone(round.decided, TIMEOUT);
+    Agreement last = agreement;
+    Agreement next = round.agreement(last);
+    if (next != null) {
+      agreement = next;
+      if (next.error().minus(last == null ? Duration.ZERO : last.error()).abs().toSeconds() > 0) {
+        LOG.warn(
+            "This machine's clock is now {} ms ahead of the time that commits are stamped with",
+            next.error().toMillis());
+      }
+    }
+  }
+
+  /** One question to each of the other voters. */
+  private final class Round {
+    final CompletableFuture<Done> decided = new CompletableFuture<>();
+    private final Instant own = scheduler.now().minusNanos(scheduler.nanoTime());
+    private final List<Origin> clocks = new ArrayList<>(List.of(new Origin(own, own)));
+    private final int majority;
+    private int unanswered;
+
+    /** The agreed time as another member has it. */
+    private @Nullable Instant hearsay;
+
+    Round(int others) {
+      majority = (others + 1) / 2 + 1;
+      unanswered = others;
+      if (others == 0) {
+        decided.complete(Done.DONE);
+      }
+    }
+
+    void ask(String address) {
+      long sent = scheduler.nanoTime();
+      Futures.when(
+          network.call(address, CatalogMethods.CLOCK, Done.DONE, TIMEOUT),
+          time -> hear(time, sent),
+          _ -> hear(null, sent));
+    }
+
+    private synchronized void hear(@Nullable Time time, long sent) {
+      long received = scheduler.nanoTime();
+      // A member that was paused meanwhile has learned too little.
+      if (time != null && received - sent <= TIMEOUT.toNanos()) {
+        clocks.add(new Origin(time.own().minusNanos(received), time.own().minusNanos(sent)));
+        hearsay = time.agreed() == null ? hearsay : time.agreed().minusNanos(received);
+      }
+      if (--unanswered == 0 || isConfirmed()) {
+        decided.complete(Done.DONE);
+      }
+    }
+
+    private boolean isConfirmed() {
+      return clocks.stream().filter(clock -> clock.confirms(own)).count() >= majority;
+    }
+
+    /** Null unless a majority has answered. */
+    synchronized @Nullable Agreement agreement(@Nullable Agreement last) {
+      if (clocks.size() < majority) {
+        return null;
+      }
+      if (isConfirmed()) {
+        return new Agreement(own, own);
+      }
+      Instant atLeast =
+          clocks.stream().map(Origin::earliest).sorted().toList().get(clocks.size() - majority);
+      Instant atMost = clocks.stream().map(Origin::latest).sorted().toList().get(majority - 1);
+      // With nothing to go on, too early is the lesser evil: stamps can never be taken back.
+      Instant expected = last != null ? last.agreed : Objects.requireNonNullElse(hearsay, atLeast);
+      return new Agreement(
+          own, Collections.max(List.of(atLeast, Collections.min(List.of(expected, atMost)))));
+    }
+  }
+}

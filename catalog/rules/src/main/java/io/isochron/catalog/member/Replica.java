@@ -1,0 +1,141 @@
+package io.isochron.catalog.member;
+
+import io.isochron.catalog.feed.Feed;
+import io.isochron.catalog.history.History;
+import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.Machine;
+import io.isochron.catalog.machine.Outcome;
+import io.isochron.catalog.machine.Step;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.wire.CatalogMethods.Event;
+import io.isochron.core.disk.Disk;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Scheduler;
+import io.isochron.core.run.Watermark;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One member's copy of the catalog. One thread at a time applies, snapshots and restores, and may
+ * wait for the disk; any thread may read.
+ */
+public final class Replica {
+  /** All that a replica holds, but for the files of its history. */
+  public record Image(Machine.Image machine, History.Image history) {}
+
+  /** A node that is further behind than this gets a whole state. */
+  private static final int FEED_BYTES = 16 << 20;
+
+  private static final int MOST_UNANNOUNCED = 32;
+
+  private final UUID clusterId;
+  private final History history;
+  private final Feed feed;
+  private final Watermark applied = new Watermark();
+  private Machine machine;
+  private int unannounced;
+
+  /** Starts unformed, and keeps the history's files on {@code disk}. */
+  public Replica(Disk disk, Scheduler scheduler) {
+    this(disk, scheduler, History.SEGMENT_DELTAS);
+  }
+
+  public Replica(Disk disk, Scheduler scheduler, int segmentDeltas) {
+    clusterId = disk.clusterId();
+    history = new History(disk, segmentDeltas);
+    feed = new Feed(scheduler, FEED_BYTES);
+    machine = new Machine(history);
+  }
+
+  public UUID clusterId() {
+    return clusterId;
+  }
+
+  public CatalogState state() {
+    return feed.state();
+  }
+
+  /**
+   * Runs a committed entry. Indexes rise, and may have gaps.
+   *
+   * @throws IsochronException if this member cannot run it as the others do, and so must stop
+   */
+  public Outcome apply(long index, byte[] entry) {
+    return apply(index, entry, index);
+  }
+
+  /**
+   * The same, where the entries up to {@code committed} will follow at once. Nodes then hear of
+   * them together, and those who wait for the later ones are spared a second poll.
+   */
+  public Outcome apply(long index, byte[] entry, long committed) {
+    Step step = machine.apply(index, Entry.decode(entry));
+    if (step.delta() != null) {
+      history.add(step.delta());
+    }
+    step.events().forEach(history::add);
+    if (step.state().index() == index) {
+      unannounced++;
+      feed.add(
+          List.of(new Feed.Kept(new Event(index, entry), step.state().stampedAt())), step.state());
+    }
+    if (index >= committed || unannounced >= MOST_UNANNOUNCED) {
+      announce();
+    }
+    applied.raise(index);
+    return step.outcome();
+  }
+
+  /** Passes a committed entry that is the log's own, such as the one that begins a term. */
+  public void skip(long index) {
+    announce();
+    applied.raise(index);
+  }
+
+  private void announce() {
+    if (unannounced > 0) {
+      unannounced = 0;
+      feed.wakeAll();
+    }
+  }
+
+  /** An immutable picture of this moment. It costs next to nothing. */
+  public Image snapshot() {
+    return new Image(machine.image(), history.image());
+  }
+
+  /** Moves older history to files. This alone may run beside {@link #apply}. */
+  public void spill() {
+    history.spill();
+  }
+
+  public void restore(Image image, History.Source source) {
+    history.restore(image.history(), source);
+    machine = new Machine(image.machine(), history);
+    feed.reset(image.machine().state());
+  }
+
+  /** Whether {@link #spill} should not wait for the usual snapshot. */
+  public boolean needsSpill() {
+    return history.needsSpill();
+  }
+
+  /** What belongs in one file of the history, for a member that lacks it. */
+  public byte[] contents(History.File file) {
+    return history.contents(file);
+  }
+
+  Feed feed() {
+    return feed;
+  }
+
+  /** Completes once the entry at this index has been applied or skipped. */
+  CompletableFuture<Done> reach(long index) {
+    return applied.reach(index);
+  }
+
+  History history() {
+    return history;
+  }
+}

@@ -1,0 +1,38 @@
+package io.isochron.catalog.member;
+
+import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.Outcome;
+import io.isochron.catalog.wire.Standing;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A log that a majority agrees on, and that feeds each committed entry to a {@link Replica}. */
+public interface ReplicatedLog {
+  /**
+   * Logs an entry, waiting for nothing but the log's own locks. Once it has committed, completes
+   * with what this member's replica answered. Fails with {@code NODE_UNREACHABLE} if this member
+   * does not lead or stops leading, and the entry may then still commit.
+   */
+  CompletableFuture<Outcome> append(Entry entry);
+
+  /** Whether this member believes that it leads. A hint, on which no promise rests. */
+  boolean isLeader();
+
+  /**
+   * The latest term that this member has heard of. It rises before the member votes in it. Like the
+   * two below, this does not block, and throws {@code NODE_UNREACHABLE} if the log is not running.
+   */
+  long term();
+
+  /**
+   * How far this member has committed, if it leads in {@code term} and has committed in it. The
+   * answer means nothing unless {@link #term} is still the same afterwards.
+   */
+  Standing.@Nullable Lead lead(long term);
+
+  /**
+   * Whether the log, committed or not, reaches this index and has no command and no start of a
+   * change of voters after it. It may say no when in doubt.
+   */
+  boolean isQuietAfter(long index);
+}

@@ -1,0 +1,182 @@
+package io.isochron.catalog.state;
+
+import io.isochron.core.bytes.Since;
+import io.isochron.core.error.SqlState;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that the catalog knows after one log entry, but for its history of deltas and labels.
+ *
+ * @param index that entry's place in the log; entries that change nothing make no new state
+ * @param stampedAt the latest time on any entry so far; later commits are stamped later
+ * @param tableIds for each name, the tables that have had it, oldest first
+ * @param stages for each committed write whose stage is still needed, how many shards need it
+ * @param recoveries for each recovery of the catalog, oldest first, the last delta that it kept
+ * @param decidedAt the index of the last entry in which a supervisor released stages or moved
+ *     copies
+ * @param coldClaims null until the cluster first uses a cold store
+ */
+public record CatalogState(
+    long index,
+    UUID clusterId,
+    int formatVersion,
+    long lastDelta,
+    Instant stampedAt,
+    Map<String, Node> nodes,
+    Map<Integer, Table> tables,
+    Map<String, List<Integer>> tableIds,
+    Map<Long, OpenWrite> writes,
+    Map<Long, Integer> stages,
+    List<Long> recoveries,
+    Map<String, Tag> tags,
+    Map<String, View> views,
+    Access access,
+    @Since(2) long decidedAt,
+    @Since(2) @Nullable ColdClaims coldClaims,
+    @Since(2) Backlog backlog,
+    @Since(2) Audit audit) {
+
+  public CatalogState {
+    if (backlog.bytes().isEmpty() && !stages.isEmpty()) {
+      backlog = Backlog.of(tables.values());
+    }
+  }
+
+  /** Before the entry that forms the cluster. */
+  public static final CatalogState UNFORMED =
+      new CatalogState(
+          0,
+          new UUID(0, 0),
+          0,
+          0,
+          Instant.EPOCH,
+          Map.of(),
+          Map.of(),
+          Map.of(),
+          Map.of(),
+          Map.of(),
+          List.of(),
+          Map.of(),
+          Map.of(),
+          Access.INITIAL,
+          0,
+          null,
+          Backlog.NONE,
+          Audit.NONE);
+
+  /** The table that had this name at a delta. */
+  public Optional<Table> table(String name, long delta) {
+    for (int id : tableIds.getOrDefault(name, List.of())) {
+      Table table = tables.get(id);
+      if (table != null && table.existsAt(delta)) {
+        return Optional.of(table);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The table that has an index of this name. */
+  public Optional<Table> findIndexed(String index) {
+    return tables.values().stream()
+        .filter(table -> table.indexes().stream().anyMatch(it -> it.name().equals(index)))
+        .findFirst();
+  }
+
+  /** The same, or an error. */
+  public Table indexed(String index) {
+    return findIndexed(index)
+        .orElseThrow(
+            () -> SqlState.UNDEFINED_OBJECT.error("index \"%s\" does not exist".formatted(index)));
+  }
+
+  /** Whether a living table, a view or an index has this name. */
+  public boolean hasRelation(String name) {
+    return table(name, lastDelta).isPresent()
+        || views.containsKey(name)
+        || findIndexed(name).isPresent();
+  }
+
+  /** Whether every read of a table by a user gives the same here as in another state. */
+  @SuppressWarnings("ReferenceEquality") // States share the parts that did not change.
+  public boolean readsAs(CatalogState other) {
+    return lastDelta == other.lastDelta
+        && tables == other.tables
+        && access == other.access
+        && recoveries == other.recoveries;
+  }
+
+  /** What the user of this name may do and see. */
+  public Rights rights(String user) {
+    return new Rights(this, user);
+  }
+
+  /** The name of something that has rights, or an error if it is gone. */
+  public String nameOf(Securable thing) {
+    Optional<String> name =
+        switch (thing.kind()) {
+          case SCHEMA -> Optional.of("public");
+          case TABLE -> Optional.ofNullable(tables.get(thing.id())).map(Table::name);
+          case VIEW ->
+              views.values().stream().filter(it -> it.id() == thing.id()).map(View::name).findAny();
+        };
+    return name.orElseThrow(
+        () -> SqlState.UNDEFINED_TABLE.error("the relation has been dropped meanwhile"));
+  }
+
+  public void requireCommitted(long delta) {
+    if (delta < 0 || delta > lastDelta) {
+      throw SqlState.INVALID_PARAMETER.error(
+          "delta %d does not exist; the latest is %d".formatted(delta, lastDelta));
+    }
+  }
+
+  /** The tag of this name, or an error. */
+  public Tag tag(String name) {
+    Tag tag = tags.get(name);
+    if (tag == null) {
+      throw SqlState.UNDEFINED_OBJECT.error(
+          "tag \"%s\" does not exist; see sys.tags".formatted(name));
+    }
+    return tag;
+  }
+
+  /** The tag above which a table's floor may not rise. */
+  public Optional<Tag> oldestTag(int table) {
+    return tags.values().stream()
+        .filter(tag -> tag.tables().contains(table))
+        .min(Comparator.comparingLong(Tag::delta).thenComparing(Tag::name));
+  }
+
+  /**
+   * Whether what was staged for a write can be thrown away: it has rolled back or been released.
+   */
+  public boolean isSpent(long write) {
+    return write <= index && !writes.containsKey(write) && !stages.containsKey(write);
+  }
+
+  /** How many copies a node is to keep. */
+  public long copiesOn(String node) {
+    return tables.values().stream()
+        .flatMap(table -> table.shards().stream())
+        .filter(shard -> shard.holders().contains(node))
+        .count();
+  }
+
+  /** Whether a table has been purged, as against not created yet. */
+  public boolean isPurged(int table) {
+    return !tables.containsKey(table)
+        && tableIds.values().stream().anyMatch(ids -> ids.contains(table));
+  }
+
+  /** Whether a run is the latest of a node that is still a member. */
+  public boolean isCurrent(Boot boot) {
+    Node node = nodes.get(boot.node());
+    return node != null && node.boot() == boot.index();
+  }
+}

@@ -1,0 +1,41 @@
+package io.isochron.catalog.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * How a cluster knows its own marks in the cold store from those of a copy of itself.
+ *
+ * @param marks the latest that it has made, oldest first
+ * @param places for each engine node that has made one, what identified its data folder then
+ */
+public record ColdClaims(List<Mark> marks, Map<String, Long> places) {
+  public static final ColdClaims NONE = new ColdClaims(List.of(), Map.of());
+
+  private static final int MOST_MARKS = 64;
+
+  /** A random number, and the index of the entry that recorded it. */
+  public record Mark(long index, long token) {}
+
+  /** Whether a mark has been made since this run began. */
+  public boolean isRenewedSince(Boot boot) {
+    return !marks.isEmpty() && marks.getLast().index() > boot.index();
+  }
+
+  /**
+   * Adds a mark. The one of index {@code stored} stays, however many never reach the store after
+   * it.
+   */
+  public ColdClaims with(Mark mark, long stored, String node, long place) {
+    List<Mark> kept = new ArrayList<>(marks);
+    kept.add(mark);
+    if (kept.size() > MOST_MARKS) {
+      kept.remove(kept.getFirst().index() == stored ? 1 : 0);
+    }
+    Map<String, Long> known = new TreeMap<>(places);
+    known.put(node, place);
+    return new ColdClaims(List.copyOf(kept), known);
+  }
+}

@@ -1,0 +1,32 @@
+package io.isochron.catalog.state;
+
+import io.isochron.core.bytes.Since;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row of {@code sys.deltas}.
+ *
+ * @param rowCount the changes that were sent, counting a key that was sent twice as two
+ * @param fingerprint what the client said of its input, so that a retry can be told from a reuse
+ * @param kind {@code write}, or that of the event which it is; null if format 1 recorded it
+ */
+public record DeltaRecord(
+    long delta,
+    Instant committedAt,
+    long write,
+    @Nullable String label,
+    String user,
+    List<String> tables,
+    long rowCount,
+    @Nullable String fingerprint,
+    @Since(2) @Nullable String kind) {
+  /** The kind of a delta that only changed rows as it was told to. */
+  public static final String WRITE = "write";
+
+  public DeltaRecord ofKind(String known) {
+    return new DeltaRecord(
+        delta, committedAt, write, label, user, tables, rowCount, fingerprint, known);
+  }
+}

@@ -1,0 +1,53 @@
+package io.isochron.catalog.state;
+
+import io.isochron.core.bytes.Since;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write that has neither committed nor rolled back.
+ *
+ * @param id the log index of its open
+ * @param gateway the run of the gateway that coordinates it
+ * @param tables the ids of the tables that it holds
+ * @param shared whether other connections may join it
+ * @param streams those still open, by id, each with the run of the gateway that sends it
+ * @param staged the sum, for each shard, of what the closed streams staged
+ * @param patches the closed streams that named only some columns, by id
+ * @param brief whether it is about to end, so that others wait for it and are not refused
+ */
+public record OpenWrite(
+    long id,
+    Boot gateway,
+    String user,
+    @Nullable String label,
+    Instant openedAt,
+    List<Integer> tables,
+    boolean shared,
+    Map<Long, Boot> streams,
+    List<Staged> staged,
+    @Since(2) Map<Long, Patch> patches,
+    @Since(2) boolean brief) {
+
+  public OpenWrite withClaim(List<Integer> held, @Nullable String newLabel, boolean isShared) {
+    return new OpenWrite(
+        id, gateway, user, newLabel, openedAt, held, isShared, streams, staged, patches, brief);
+  }
+
+  public OpenWrite withStreams(Map<Long, Boot> open, List<Staged> closed) {
+    return new OpenWrite(
+        id, gateway, user, label, openedAt, tables, shared, open, closed, patches, brief);
+  }
+
+  public OpenWrite withPatches(Map<Long, Patch> all) {
+    return new OpenWrite(
+        id, gateway, user, label, openedAt, tables, shared, streams, staged, all, brief);
+  }
+
+  public OpenWrite prolonged() {
+    return new OpenWrite(
+        id, gateway, user, label, openedAt, tables, shared, streams, staged, patches, false);
+  }
+}

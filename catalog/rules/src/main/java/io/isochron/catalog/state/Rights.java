@@ -1,0 +1,118 @@
+package io.isochron.catalog.state;
+
+import io.isochron.core.error.SqlState;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** What one user may do and see in one state of the catalog. An unknown user may do nothing. */
+public final class Rights {
+  private final CatalogState state;
+  private final String name;
+  private final @Nullable User user;
+  private final boolean superuser;
+
+  Rights(CatalogState state, String name) {
+    this.state = state;
+    this.name = name;
+    user = state.access().users().get(name);
+    superuser = !state.access().shared() || user != null && user.superuser();
+  }
+
+  public String user() {
+    return name;
+  }
+
+  public boolean isSuperuser() {
+    return superuser;
+  }
+
+  public boolean has(Right right, Securable thing) {
+    return superuser || user != null && state.access().on(thing).allow(name, right);
+  }
+
+  /** Refuses, naming the statement that would give the right, unless the user has it. */
+  public void require(Right right, Securable thing) {
+    if (!has(right, thing)) {
+      String kind = thing.kind().name().toLowerCase(Locale.ROOT);
+      throw SqlState.NOT_PERMITTED.error(
+          "permission denied for %s %s; user \"%s\" needs the right %s on it, which its owner can GRANT"
+              .formatted(kind, state.nameOf(thing), name, right));
+    }
+  }
+
+  public void require(Right right, Table table) {
+    require(right, Securable.table(table.id()));
+  }
+
+  /** Refuses an action, such as "create users", unless this is a superuser. */
+  public void requireSuperuser(String action) {
+    if (!superuser) {
+      throw SqlState.NOT_PERMITTED.error("permission denied; only a superuser may " + action);
+    }
+  }
+
+  /** Whether the user has any right on a thing, and so may know its name, columns and state. */
+  public boolean sees(Securable thing) {
+    return superuser || user != null && state.access().on(thing).allowAnything(name);
+  }
+
+  public boolean sees(Table table) {
+    return sees(Securable.table(table.id()));
+  }
+
+  /** Whether the user may know all about a write: it is their own, or all its tables are seen. */
+  public boolean sees(OpenWrite write) {
+    return controls(write.user(), write.openedAt()) || seesAll(write.tables());
+  }
+
+  public boolean sees(User other) {
+    return superuser || other.equals(user);
+  }
+
+  public boolean sees(Tag tag) {
+    return controls(tag.user(), tag.createdAt())
+        || tag.tables().stream().map(Securable::table).anyMatch(this::sees);
+  }
+
+  /** Whether the user may know a delta's label and size, by the same rule as for a write. */
+  public boolean sees(DeltaRecord delta) {
+    return controls(delta.user(), delta.committedAt())
+        || !delta.tables().isEmpty() && seenTables(delta).size() == delta.tables().size();
+  }
+
+  /** An event names things that may since have passed to others, so only its doer sees it. */
+  public boolean sees(EventRecord event) {
+    String doer = event.user();
+    return superuser || doer != null && controls(doer, event.happenedAt());
+  }
+
+  /** The names of those of a delta's tables that the user sees, unless they have been purged. */
+  public List<String> seenTables(DeltaRecord delta) {
+    return delta.tables().stream()
+        .filter(
+            table ->
+                state
+                    .table(table, delta.delta())
+                    .or(() -> state.table(table, delta.delta() - 1))
+                    .filter(this::sees)
+                    .isPresent())
+        .toList();
+  }
+
+  /** Whether this is a superuser, or the very user who did something at that time. */
+  public boolean controls(String doer, Instant doneAt) {
+    return superuser || user != null && name.equals(doer) && doneAt.isAfter(user.createdAt());
+  }
+
+  /** Whether there is any table that the user may write. */
+  public boolean writesAnything() {
+    return superuser
+        || state.tables().keySet().stream().anyMatch(id -> has(Right.WRITE, Securable.table(id)));
+  }
+
+  private boolean seesAll(List<Integer> tables) {
+    return !tables.isEmpty() && tables.stream().map(Securable::table).allMatch(this::sees);
+  }
+}

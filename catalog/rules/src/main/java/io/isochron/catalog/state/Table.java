@@ -1,0 +1,222 @@
+package io.isochron.catalog.state;
+
+import io.isochron.core.batch.Sharding;
+import io.isochron.core.bytes.Since;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Backfill;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.IndexKey;
+import io.isochron.core.schema.Schema;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * A table, living or dropped.
+ *
+ * @param id never used again
+ * @param schemas its columns from each delta on, oldest first; the first delta created the table
+ * @param copies an engine's name for each copy that every shard should have in it
+ * @param droppedAt the delta that dropped it, or 0
+ * @param lastDelta the last delta that changed its rows or its columns
+ * @param lockedBy the open write that holds it, or 0
+ */
+public record Table(
+    int id,
+    String name,
+    List<Columns> schemas,
+    List<String> copies,
+    long droppedAt,
+    long lastDelta,
+    long lockedBy,
+    TableHistory history,
+    List<Shard> shards,
+    @Since(2) List<Index> indexes) {
+
+  /** A table with no index. */
+  public Table(
+      int id,
+      String name,
+      List<Columns> schemas,
+      List<String> copies,
+      long droppedAt,
+      long lastDelta,
+      long lockedBy,
+      TableHistory history,
+      List<Shard> shards) {
+    this(id, name, schemas, copies, droppedAt, lastDelta, lockedBy, history, shards, List.of());
+  }
+
+  /**
+   * The columns that a table has from one delta on.
+   *
+   * @param backfills for those that were added with a default, oldest first
+   */
+  public record Columns(long since, Schema schema, List<Backfill> backfills) {}
+
+  public List<String> engines() {
+    return copies.stream().distinct().toList();
+  }
+
+  public long createdAt() {
+    return schemas.getFirst().since();
+  }
+
+  public boolean existsAt(long delta) {
+    return createdAt() <= delta && (droppedAt == 0 || delta < droppedAt);
+  }
+
+  public Schema schema() {
+    return schemas.getLast().schema();
+  }
+
+  /** It never changes. */
+  public Sharding sharding() {
+    return schema().sharding();
+  }
+
+  /** Today's column of this name, or an error. */
+  public Column column(String columnName) {
+    return schema()
+        .column(columnName)
+        .orElseThrow(
+            () ->
+                SqlState.UNDEFINED_COLUMN.error(
+                    "column \"%s\" of relation \"%s\" does not exist".formatted(columnName, name)));
+  }
+
+  public Schema schemaAt(long delta) {
+    return columnsAt(delta).schema();
+  }
+
+  /** What a read at a delta must put into the stored rows. */
+  public List<Backfill> backfillsAt(long delta) {
+    return columnsAt(delta).backfills();
+  }
+
+  private Columns columnsAt(long delta) {
+    for (int i = schemas.size() - 1; i > 0; i--) {
+      if (schemas.get(i).since() <= delta) {
+        return schemas.get(i);
+      }
+    }
+    return schemas.getFirst();
+  }
+
+  /** The id of every value column that the table ever had, ascending. */
+  public int[] everyValueId() {
+    BitSet ids = new BitSet();
+    for (Columns version : schemas) {
+      for (int id : version.schema().valueIds()) {
+        ids.set(id);
+      }
+    }
+    return ids.stream().toArray();
+  }
+
+  /**
+   * Each column that it ever had, under its last name. A dropped one whose name is taken gets its
+   * id added.
+   */
+  public Schema everyColumn() {
+    Map<Integer, Column> columns = new LinkedHashMap<>();
+    Set<String> names = new HashSet<>();
+    for (Columns version : schemas.reversed()) {
+      for (Column column : version.schema().columns()) {
+        if (!columns.containsKey(column.id())) {
+          String unique = column.name();
+          while (!names.add(unique)) {
+            unique += "_" + column.id();
+          }
+          columns.put(column.id(), new Column(column.id(), unique, column.type(), false, null));
+        }
+      }
+    }
+    return schema().withColumns(List.copyOf(columns.values()));
+  }
+
+  /** Versions with {@code sys_to} up to here are in the cold store, or truncated. */
+  public long horizon() {
+    return history.horizon();
+  }
+
+  /** The oldest delta that may be read, or 0. */
+  public long floor() {
+    return history.floor();
+  }
+
+  public void requireRetained(long delta) {
+    if (delta < floor()) {
+      throw SqlState.HISTORY_GONE.error(
+          "delta %d of \"%s\" is older than its retained history; the oldest readable delta is %d"
+              .formatted(delta, name, floor()));
+    }
+  }
+
+  /**
+   * How much history a shard's copies may drop. It stops at the last released change, which every
+   * healthy copy has applied and from which a rebuild starts.
+   */
+  public long droppable(int shard) {
+    return Math.min(history.oldestHot(), shards.get(shard).released());
+  }
+
+  /** What its indexes find rows by: those of most columns first, and then the newest. */
+  public List<IndexKey> indexKeys() {
+    return indexes.isEmpty()
+        ? List.of()
+        : indexes.reversed().stream()
+            .flatMap(Index::keys)
+            .distinct()
+            .sorted(Comparator.comparingInt(key -> -key.columns().size()))
+            .toList();
+  }
+
+  public Table withIndexes(List<Index> changed) {
+    return new Table(
+        id, name, schemas, copies, droppedAt, lastDelta, lockedBy, history, shards, changed);
+  }
+
+  public Table withHistory(TableHistory changed) {
+    return new Table(
+        id, name, schemas, copies, droppedAt, lastDelta, lockedBy, changed, shards, indexes);
+  }
+
+  /** This table with other columns from a delta on. An index goes with any of its columns. */
+  public Table withColumns(Columns columns) {
+    List<Columns> all = Stream.concat(schemas.stream(), Stream.of(columns)).toList();
+    long delta = columns.since();
+    List<Integer> ids = columns.schema().columns().stream().map(Column::id).toList();
+    List<Index> kept = indexes.stream().filter(it -> ids.containsAll(it.columns())).toList();
+    return new Table(id, name, all, copies, droppedAt, delta, lockedBy, history, shards, kept);
+  }
+
+  public Table withCopies(List<String> changed) {
+    return new Table(
+        id, name, schemas, changed, droppedAt, lastDelta, lockedBy, history, shards, indexes);
+  }
+
+  public Table withLock(long write) {
+    return new Table(
+        id, name, schemas, copies, droppedAt, lastDelta, write, history, shards, indexes);
+  }
+
+  public Table withShards(List<Shard> changed) {
+    return new Table(
+        id, name, schemas, copies, droppedAt, lastDelta, lockedBy, history, changed, indexes);
+  }
+
+  public Table changedBy(long delta) {
+    return new Table(
+        id, name, schemas, copies, droppedAt, delta, lockedBy, history, shards, indexes);
+  }
+
+  public Table droppedBy(long delta) {
+    return new Table(id, name, schemas, copies, delta, delta, lockedBy, history, shards);
+  }
+}

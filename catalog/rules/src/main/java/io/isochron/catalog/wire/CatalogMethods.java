@@ -1,0 +1,153 @@
+package io.isochron.catalog.wire;
+
+import io.isochron.catalog.machine.Outcome;
+import io.isochron.catalog.machine.Request;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.EventRecord;
+import io.isochron.catalog.state.Node;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
+import io.isochron.rpc.Lane;
+import io.isochron.rpc.Method;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests that a catalog member answers. One that cannot answer, because it does not lead,
+ * says {@code NODE_UNREACHABLE}. One of another cluster says {@code BAD_CONFIGURATION}.
+ */
+public final class CatalogMethods {
+  /** How long a member holds a poll of the feed that has no news. */
+  public static final Duration POLL_HOLD = Duration.ofMillis(200);
+
+  /** The most deltas in one reply. */
+  public static final int MOST_DELTAS = 4096;
+
+  /** The most events in one reply. */
+  public static final int MOST_EVENTS = 256;
+
+  /** Succeeds at the leader. */
+  public static final Method<Done, Leading> LEADER =
+      Method.of("catalog.leader", Lane.CONTROL, Done.class, Leading.class);
+
+  /**
+   * Any member says whom it knows, since the leader may be one that the caller has not heard of.
+   */
+  public static final Method<Done, Members> MEMBERS =
+      Method.of("catalog.members", Lane.CONTROL, Done.class, Members.class);
+
+  public static final Method<Proposal, Outcome> SUBMIT =
+      Method.of("catalog.submit", Lane.LOG, Proposal.class, Outcome.class);
+
+  /** Answers as soon as there is anything after the caller's index, or after {@link #POLL_HOLD}. */
+  public static final Method<Known, News> FEED =
+      Method.of("catalog.feed", Lane.CONTROL, Known.class, News.class);
+
+  /** The rest of a whole state that a poll began. */
+  public static final Method<Piece.Wanted, Piece> STATE =
+      Method.of("catalog.state", Lane.BULK, Piece.Wanted.class, Piece.class);
+
+  /** As {@link #FEED}, but answered by any node, and only with the events that it has at hand. */
+  public static final Method<Known, News> RELAY =
+      Method.of("catalog.relay", Lane.CONTROL, Known.class, News.class);
+
+  /** Answered by every member that has passed its start gate, whether or not it leads. */
+  public static final Method<Probe, Standing> PROBE =
+      Method.of("catalog.probe", Lane.LOOKUP, Probe.class, Standing.class);
+
+  public static final Method<Search, Deltas> HISTORY =
+      Method.of("catalog.history", Lane.CONTROL, Search.class, Deltas.class);
+
+  public static final Method<EventsAfter, Events> EVENTS =
+      Method.of("catalog.events", Lane.CONTROL, EventsAfter.class, Events.class);
+
+  /** Answered by every node that follows the feed, with the last delta that it has heard of. */
+  public static final Method<Done, Long> LAST_SEEN =
+      Method.of("catalog.last-seen", Lane.CONTROL, Done.class, Long.class);
+
+  /** Answered by every member. */
+  public static final Method<Done, Time> CLOCK =
+      Method.of("catalog.clock", Lane.CONTROL, Done.class, Time.class);
+
+  /** Has a member call another node, and gives that node's reply. */
+  public static final Method<Forward, byte[]> FORWARD =
+      Method.of("catalog.forward", Lane.CONTROL, Forward.class, byte[].class);
+
+  /** Answered by every node that follows the feed, to show that a way to it works. */
+  public static final Method<Done, Done> ECHO =
+      Method.of("catalog.echo", Lane.CONTROL, Done.class, Done.class);
+
+  /** The voters as a member last heard of them, even at its start gate. */
+  public static final Method<Done, Standing.Electorate> VOTERS =
+      Method.of("catalog.voters", Lane.CONTROL, Done.class, Standing.Electorate.class);
+
+  /** What any node waits for while it starts, or has wrong with it; empty if there is nothing. */
+  public static final Method<Done, String> TROUBLE =
+      Method.of("catalog.trouble", Lane.CONTROL, Done.class, String.class);
+
+  private CatalogMethods() {}
+
+  /** For a node whose state holds an entry that the catalog turns out not to have. */
+  public static IsochronException entriesLost() {
+    return SqlState.DAMAGED.error(
+        "the catalog has lost entries that this node has seen, because every member that held them came back with an older disk; restore a newer disk of one of them");
+  }
+
+  public record Leading(String member, UUID clusterId) {}
+
+  /** A member's own clock, and the time that the members agree on if it knows that. */
+  public record Time(Instant own, @Nullable Instant agreed) {}
+
+  /** Where the catalog's members answer. */
+  public record Members(List<String> addresses) {
+    public static Members among(Map<String, Node> nodes) {
+      return new Members(
+          nodes.values().stream()
+              .filter(node -> node.role().equals(Node.CATALOG))
+              .map(Node::address)
+              .toList());
+    }
+  }
+
+  /** Names the last place in the log that the caller knows to be committed, or 0. */
+  public record Probe(UUID clusterId, long committed) {}
+
+  public record Proposal(UUID clusterId, Request request) {}
+
+  /** The state that the caller has. Its stamp tells it from another with the same index. */
+  public record Known(UUID clusterId, long index, Instant stampedAt) {}
+
+  /** An encoded entry that changed the state, and that can be replayed without the history. */
+  public record Event(long index, byte[] entry) {}
+
+  /** Every event after the caller's index up to some point, or else the start of a whole state. */
+  public record News(List<Event> events, @Nullable Piece state) {}
+
+  /** Answered only by a member that knows at least as much as the caller. */
+  public record Search(Known known, Query query) {}
+
+  /** A question for the history. */
+  public sealed interface Query {
+    record After(long delta, int limit) implements Query {}
+
+    record Labelled(String label) implements Query {}
+
+    record LastBy(Instant time) implements Query {}
+  }
+
+  /** An encoded request for the node at an address. */
+  public record Forward(
+      String to, String method, int version, Lane lane, byte[] request, Duration timeout) {}
+
+  public record Deltas(List<DeltaRecord> deltas) {}
+
+  /** Answered as a {@link Search} is. */
+  public record EventsAfter(Known known, long event) {}
+
+  public record Events(List<EventRecord> events) {}
+}

@@ -1,0 +1,148 @@
+package io.isochron.catalog.machine;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isochron.catalog.Accepted;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.EventRecord;
+import io.isochron.catalog.state.Manifest;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Staged;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.bytes.Codec;
+import io.isochron.core.error.Failure;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Schema;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Drives a machine one entry at a time, beside a follower that replays only what took effect. */
+final class Script {
+  static final List<String> ENGINES = List.of("row", "column", "memory");
+  static final Schema SCHEMA =
+      new Schema(List.of(new Column(6, "id", DataType.BIGINT, true, null)), List.of(6));
+  static final Manifest MANIFEST = new Manifest(1, 10, 100, 7);
+
+  final List<DeltaRecord> deltas = new ArrayList<>();
+  final List<EventRecord> events = new ArrayList<>();
+  Instant clock = Instant.parse("2027-01-05T12:00:00Z");
+  private final Labels labels =
+      label -> deltas.stream().filter(delta -> label.equals(delta.label())).findFirst();
+  private Machine machine = new Machine(labels);
+  private CatalogState followed = CatalogState.UNFORMED;
+  private long index;
+  private long sequence;
+
+  Script() {
+    List<Node> nodes =
+        Stream.of("gateway-1", "gateway-2", "row-1", "column-1", "memory-1")
+            .map(Script::node)
+            .toList();
+    log(new Request.Bootstrap(new UUID(1, 2), nodes)).accepted();
+    nodes.forEach(node -> start(node.name()));
+  }
+
+  static Node node(String name) {
+    return Node.of(name, name.substring(0, name.indexOf('-')), name + ":1", name);
+  }
+
+  CatalogState state() {
+    return machine.image().state();
+  }
+
+  Boot boot(String node) {
+    return state().nodes().get(node).currentBoot();
+  }
+
+  Outcome log(Request request) {
+    Entry entry = Entry.decode(new Entry(clock, request).encode());
+    Step step = machine.apply(++index, entry);
+    if (step.delta() != null) {
+      deltas.add(step.delta());
+    }
+    events.addAll(step.events());
+    if (step.state().index() == index) {
+      followed = Rules.apply(followed, index, entry, Labels.NONE).state();
+    }
+    assertThat(followed).isEqualTo(state());
+    return step.outcome();
+  }
+
+  void restartFromSnapshot() {
+    Codec<Machine.Image> codec = Codec.of(Machine.Image.class);
+    machine = new Machine(codec.decode(codec.encode(machine.image())), labels);
+  }
+
+  Machine.Run runOf(String node) {
+    return machine.image().runs().get(node);
+  }
+
+  void start(String node) {
+    start(node, 1 << 30);
+  }
+
+  void start(String node, long heapBytes) {
+    log(new Request.Start(node, boot(node).index(), index, heapBytes)).accepted();
+  }
+
+  /** A command whose sender still waits for all its earlier ones. */
+  Request.Submit request(String node, Command command) {
+    return new Request.Submit(boot(node), sequence++, 0, command);
+  }
+
+  Accepted submit(String node, Command command) {
+    return log(request(node, command)).accepted();
+  }
+
+  Accepted submit(Command command) {
+    return submit("gateway-1", command);
+  }
+
+  Failure refusal(String node, Command command) {
+    return requireNonNull(log(request(node, command)).refusal(), "the command was accepted");
+  }
+
+  Failure refusal(Command command) {
+    return refusal("gateway-1", command);
+  }
+
+  int create(String name) {
+    long delta = submit(new Command.CreateTable(name, SCHEMA, ENGINES, "ada", null)).delta();
+    return state().table(name, delta).orElseThrow().id();
+  }
+
+  static Command.Open open(String label, Integer... tables) {
+    return new Command.Open("ada", new Command.Claim(List.of(tables), null, label, true));
+  }
+
+  long begin(String label, Integer... tables) {
+    return submit(open(label, tables)).index();
+  }
+
+  Command.Seal seal(Staged staged) {
+    return new Command.Seal(staged, List.of(boot("row-1"), boot("column-1")));
+  }
+
+  Command.Commit commit(long write, int table, int... shards) {
+    List<Staged> own =
+        IntStream.of(shards).mapToObj(shard -> new Staged(table, shard, MANIFEST)).toList();
+    return new Command.Commit(write, own, own.stream().map(this::seal).toList(), null);
+  }
+
+  long write(int table, int... shards) {
+    return submit(commit(begin(null, table), table, shards)).delta();
+  }
+
+  Table table(int id) {
+    return state().tables().get(id);
+  }
+}

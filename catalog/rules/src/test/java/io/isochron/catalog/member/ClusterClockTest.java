@@ -1,0 +1,113 @@
+package io.isochron.catalog.member;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isochron.core.run.Scheduler;
+import io.isochron.testkit.sim.SimNetwork;
+import io.isochron.testkit.sim.SimProcess;
+import io.isochron.testkit.sim.SimWorld;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClusterClockTest {
+  private static final List<String> NAMES = List.of("a", "b", "c");
+  private static final Duration HOUR = Duration.ofHours(1);
+  private static final Duration A_FEW_ROUNDS = Duration.ofSeconds(3);
+
+  private final SimWorld world = new SimWorld(1);
+  private final SimNetwork network = new SimNetwork(world);
+  private final Map<String, SimProcess> processes = new TreeMap<>();
+  private final Map<String, ClusterClock> clocks = new TreeMap<>();
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void oneSteppedClockNeverDecidesTheTime(int hours) {
+    play(
+        truth -> {
+          processes.get("a").stepClock(HOUR.multipliedBy(hours));
+          assertThatThrownBy(clocks.get("a")::instant).hasMessageContaining("comparing its clock");
+          truth.sleep(Duration.ofMillis(200));
+          requireAllShow(truth.now());
+          assertThat(clocks.get("a").error())
+              .isCloseTo(HOUR.multipliedBy(hours), ClusterClock.TOLERANCE);
+          assertThat(clocks.get("b").error()).isZero();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void whenTheOnlyTwoLeftDisagreeTheTimeRunsOn(int hours) {
+    play(
+        truth -> {
+          processes.get("c").kill();
+          clocks.remove("c");
+          processes.get("a").stepClock(HOUR.multipliedBy(hours));
+          truth.sleep(A_FEW_ROUNDS);
+          requireAllShow(truth.now());
+
+          processes.get("a").kill();
+          start("a", HOUR.multipliedBy(hours));
+          truth.sleep(A_FEW_ROUNDS);
+          requireAllShow(truth.now());
+        });
+  }
+
+  @Test
+  void theTimeFollowsAMajority() {
+    play(
+        truth -> {
+          processes.get("a").stepClock(HOUR);
+          processes.get("b").stepClock(HOUR);
+          truth.sleep(A_FEW_ROUNDS);
+          requireAllShow(truth.now().plus(HOUR));
+        });
+  }
+
+  @Test
+  void aConfirmedClockIsReadAsItIsAndNobodyIsAsked() {
+    play(
+        truth -> {
+          NAMES.forEach(name -> network.cut("a", name));
+          truth.sleep(A_FEW_ROUNDS);
+          assertThat(clocks.get("a").instant()).isEqualTo(truth.now());
+        });
+  }
+
+  private void requireAllShow(Instant time) {
+    clocks.forEach(
+        (name, clock) ->
+            assertThat(Duration.between(time, clock.instant()).abs())
+                .as(name)
+                .isLessThan(ClusterClock.TOLERANCE));
+  }
+
+  private void play(Consumer<Scheduler> test) {
+    world.run(
+        Duration.ofMinutes(1),
+        truth -> {
+          NAMES.forEach(name -> start(name, Duration.ZERO));
+          truth.sleep(A_FEW_ROUNDS);
+          test.accept(truth);
+        });
+  }
+
+  private void start(String name, Duration error) {
+    SimProcess process = world.newProcess(name);
+    process.stepClock(error);
+    List<String> others = NAMES.stream().filter(other -> !other.equals(name)).toList();
+    ClusterClock clock =
+        new ClusterClock(network.attach(process, name), process, () -> Optional.of(others));
+    clock.start();
+    processes.put(name, process);
+    clocks.put(name, clock);
+  }
+}

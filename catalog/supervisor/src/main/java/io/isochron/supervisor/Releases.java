@@ -1,0 +1,123 @@
+package io.isochron.supervisor;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.Placement;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Shard;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.Shards;
+import io.isochron.core.run.Scheduler;
+import io.isochron.engine.CopyId;
+import io.isochron.nodeapi.HealthCalls;
+import io.isochron.nodeapi.Peers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which stages may go: those that every copy has checkpointed past. When stages outgrow
+ * their budget, absent copies and at last slow ones are passed over, and catch up from a peer's
+ * changes. Two machines must have the data either way.
+ */
+final class Releases {
+  /** Whom a release waits for. */
+  private enum Patience {
+    EVERY_COPY,
+    LIVE_COPIES,
+    TWO_MACHINES
+  }
+
+  /** A full backlog holds writes back at once, so a slow copy may keep it full only this long. */
+  private static final Duration BACKLOG_GRACE = Duration.ofSeconds(10);
+
+  private static final int TABLES_AN_ENTRY = 1000;
+
+  private final SupervisorSettings settings;
+  private final Scheduler scheduler;
+  private final Watch watch;
+  private @Nullable Long crowdedSince;
+
+  Releases(SupervisorSettings settings, Scheduler scheduler, Watch watch) {
+    this.settings = settings;
+    this.scheduler = scheduler;
+    this.watch = watch;
+  }
+
+  List<Command> due(CatalogState state) {
+    Patience patience = patience(state);
+    List<Command.Release> releases = new ArrayList<>();
+    for (Table table : state.tables().values()) {
+      long[] through = new long[Shards.COUNT];
+      boolean any = false;
+      for (int number = 0; number < Shards.COUNT; number++) {
+        Shard shard = table.shards().get(number);
+        long safe =
+            shard.pending().isEmpty()
+                ? 0
+                : safeDelta(state, new CopyId(table.id(), number), shard, patience);
+        long needed = shard.neededFor(safe);
+        through[number] = needed > shard.released() ? needed : 0;
+        any |= through[number] > 0;
+      }
+      if (any) {
+        releases.add(new Command.Release(table.id(), through));
+      }
+    }
+    return releases.stream()
+        .gather(Gatherers.windowFixed(TABLES_AN_ENTRY))
+        .<Command>map(Command.ReleaseAll::new)
+        .toList();
+  }
+
+  private long safeDelta(CatalogState state, CopyId id, Shard shard, Patience patience) {
+    Map<String, Long> byMachine = new HashMap<>();
+    long slowest = Long.MAX_VALUE;
+    for (Node holder : Peers.holders(state, id)) {
+      HealthCalls.CopyReport copy = watch.serving(holder, id);
+      long durable = copy == null ? 0 : copy.durable();
+      if (holder.durable()) {
+        byMachine.merge(holder.machine(), durable, Math::max);
+      }
+      // One that is already catching up from a peer's changes can fetch these too.
+      boolean catchingUp = durable > 0 && durable < shard.released();
+      if (patience == Patience.EVERY_COPY
+          || patience == Patience.LIVE_COPIES && holder.up() && !catchingUp) {
+        slowest = Math.min(slowest, durable);
+      }
+    }
+    long onTwoMachines =
+        byMachine.values().stream()
+            .sorted(Comparator.reverseOrder())
+            .skip(Placement.FEWEST_MACHINES - 1)
+            .findFirst()
+            .orElse(0L);
+    return Math.min(slowest, onTwoMachines);
+  }
+
+  private Patience patience(CatalogState state) {
+    boolean crowded =
+        state.stages().size() > settings.mostStages()
+            || state.backlog().isCrowded()
+            || state.nodes().values().stream()
+                .map(watch::report)
+                .anyMatch(report -> report != null && report.crowded());
+    if (!crowded) {
+      crowdedSince = null;
+      return Patience.EVERY_COPY;
+    }
+    if (crowdedSince == null) {
+      crowdedSince = scheduler.nanoTime();
+    }
+    long waited = scheduler.nanoTime() - crowdedSince;
+    return waited >= settings.crowdingGrace().toNanos()
+            || waited >= BACKLOG_GRACE.toNanos() && state.backlog().isCrowded()
+        ? Patience.TWO_MACHINES
+        : Patience.LIVE_COPIES;
+  }
+}

@@ -1,0 +1,120 @@
+package io.isochron.supervisor;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.client.Detours;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.coordinator.history.Policies;
+import io.isochron.coordinator.read.Scrub;
+import io.isochron.core.run.RetryingTask;
+import io.isochron.core.run.Scheduler;
+import io.isochron.nodeapi.HealthCalls;
+import io.isochron.nodeapi.Peers;
+import io.isochron.rpc.Network;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Watches the nodes, releases stages, replaces lost copies, balances the nodes, compares the
+ * copies, and carries out the tables' history policies.
+ *
+ * <p>Every catalog member runs one, and the leader's acts. Two may act at once, as after a change
+ * of leader. A release and a move are each safe only if the other has not happened meanwhile, so
+ * the catalog refuses whichever comes second.
+ */
+public final class Supervisor {
+  private static final Duration TICK = Duration.ofMillis(250);
+
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private Supervisor() {}
+
+  public static void start(
+      SupervisorSettings settings,
+      Catalog catalog,
+      Network network,
+      Scheduler scheduler,
+      InstantSource clock,
+      BooleanSupplier isLeader) {
+    HealthCalls.answerPings(network, catalog);
+    Peers peers = new Peers(catalog, network, scheduler);
+    // A node that only this member cannot reach is not down.
+    Peers anyWay =
+        new Peers(
+            catalog,
+            new Detours(
+                network,
+                scheduler,
+                () -> CatalogMethods.Members.among(catalog.state().nodes()).addresses()),
+            scheduler);
+    Watch watch = new Watch(anyWay);
+    Consumer<Command> submit = command -> catalog.submit(command, scheduler.deadline(PATIENCE));
+    Releases releases = new Releases(settings, scheduler, watch);
+    Sizes sizes = new Sizes(anyWay);
+    Repairs repairs =
+        new Repairs(
+            settings.replaceAfter(),
+            watch,
+            sizes,
+            new MoveRateLimit(scheduler, settings.moveBytesPerSecond()));
+    Scrub scrub = new Scrub(peers);
+    Policies.start(peers, clock, isLeader);
+
+    RetryingTask.repeat(
+        scheduler,
+        "watching the nodes",
+        TICK,
+        () -> {
+          if (isLeader.getAsBoolean()) {
+            watch.poll(catalog.state());
+            watch.marks(catalog.state()).forEach(submit);
+          } else {
+            watch.forget();
+          }
+        });
+
+    RetryingTask.repeat(
+        scheduler,
+        "releasing stages and placing copies",
+        TICK.multipliedBy(2),
+        () -> {
+          if (isLeader.getAsBoolean()) {
+            carryOut(releases::due, catalog, scheduler);
+            carryOut(repairs::due, catalog, scheduler);
+          }
+        });
+    RetryingTask.repeat(
+        scheduler,
+        "weighing copies",
+        TICK,
+        () -> {
+          if (isLeader.getAsBoolean()) {
+            sizes.refresh(catalog.state().nodes());
+          }
+        });
+    RetryingTask.repeat(
+        scheduler,
+        "scrubbing",
+        settings.scrubPause(),
+        () -> {
+          if (isLeader.getAsBoolean()) {
+            scrub.compareNextShard();
+          }
+        });
+  }
+
+  private static void carryOut(
+      Function<CatalogState, List<Command>> decide, Catalog catalog, Scheduler scheduler) {
+    CatalogState state = catalog.state();
+    long known = state.index();
+    for (Command command : decide.apply(state)) {
+      known =
+          catalog.submit(new Command.Decided(known, command), scheduler.deadline(PATIENCE)).index();
+    }
+  }
+}

@@ -1,8 +1,0 @@
-/**
- * Backups. Every byte passes through the command, so only its machine needs to reach the place. The
- * nodes scan, encode and decode.
- */
-@NullMarked
-package io.isochron.cli.backup;
-
-import org.jspecify.annotations.NullMarked;

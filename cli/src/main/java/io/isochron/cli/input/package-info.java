@@ -1,5 +1,0 @@
-/** Turns the files that people have into COPY data, without guessing. */
-@NullMarked
-package io.isochron.cli.input;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** One node's process: its size, its data folder, and the wiring of its parts. */
-@NullMarked
-package io.isochron.cli.node;
-
-import org.jspecify.annotations.NullMarked;

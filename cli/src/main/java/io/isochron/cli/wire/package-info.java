@@ -1,5 +1,0 @@
-/** A small PostgreSQL client for moving files, which starts in a fraction of pgJDBC's time. */
-@NullMarked
-package io.isochron.cli.wire;
-
-import org.jspecify.annotations.NullMarked;

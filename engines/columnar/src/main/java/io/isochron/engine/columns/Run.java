@@ -1,0 +1,160 @@
+package io.isochron.engine.columns;
+
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.KeyRange;
+import io.isochron.core.disk.BlockReader;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows in key order, as column chunks that never change. A small run lies in memory until a
+ * checkpoint moves it to a file, which leaves every row where it was. Thread-safe.
+ */
+public final class Run {
+  /** About what a chunk's summary takes on the heap, less its keys. */
+  private static final int SUMMARY_BYTES = 200;
+
+  /**
+   * Where a run lies.
+   *
+   * @param number of its file; 0, with no {@code file}, in memory
+   * @param heldBytes the memory that its blocks take
+   */
+  record Place(
+      RunIndex index, Blocks blocks, long number, @Nullable BlockReader file, long heldBytes) {
+    long memoryBytes() {
+      long bytes = heldBytes;
+      for (ChunkSummary chunk : index.chunks()) {
+        bytes += SUMMARY_BYTES + chunk.firstKey().length + chunk.lastKey().length;
+      }
+      return bytes;
+    }
+  }
+
+  private final Compression compression;
+  private final HeapAllowance budget;
+  private final long rows;
+  private final MinMax sysFrom;
+  private final MinMax sysTo;
+  private final AtomicInteger users = new AtomicInteger(1);
+  private volatile Place place;
+
+  Run(Place place, Compression compression, HeapAllowance budget) {
+    this.place = place;
+    this.compression = compression;
+    this.budget = budget;
+    List<ChunkSummary> chunks = place.index().chunks();
+    rows = chunks.stream().mapToLong(ChunkSummary::rows).sum();
+    sysFrom = chunks.stream().map(ChunkSummary::sysFrom).reduce(MinMax.EMPTY, MinMax::union);
+    sysTo = chunks.stream().map(ChunkSummary::sysTo).reduce(MinMax.EMPTY, MinMax::union);
+    budget.charge(place.memoryBytes());
+  }
+
+  public long rows() {
+    return rows;
+  }
+
+  /** The columns that it has, ascending. */
+  public int[] ids() {
+    return place.index().ids();
+  }
+
+  /** The earliest delta that any of its rows speaks of. */
+  public long firstDelta() {
+    return place.index().firstDelta();
+  }
+
+  /** The number of its file, or 0 while it is in memory. */
+  public long number() {
+    return place.number();
+  }
+
+  public List<ChunkSummary> chunks() {
+    return place.index().chunks();
+  }
+
+  public ColumnChunk chunk(int index) {
+    return chunk(index, null);
+  }
+
+  /** A chunk that takes over the buffers of one that nobody will look at again. */
+  public ColumnChunk chunk(int index, @Nullable ColumnChunk spent) {
+    Place current = place;
+    ChunkSummary summary = current.index().chunks().get(index);
+    return new ColumnChunk(summary, current.blocks(), compression, spent);
+  }
+
+  /** The first chunk whose last key is not below this one, or the number of chunks. */
+  public int firstChunkFrom(byte[] key) {
+    List<ChunkSummary> chunks = chunks();
+    int low = 0;
+    int high = chunks.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (Arrays.compareUnsigned(chunks.get(middle).lastKey(), key) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Whether there is a chunk of this index, and it may have keys in the range. */
+  public boolean reaches(int index, KeyRange range) {
+    List<ChunkSummary> chunks = chunks();
+    return index < chunks.size()
+        && range.overlaps(chunks.get(index).firstKey(), chunks.get(index).lastKey());
+  }
+
+  /** What {@code reader} makes of each chunk in a range, and its index, less nulls. */
+  public BatchCursor read(
+      KeyRange range, BiFunction<Integer, ColumnChunk, @Nullable Batch> reader) {
+    int[] next = {firstChunkFrom(range.from())};
+    @Nullable ColumnChunk[] last = {null};
+    return () -> {
+      while (reaches(next[0], range)) {
+        ColumnChunk chunk = chunk(next[0], last[0]);
+        last[0] = chunk;
+        Batch batch = reader.apply(next[0]++, chunk);
+        if (batch != null && batch.rows() > 0) {
+          return batch;
+        }
+      }
+      return null;
+    };
+  }
+
+  /** False only if no row here is valid at any delta from {@code first} to {@code last}. */
+  public boolean mayBeValid(long first, long last) {
+    return sysFrom.min() <= last && sysTo.max() > first;
+  }
+
+  MinMax sysTo() {
+    return sysTo;
+  }
+
+  void moveTo(Place file) {
+    budget.charge(file.memoryBytes() - place.memoryBytes());
+    place = file;
+  }
+
+  /** Keeps it readable until a matching {@link #release}. Only a user may add another. */
+  void retain() {
+    users.incrementAndGet();
+  }
+
+  void release() {
+    if (users.decrementAndGet() == 0) {
+      budget.charge(-place.memoryBytes());
+      BlockReader file = place.file();
+      if (file != null) {
+        file.close();
+      }
+    }
+  }
+}

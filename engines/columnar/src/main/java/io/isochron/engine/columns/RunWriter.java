@@ -1,0 +1,117 @@
+package io.isochron.engine.columns;
+
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.Vector;
+import io.isochron.core.bytes.ByteSink;
+import io.isochron.core.bytes.ByteSource;
+import io.isochron.core.disk.BlockRef;
+import io.isochron.core.packed.PackedVector;
+import io.isochron.core.packed.Scratch;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Cuts sorted rows into chunks, and writes each column of each chunk as a block. */
+final class RunWriter {
+  /** A batch with this many rows is written as it is, and not copied to fill a chunk. */
+  private static final int ROWS_WORTH_A_CHUNK = Batch.ROWS * 3 / 4;
+
+  /** After a column would not compress, this many of its chunks are not tried. */
+  private static final int COMPRESSION_PAUSE = 31;
+
+  /** Where blocks go. */
+  interface Output {
+    BlockRef append(byte[] bytes, int from, int length);
+  }
+
+  private final Output output;
+  private final Compression compression;
+  private final Scratch scratch = new Scratch();
+  private final ByteSink packed = new ByteSink();
+  private final ByteSink directory = new ByteSink();
+  private final List<ChunkSummary> chunks = new ArrayList<>();
+  private final BitSet ids = new BitSet();
+  private final Map<Integer, Integer> pausedUntilChunk = new HashMap<>();
+  private final PendingRows pending = new PendingRows(rows -> addChunk(Picked.all(rows)));
+  private long firstDelta = Long.MAX_VALUE;
+
+  RunWriter(Output output, Compression compression) {
+    this.output = output;
+    this.compression = compression;
+  }
+
+  /** Keeps nothing of the batch. */
+  void add(Picked rows) {
+    boolean fillsAChunk =
+        rows.count() >= ROWS_WORTH_A_CHUNK
+            && rows.count() <= Batch.ROWS
+            && rows.batch().byteSize() <= PendingRows.CHUNK_BYTES;
+    if (fillsAChunk && pending.isEmpty()) {
+      addChunk(rows);
+    } else if (rows.count() > 0) {
+      pending.add(rows);
+      if (fillsAChunk) {
+        pending.flush(); // Or every later batch would be copied too.
+      }
+    }
+  }
+
+  RunIndex finish() {
+    pending.flush();
+    return new RunIndex(ids.stream().toArray(), firstDelta, List.copyOf(chunks));
+  }
+
+  /** Writes exactly these rows as one chunk. None may be pending. */
+  void addChunk(Picked picked) {
+    Batch rows = picked.batch();
+    MinMax sysFrom = MinMax.EMPTY;
+    MinMax sysTo = new MinMax(ColumnIds.CURRENT, ColumnIds.CURRENT);
+    directory.truncate(0);
+    for (int id : rows.ids()) {
+      Vector column = rows.column(id);
+      packed.truncate(0);
+      PackedVector.pack(column, picked.bits(), scratch, packed);
+      ByteSource written = new ByteSource(packed.array(), 0, packed.size());
+      PackedVector stored = PackedVector.wrap(written, picked.count(), ColumnIds.holdsBytes(id));
+      Vector extremes = stored.extremes();
+      MinMax span = MinMax.of(extremes != null ? extremes : column);
+      if (id == ColumnIds.SYS_FROM) {
+        sysFrom = stored.hasNulls() ? span.union(new MinMax(0, 0)) : span;
+      }
+      sysTo = id == ColumnIds.SYS_TO ? span : sysTo;
+      if (id == ColumnIds.SYS_FROM || id == Layout.OWN_DELTA) {
+        firstDelta = Math.min(firstDelta, span.min());
+      }
+      if (!span.isEmpty()) {
+        writePacked(id, span).write(directory);
+        ids.set(id);
+      }
+    }
+    BlockRef block = output.append(directory.array(), 0, directory.size());
+    BytesVector keys = rows.keys();
+    chunks.add(
+        new ChunkSummary(
+            picked.count(),
+            keys.get(picked.first()),
+            keys.get(picked.last()),
+            sysFrom,
+            sysTo,
+            block));
+  }
+
+  private ColumnEntry writePacked(int id, MinMax span) {
+    if (pausedUntilChunk.getOrDefault(id, 0) <= chunks.size()) {
+      byte[] compressed = compression.compress(packed.array(), packed.size());
+      if (compressed != null) {
+        BlockRef block = output.append(compressed, 0, compressed.length);
+        return new ColumnEntry(id, block, packed.size(), span);
+      }
+      pausedUntilChunk.put(id, chunks.size() + 1 + COMPRESSION_PAUSE);
+    }
+    return new ColumnEntry(id, output.append(packed.array(), 0, packed.size()), 0, span);
+  }
+}

@@ -1,0 +1,181 @@
+package io.isochron.engine.memory;
+
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.bytes.ByteSink;
+import io.isochron.core.bytes.Bytes;
+import io.isochron.engine.rows.packing.FlatFrame;
+import io.isochron.engine.rows.packing.PackedRows;
+import java.util.Arrays;
+
+/**
+ * Finds the rows of a few megabytes of one run by their keys' hashes. It is built once, in the
+ * processor's cache, and so never grows and needs no lock.
+ *
+ * <p>A bucket is a cache line of slots, and a full one spills into the next. A slot is a tag of ten
+ * bits of the hash, and a row's offset. The bucket begins with the low byte of each tag, or zero,
+ * so that two words say which slots are worth a look. The other three bytes of each slot follow.
+ *
+ * @param rowsAt where the rows begin among the run's bytes
+ * @param places for each frame, where its rows begin after that, above where it is in the next
+ * @param frames the {@link FlatFrame}s
+ */
+record HashIndex(long rowsAt, long bucketsAt, int buckets, long[] places, byte[] frames) {
+  static final int BUCKET_BYTES = 64;
+
+  private static final int OFFSET_BITS = 22;
+  private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
+  private static final int BUCKET_SLOTS = 16;
+  private static final int REST_BYTES = 3;
+  private static final long EACH_BYTE = 0x0101010101010101L;
+
+  /** With this many keys in the average bucket, one bucket in ten spills. */
+  private static final int BUCKET_KEYS = 12;
+
+  /** Where among the run's bytes the search for a hash begins. */
+  long firstBucket(long hash) {
+    return bucketsAt + (long) BUCKET_BYTES * home(hash, buckets);
+  }
+
+  long nextBucket(long bucket) {
+    long next = bucket + BUCKET_BYTES;
+    return next == bucketsAt + (long) BUCKET_BYTES * buckets ? bucketsAt : next;
+  }
+
+  /** A bit for each slot that may be of a hash, given a bucket's first two words. */
+  static int candidates(long low, long high, long hash) {
+    long wanted = (tag(hash) & 0xFF) * EACH_BYTE;
+    return zeroBytes(low ^ wanted) | zeroBytes(high ^ wanted) << Long.BYTES;
+  }
+
+  private static int zeroBytes(long word) {
+    long lowBits = 0x7F * EACH_BYTE;
+    long tops = ~((word & lowBits) + lowBits | word | lowBits);
+    return (int) (tops * 0x0002040810204081L >>> 56);
+  }
+
+  /** Whether a bucket with this second word is full, so that a search goes on to the next. */
+  static boolean isFull(long high) {
+    return high >>> 56 != 0;
+  }
+
+  /** The offset of a candidate's row, or -1 if the rest of its tag is not that of the hash. */
+  static int offset(Blocks bytes, long bucket, int slot, long hash) {
+    // The last three bytes of a word, which so lies within the bucket.
+    int rest = (int) (bytes.word(bucket + restAt(slot) + REST_BYTES - Long.BYTES) >>> 40);
+    return rest >>> OFFSET_BITS == tag(hash) >>> Byte.SIZE ? rest & OFFSET_MASK : -1;
+  }
+
+  private static int restAt(int slot) {
+    return BUCKET_SLOTS + REST_BYTES * slot;
+  }
+
+  FlatFrame frameOf(int offset) {
+    int found = 0;
+    for (int left = places.length; left > 1; left -= left / 2) {
+      found += left / 2 & ~(offset - (int) (places[found + left / 2] >>> Integer.SIZE) >> 31);
+    }
+    return new FlatFrame(frames, (int) places[found]);
+  }
+
+  /** Its low byte is never zero. It leaves out the top six bits, which a shard's keys share. */
+  static int tag(long hash) {
+    int bits = (int) (hash >>> 48) & 0x3FF;
+    return bits | (bits & 0xFF) - 1 >>> 31;
+  }
+
+  private static int home(long hash, int buckets) {
+    return (int) ((hash & 0xFFFF_FFFFL) * buckets >>> Integer.SIZE);
+  }
+
+  /** Collects the rows of one index after another. */
+  static final class Builder {
+    private final ByteSink frames = new ByteSink(0);
+    private final LongVector places = new LongVector(1);
+
+    /** For each key, its slot above the low half of its hash. */
+    private final LongVector keys = new LongVector(0);
+
+    private long rowsAt;
+    private int rowBytes;
+    private byte[] table = Bytes.EMPTY;
+    private byte[] counts = Bytes.EMPTY;
+
+    long memoryBytes() {
+      return (long) Long.BYTES * keys.values().length + table.length + frames.array().length;
+    }
+
+    boolean isEmpty() {
+      return places.size() == 0;
+    }
+
+    boolean hasRoomFor(PackedRows rows) {
+      return isEmpty() || (long) rowBytes + rows.starts()[rows.size()] <= OFFSET_MASK;
+    }
+
+    /** Notes rows that are about to be appended at a position, right after the last ones. */
+    void add(PackedRows rows, long position) {
+      rowsAt = isEmpty() ? position : rowsAt;
+      places.append((long) rowBytes << Integer.SIZE | frames.size());
+      FlatFrame.write(rows.frame(), frames);
+      int count = keys.extend(rows.size());
+      long[] out = keys.values();
+      long[] hashes = rows.hashes();
+      int[] starts = rows.starts();
+      for (int row = 0; row < rows.size(); row++) {
+        if (rows.endsKey(row)) {
+          int tag = tag(hashes[row]);
+          int slot = tag << 24 | tag >>> Byte.SIZE << OFFSET_BITS | rowBytes + starts[row];
+          out[count++] = (long) slot << Integer.SIZE | hashes[row] & 0xFFFF_FFFFL;
+        }
+      }
+      keys.truncate(count);
+      rowBytes += starts[rows.size()];
+    }
+
+    /** Appends the buckets, and begins afresh. */
+    HashIndex finish(Blocks bytes) {
+      int buckets = keys.size() / BUCKET_KEYS + 1;
+      fillTable(buckets);
+      int padding = (int) -bytes.size() & BUCKET_BYTES - 1;
+      bytes.append(table, 0, padding);
+      bytes.charge(frames.size() + places.byteSize());
+      HashIndex index =
+          new HashIndex(
+              rowsAt,
+              bytes.size(),
+              buckets,
+              Arrays.copyOf(places.values(), places.size()),
+              frames.toArray());
+      bytes.append(table, 0, BUCKET_BYTES * buckets);
+      frames.truncate(0);
+      places.truncate(0);
+      keys.truncate(0);
+      rowBytes = 0;
+      return index;
+    }
+
+    /** Later rows go in first, so that a search meets a key's newest row before its others. */
+    private void fillTable(int buckets) {
+      if (counts.length < buckets) {
+        counts = new byte[buckets + buckets / 8];
+        table = new byte[BUCKET_BYTES * counts.length];
+      } else {
+        Arrays.fill(counts, 0, buckets, (byte) 0);
+        Arrays.fill(table, 0, BUCKET_BYTES * buckets, (byte) 0);
+      }
+      long[] in = keys.values();
+      for (int i = keys.size() - 1; i >= 0; i--) {
+        int bucket = home(in[i], buckets);
+        while (counts[bucket] == BUCKET_SLOTS) {
+          bucket = bucket + 1 == buckets ? 0 : bucket + 1;
+        }
+        int slot = counts[bucket]++;
+        int rest = BUCKET_BYTES * bucket + restAt(slot);
+        table[BUCKET_BYTES * bucket + slot] = (byte) (in[i] >>> 56);
+        table[rest] = (byte) (in[i] >>> 32);
+        table[rest + 1] = (byte) (in[i] >>> 40);
+        table[rest + 2] = (byte) (in[i] >>> 48);
+      }
+    }
+  }
+}

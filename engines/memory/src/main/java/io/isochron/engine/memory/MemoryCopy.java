@@ -1,0 +1,189 @@
+package io.isochron.engine.memory;
+
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.schema.Schema;
+import io.isochron.engine.Copy;
+import io.isochron.engine.Scan;
+import io.isochron.engine.rows.MergePolicy;
+import io.isochron.engine.rows.Merges;
+import io.isochron.engine.rows.Run;
+import io.isochron.engine.rows.RunCopy;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
+
+/**
+ * A copy whose recent deltas are {@link ResidentRows}. Each delta is also written as a run, so a
+ * checkpoint has only to sync. Those runs answer what memory cannot: reads of the deltas that it
+ * has forgotten, and all reads while the copy does not fit.
+ */
+final class MemoryCopy implements Copy {
+  private static final MergePolicy IN_UPKEEP = new MergePolicy(8, 0.33, 0.4);
+
+  /** An apply merges only if upkeep has fallen far behind, or memory is short. */
+  private static final MergePolicy IN_APPLY = new MergePolicy(48, 0.7, 0.84);
+
+  private static final MergePolicy WHEN_SHORT = new MergePolicy(8, 0.15, 0.18);
+
+  private final RunCopy runs;
+  private final Residents residents;
+  private volatile ResidentRows resident;
+
+  /** Held while rows are added to memory. Readers take no lock. */
+  private final ReentrantLock writing = new ReentrantLock();
+
+  private MemoryCopy(RunCopy runs, Residents residents) {
+    this.runs = runs;
+    this.residents = residents;
+    resident = residents.admit(runs);
+    resident.evict();
+  }
+
+  /** Takes over the runs, and reads their current rows into memory if they fit. */
+  static MemoryCopy open(RunCopy runs, Residents residents) {
+    MemoryCopy copy = new MemoryCopy(runs, residents);
+    try {
+      copy.tryToLoad();
+    } catch (IsochronException e) {
+      runs.close();
+      throw e;
+    }
+    residents.countCopies(1);
+    return copy;
+  }
+
+  private boolean tryToLoad() {
+    return runs.read(
+        stored -> residents.wouldKeep(stored.currentBytes()) && load(stored.current()));
+  }
+
+  private boolean load(List<Run> stored) {
+    ResidentRows loaded = residents.admit(runs);
+    try (ResidentRows.NextRun run = loaded.nextRun()) {
+      Merges.current(stored, true, ColumnIds.CURRENT, run::add, _ -> {});
+      run.finish();
+    } catch (IsochronException e) {
+      loaded.evict();
+      throw e;
+    }
+    resident = loaded;
+    return !loaded.isEvicted();
+  }
+
+  @Override
+  public long applied() {
+    return runs.applied();
+  }
+
+  @Override
+  public long durable() {
+    return runs.durable();
+  }
+
+  @Override
+  public long historyFloor() {
+    return runs.historyFloor();
+  }
+
+  @Override
+  public void apply(long delta, Schema schema, BatchCursor changes) {
+    runs.learnKey(schema);
+    writing.lock();
+    try (ResidentRows.NextRun run = resident.nextRun()) {
+      if (resident.hasGrown()) {
+        resident.merge(isShort() ? WHEN_SHORT : IN_APPLY);
+      }
+      runs.apply(delta, changes, run);
+    } finally {
+      writing.unlock();
+    }
+  }
+
+  @Override
+  public void applyAll(Schema schema, List<Delta> deltas) {
+    apply(deltas.getLast().delta(), schema, RunCopy.asOneRun(deltas));
+  }
+
+  private boolean isShort() {
+    return residents.memory.freeBytes() < residents.memory.budget() / 4;
+  }
+
+  @Override
+  public List<StoredRow> lookup(long delta, BytesVector keys) {
+    ResidentRows rows = resident;
+    List<StoredRow> found = rows.lookup(delta, keys);
+    if (found == null) {
+      return runs.lookup(delta, keys);
+    }
+    if (!rows.isWholeAt(delta)) {
+      int[] missing =
+          IntStream.range(0, found.size()).filter(row -> !found.get(row).exists()).toArray();
+      List<StoredRow> stored =
+          runs.lookup(delta, (BytesVector) keys.select(missing, missing.length));
+      for (int i = 0; i < missing.length; i++) {
+        found.set(missing[i], stored.get(i));
+      }
+    }
+    return found;
+  }
+
+  @Override
+  public boolean looksUpInMemory(long delta) {
+    return resident.isWholeAt(delta);
+  }
+
+  @Override
+  public BatchCursor scan(Scan scan) {
+    BatchCursor inMemory = resident.scan(scan);
+    return inMemory != null ? inMemory : runs.scan(scan);
+  }
+
+  @Override
+  public void checkpoint() {
+    runs.checkpoint();
+  }
+
+  @Override
+  public boolean maintain() {
+    boolean inMemory =
+        resident.isEvicted() ? tryToReturn() : resident.merge(isShort() ? WHEN_SHORT : IN_UPKEEP);
+    boolean more = runs.maintain() || inMemory;
+    residents.memory.trim();
+    while (!more && residents.memory.prepareSlab()) {
+      // A write then finds its pages ready, which in a virtual machine can halve its time.
+    }
+    return more;
+  }
+
+  private boolean tryToReturn() {
+    if (!writing.tryLock()) {
+      return false;
+    }
+    try {
+      return tryToLoad();
+    } finally {
+      writing.unlock();
+    }
+  }
+
+  @Override
+  public void dropHistory(long floor) {
+    runs.dropHistory(floor);
+  }
+
+  @Override
+  public void verify() {
+    runs.verify();
+  }
+
+  @Override
+  public void close() {
+    residents.countCopies(-1);
+    resident.evict();
+    runs.close();
+  }
+}

@@ -1,0 +1,207 @@
+package io.isochron.engine.memory;
+
+import static io.isochron.testkit.engine.NumberedRows.apply;
+import static io.isochron.testkit.engine.NumberedRows.count;
+import static io.isochron.testkit.engine.NumberedRows.deletes;
+import static io.isochron.testkit.engine.NumberedRows.keys;
+import static io.isochron.testkit.engine.NumberedRows.settle;
+import static io.isochron.testkit.engine.NumberedRows.upserts;
+import static io.isochron.testkit.engine.NumberedRows.writers;
+import static java.util.stream.LongStream.range;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.engine.Copy;
+import io.isochron.engine.CopyId;
+import io.isochron.engine.Engine;
+import io.isochron.engine.Scan;
+import io.isochron.testkit.engine.NumberedRows;
+import io.isochron.testkit.sim.SimDisk;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What the memory engine answers without its disk, and how it keeps to its budget. */
+class MemoryEngineTest {
+  private static final CopyId ID = new CopyId(1, 0);
+
+  private final SimDisk disk = new SimDisk(1);
+  private final Engine engine = new MemoryEngine.Provider().open(disk.mount(), 16 << 20);
+  private Copy copy = engine.open(ID);
+
+  @AfterEach
+  void close() {
+    copy.close();
+    engine.close();
+  }
+
+  @Test
+  void recentAndUnchangedRowsAreReadFromMemory() {
+    apply(copy, upserts(range(0, 20_000)));
+    apply(copy, upserts(range(0, 15_000)));
+    settle(copy);
+    assertThat(copy.looksUpInMemory(1)).isFalse();
+    BatchCursor changes = deletes(range(0, 10_000));
+    apply(
+        copy,
+        () -> {
+          long read = disk.bytesRead();
+          assertThat(copy.looksUpInMemory(2)).isTrue();
+          assertThat(writers(copy, 2, 0, 19_999, 20_000)).containsExactly(2L, 1L, 0L);
+          assertThat(writers(copy, 1, 19_999)).containsExactly(1L);
+          assertThat(count(copy, Scan.at(2, NumberedRows.FILLER))).isEqualTo(20_000);
+          assertThat(disk.bytesRead()).isEqualTo(read);
+          return changes.next();
+        });
+    assertThat(writers(copy, 3, 0, 10_000)).containsExactly(0L, 2L);
+    assertThat(writers(copy, 1, 0, 10_000)).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void theMemoryOfReplacedAndDeletedRowsIsReusedEvenWithoutUpkeep() {
+    apply(copy, upserts(range(0, 40_000)));
+    for (long round = 0; round < 60; round++) {
+      long first = 10_000 * (round + 4);
+      long offset = round % 4;
+      apply(copy, upserts(range(0, 10_000).map(n -> 4 * n + offset)));
+      apply(copy, upserts(range(first, first + 10_000)));
+      apply(copy, deletes(range(first, first + 10_000)));
+    }
+    assertThat(count(copy, Scan.at(copy.applied()))).isEqualTo(40_000);
+  }
+
+  @Test
+  void aCopyThatDoesNotFitIsServedFromDiskAndTakesNothingFromSmallerOnes() {
+    try (Copy large = engine.open(new CopyId(2, 0))) {
+      apply(large, upserts(range(0, 100_000)));
+      assertThat(large.looksUpInMemory(1)).isTrue();
+      apply(copy, upserts(range(0, 70_000)));
+      assertThat(copy.looksUpInMemory(1)).isTrue();
+      assertThat(large.looksUpInMemory(1)).isFalse();
+
+      assertThat(engine.shortage()).get().asString().contains("the 1 largest of its 2 copies");
+
+      apply(large, deletes(range(0, 100)));
+      large.checkpoint();
+      long read = disk.bytesRead();
+      settle(large);
+      assertThat(disk.bytesRead() - read).as("bytes read in trying to return").isZero();
+      assertThat(writers(large, 2, 99, 100)).containsExactly(0L, 1L);
+      assertThat(count(large, Scan.at(2))).isEqualTo(99_900);
+
+      apply(copy, deletes(range(1000, 70_000)));
+      settle(copy);
+      settle(large);
+      assertThat(large.looksUpInMemory(2)).isTrue();
+      assertThat(engine.shortage()).isEmpty();
+      assertThat(writers(large, 2, 99, 100)).containsExactly(0L, 1L);
+    }
+  }
+
+  @Test
+  void copiesShareOneBudgetAndClosingGivesItBack() {
+    MemoryEngine memory = (MemoryEngine) engine;
+    apply(copy, upserts(range(0, 20_000)));
+    long alone = memory.usedBytes();
+    try (Copy other = engine.open(new CopyId(2, 0))) {
+      apply(other, upserts(range(0, 70_000)));
+      apply(other, upserts(range(0, 50_000)));
+      settle(other);
+      for (long key = 0; key < 30; key++) {
+        apply(other, upserts(LongStream.of(key)));
+      }
+      assertThat(memory.usedBytes()).isGreaterThan(4 * alone);
+    }
+    assertThat(memory.usedBytes()).isEqualTo(alone);
+
+    apply(copy, upserts(range(0, 120_000)));
+    assertThat(copy.looksUpInMemory(2)).isTrue();
+    copy.close();
+    assertThat(memory.usedBytes()).isZero();
+    copy = engine.open(ID);
+  }
+
+  @Test
+  void keysWithTheSameTagStayApart() {
+    Map<Integer, Long> byTag = new HashMap<>();
+    long second = -1;
+    Long first = null;
+    while (first == null) {
+      second++;
+      first = byTag.put(HashIndex.tag(keys(second).hash(0)), second);
+    }
+    apply(copy, upserts(LongStream.of(first, second)));
+    apply(copy, deletes(LongStream.of(first)));
+    apply(copy, upserts(LongStream.of(second)));
+    assertThat(writers(copy, 1, first, second)).containsExactly(1L, 1L);
+    assertThat(writers(copy, 2, first, second)).containsExactly(0L, 1L);
+    for (int round = 0; round < 100; round++) {
+      assertThat(writers(copy, copy.applied(), first, second)).containsExactly(0L, 3L);
+      apply(copy, upserts(range(-10, 0)));
+      settle(copy);
+    }
+    assertThat(copy.looksUpInMemory(copy.applied())).isTrue();
+    assertThat(writers(copy, copy.applied(), first, second)).containsExactly(0L, 3L);
+  }
+
+  @Test
+  void thousandsOfTinyCopiesFit() {
+    List<Copy> copies =
+        IntStream.range(0, 3840)
+            .mapToObj(n -> engine.open(new CopyId(2 + n / 64, n % 64)))
+            .toList();
+    copies.forEach(each -> apply(each, upserts(range(0, 3))));
+    assertThat(copies).allMatch(each -> writers(each, 1, 2).equals(List.of(1L)));
+    copies.forEach(Copy::close);
+  }
+
+  @Test
+  void everyKeyIsFoundAndNoOtherThoughManyShareATag() {
+    apply(copy, upserts(range(0, 100_000).map(n -> 2 * n)));
+    long[] all = range(0, 200_000).toArray();
+    assertThat(writers(copy, 1, all))
+        .isEqualTo(LongStream.of(all).mapToObj(n -> 1 - n % 2).toList());
+  }
+
+  @Test
+  void lookupsStayRightWhileMemoryIsMovedAndReused() {
+    apply(copy, upserts(range(0, 500)));
+    AtomicBoolean applying = new AtomicBoolean(true);
+    long[] all = range(0, 500).toArray();
+    Runnable reader =
+        () -> {
+          while (applying.get()) {
+            long delta = copy.applied();
+            List<Long> writers = writers(copy, delta, all);
+            for (int key = 0; key < all.length; key++) {
+              long expected = Math.max(1, delta - Math.floorMod(delta - key, 7));
+              if (writers.get(key) != expected) {
+                throw new AssertionError(
+                    "key " + key + " at " + delta + " is from " + writers.get(key));
+              }
+            }
+          }
+        };
+    List<CompletableFuture<Void>> readers =
+        Stream.generate(() -> CompletableFuture.runAsync(reader, Thread.ofPlatform()::start))
+            .limit(3)
+            .toList();
+    try {
+      for (long delta = 2; delta < 3000; delta++) {
+        long seventh = delta % 7;
+        apply(copy, upserts(range(0, 500).filter(key -> key % 7 == seventh)));
+        settle(copy);
+      }
+    } finally {
+      applying.set(false);
+    }
+    assertThat(readers).allSatisfy(CompletableFuture::join);
+  }
+}

@@ -1,0 +1,151 @@
+package io.isochron.engine.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.bytes.ByteSink;
+import io.isochron.core.bytes.ByteSource;
+import io.isochron.core.bytes.Codec;
+import io.isochron.core.bytes.Format;
+import io.isochron.core.bytes.Hash;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.KeyCodec;
+import io.isochron.core.schema.Schema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Which columns a copy's tables have. It only ever grows.
+ *
+ * @param keys the primary key's columns, in its order
+ * @param values the other typed columns, in order of id, under the names that they were given here
+ * @param restIds the columns that lie together in {@code sys_rest}: those for which a PostgreSQL
+ *     row has no room, and those that were dropped before the copy was built
+ */
+record Layout(List<Field> keys, List<Field> values, int[] restIds) {
+  private static final String KIND = "PGLA";
+
+  /** Even at their widest, this many columns fit in the 8 kB that PostgreSQL allows a row. */
+  private static final int MOST_TYPED = 200;
+
+  private static final int MOST_NAME_BYTES = 63;
+  private static final Set<String> RESERVED =
+      Set.of("tableoid", "xmin", "cmin", "xmax", "cmax", "ctid");
+
+  /** A typed column. */
+  record Field(int id, String name, DataType type) {
+    /** The name as SQL, in which only a double quote means anything. */
+    String quoted() {
+      return '"' + name.replace("\"", "\"\"") + '"';
+    }
+
+    /** Text is compared by its bytes, whatever the database's locale. */
+    String definition() {
+      boolean isText = type.kind() == DataType.Kind.TEXT || type.kind() == DataType.Kind.VARCHAR;
+      return quoted() + " " + type + (isText ? " COLLATE \"C\"" : "");
+    }
+  }
+
+  static Layout of(Schema schema) {
+    List<Field> keys = new ArrayList<>();
+    schema.keyColumns().forEach(column -> keys.add(field(column, keys)));
+    return new Layout(keys, List.of(), new int[0]).with(schema);
+  }
+
+  /** This layout, with any columns of a schema that it lacks. */
+  Layout with(Schema schema) {
+    List<Field> all = new ArrayList<>(fields());
+    for (int id : lacking(schema.valueIds())) {
+      if (all.size() < MOST_TYPED) {
+        all.add(field(schema.column(id), all));
+      }
+    }
+    return new Layout(keys, all.subList(keys.size(), all.size()), restIds)
+        .withRest(schema.valueIds());
+  }
+
+  /** This layout, with any of these ids that it lacks in {@code sys_rest}. */
+  Layout withRest(int[] ids) {
+    return new Layout(keys, List.copyOf(values), ColumnIds.union(restIds, lacking(ids)));
+  }
+
+  /** The value columns among these ids that have no place yet. */
+  int[] lacking(int[] ids) {
+    int[] known = valueIds();
+    return IntStream.of(ids)
+        .filter(id -> id >= ColumnIds.FIRST_VALUE && Arrays.binarySearch(known, id) < 0)
+        .toArray();
+  }
+
+  private static Field field(Column column, List<Field> others) {
+    String name = column.name();
+    boolean usable =
+        !name.isEmpty()
+            && name.getBytes(UTF_8).length <= MOST_NAME_BYTES
+            && name.indexOf('\0') < 0
+            && !name.startsWith("sys_")
+            && !RESERVED.contains(name)
+            && others.stream().noneMatch(other -> other.name.equals(name));
+    return new Field(column.id(), usable ? name : "sys_column_" + column.id(), column.type());
+  }
+
+  /** Only those value columns that are among these ascending ids. */
+  Layout only(int[] ids) {
+    IntPredicate wanted = id -> Arrays.binarySearch(ids, id) >= 0;
+    return new Layout(
+        keys,
+        values.stream().filter(field -> wanted.test(field.id)).toList(),
+        IntStream.of(restIds).filter(wanted).toArray());
+  }
+
+  List<Field> fields() {
+    return Stream.concat(keys.stream(), values.stream()).toList();
+  }
+
+  int[] valueIds() {
+    return ColumnIds.union(restIds, values.stream().mapToInt(Field::id).sorted().toArray());
+  }
+
+  KeyCodec keyCodec() {
+    return new KeyCodec(keys.stream().map(Field::type).toList());
+  }
+
+  /** The columns that the two tables share, as tuples have them. */
+  String columns() {
+    return "sys_key, sys_rest, sys_from, " + names(fields());
+  }
+
+  static String names(List<Field> fields) {
+    return fields.stream().map(Field::quoted).collect(Collectors.joining(", "));
+  }
+
+  private record Stored(String kind, int format, Layout layout) {}
+
+  /** Its kind, its version and itself, after a checksum of those. */
+  byte[] encode() {
+    byte[] body = Codec.of(Stored.class).encode(new Stored(KIND, Format.CURRENT, this));
+    ByteSink out = new ByteSink();
+    out.writeLong(Hash.of(body));
+    out.write(body);
+    return out.toArray();
+  }
+
+  static Layout decode(byte[] bytes) {
+    ByteSource in = new ByteSource(bytes);
+    if (bytes.length < Long.BYTES
+        || in.readLong() != Hash.of(bytes, in.position(), in.remaining())
+        || !in.readString().equals(KIND)) {
+      throw SqlState.DAMAGED.error("its server holds a damaged list of columns");
+    }
+    in.inFormat(Format.requireKnown((int) in.readSigned(), "its server's list of columns"));
+    return Codec.of(Layout.class).read(in);
+  }
+}

@@ -1,0 +1,94 @@
+package io.isochron.engine.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Locks;
+import io.isochron.core.schema.Schema;
+import io.isochron.engine.server.Generation;
+import io.isochron.engine.server.Server;
+import io.isochron.engine.server.Store;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+
+/** The one schema that a node has in the server. */
+final class Namespace implements Server {
+  private static final String FLAW =
+      """
+      SELECT CASE
+        WHEN current_setting('server_version_num')::int < 130000 THEN 'it is older than version 13'
+        WHEN current_setting('server_encoding') <> 'UTF8' THEN 'its database is not encoded in UTF8'
+        WHEN pg_is_in_recovery() THEN 'it is a standby'
+        WHEN current_setting('fsync') = 'off' THEN 'it has fsync = off, so it cannot count as a disk'
+        WHEN NOT has_database_privilege(current_database(), 'CREATE')
+          THEN 'the user may not create a schema in its database'
+      END
+      """;
+
+  private final Sessions sessions;
+  private final String name;
+
+  /** Two sessions that create the same schema at once collide, IF NOT EXISTS or not. */
+  private final ReentrantLock creating = new ReentrantLock();
+
+  Namespace(Sessions sessions, String name) {
+    this.sessions = sessions;
+    this.name = name;
+  }
+
+  @Override
+  public void check() {
+    for (byte[] flaw : sessions.read(session -> session.query(FLAW))) {
+      throw SqlState.BAD_CONFIGURATION.error("the server is unfit: " + new String(flaw, UTF_8));
+    }
+  }
+
+  @Override
+  public List<Generation> list() {
+    String tables =
+        """
+        SELECT DISTINCT regexp_replace(relname, '_(current|history)$', '')
+        FROM pg_class WHERE relkind = 'r' AND relnamespace = to_regnamespace(?)
+        """;
+    return sessions.read(session -> session.query(tables, name)).stream()
+        .flatMap(table -> Generation.parse(new String(table, UTF_8)).stream())
+        .toList();
+  }
+
+  @Override
+  public Store create(Generation generation, Schema schema) {
+    if (isMissing()) {
+      Locks.holding(creating, this::createIfMissing);
+    }
+    return PostgresStore.create(sessions, Tables.of(name, generation), schema);
+  }
+
+  /** A write waits behind every apply, so the lock must not cover one for each new copy. */
+  private void createIfMissing() {
+    if (isMissing()) {
+      sessions.write(session -> session.update("CREATE SCHEMA IF NOT EXISTS " + name));
+    }
+  }
+
+  private boolean isMissing() {
+    return sessions.read(session -> session.query("SELECT to_regnamespace(?)", name)).isEmpty();
+  }
+
+  @Override
+  public Store open(Generation generation) {
+    sessions.read(Sessions::requireSyncing);
+    return PostgresStore.open(sessions, Tables.of(name, generation));
+  }
+
+  @Override
+  public void drop(Generation generation) {
+    Tables tables = Tables.of(name, generation);
+    String drop = "DROP TABLE IF EXISTS %s, %s".formatted(tables.current(), tables.history());
+    sessions.write(session -> session.update(drop));
+  }
+
+  @Override
+  public void close() {
+    sessions.close();
+  }
+}

@@ -1,0 +1,283 @@
+package io.isochron.engine.postgres;
+
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.KeyRange;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.run.Done;
+import io.isochron.core.schema.Schema;
+import io.isochron.engine.Copy;
+import io.isochron.engine.DeltaGroup;
+import io.isochron.engine.Scan;
+import io.isochron.engine.Snapshot;
+import io.isochron.engine.server.Mark;
+import io.isochron.engine.server.Store;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One copy, as a table of current rows and a table of history. An apply is one transaction, which
+ * for each batch moves the replaced rows to the history and copies the new ones in.
+ */
+final class PostgresStore implements Store {
+  private static final int ROWS_A_PURGE = 20_000;
+
+  private static final String UNPUBLISHABLE =
+      """
+      SELECT 1 FROM pg_class
+      WHERE oid = to_regclass(?) AND relreplident <> 'f' AND EXISTS (SELECT FROM pg_publication)
+      """;
+
+  private final Sessions sessions;
+  private final Tables tables;
+  private volatile Layout layout;
+
+  private PostgresStore(Sessions sessions, Tables tables, Layout layout) {
+    this.sessions = sessions;
+    this.tables = tables;
+    this.layout = layout;
+  }
+
+  static Store create(Sessions sessions, Tables tables, Schema schema) {
+    Layout layout = Layout.of(schema);
+    String typed =
+        layout.fields().stream().map(Layout.Field::definition).collect(Collectors.joining(", "));
+    // The index is not unique, since that check would visit each replaced row a second time.
+    String script =
+        """
+        CREATE TABLE %1$s (%3$s, sys_from bigint NOT NULL, sys_key bytea NOT NULL, sys_rest bytea);
+        CREATE TABLE %2$s (LIKE %1$s, sys_to bigint NOT NULL);
+        %4$s;
+        CREATE INDEX ON %1$s (sys_key);
+        CREATE INDEX ON %2$s (sys_key, sys_to);
+        INSERT INTO %1$s (sys_key, sys_from) VALUES ('', 0);
+        INSERT INTO %2$s (sys_key, sys_from, sys_to) VALUES ('', 0, 0)
+        """
+            .formatted(tables.current(), tables.history(), typed, publishable(tables));
+    PostgresStore store = new PostgresStore(sessions, tables, layout);
+    return sessions.write(
+        session -> {
+          session.execute(script);
+          store.save(session, layout, 0);
+          return store;
+        });
+  }
+
+  static Store open(Sessions sessions, Tables tables) {
+    String select = "SELECT sys_rest FROM " + tables.current() + " WHERE " + Tables.IS_MARK;
+    List<byte[]> found = sessions.read(session -> session.query(select));
+    if (found.isEmpty()) {
+      throw Mark.lost();
+    }
+    if (!sessions.read(session -> session.query(UNPUBLISHABLE, tables.current())).isEmpty()) {
+      sessions.write(
+          session -> {
+            session.execute(publishable(tables));
+            return tables;
+          });
+    }
+    return new PostgresStore(sessions, tables, Layout.decode(found.getFirst()));
+  }
+
+  /** A published table with no unique index refuses UPDATE and DELETE without this. */
+  private static String publishable(Tables tables) {
+    return "ALTER TABLE %s REPLICA IDENTITY FULL; ALTER TABLE %s REPLICA IDENTITY FULL"
+        .formatted(tables.current(), tables.history());
+  }
+
+  @Override
+  public Mark mark() {
+    VersionQuery query = new VersionQuery(tables, layout, 0, 0);
+    return sessions.read(session -> query.run(session, "false", _ -> {}));
+  }
+
+  @Override
+  public void apply(long previous, long delta, Schema schema, BatchCursor changes) {
+    change(
+        previous,
+        delta,
+        schema,
+        session -> {
+          String retire = retiring("? FROM replaced");
+          for (Batch batch = changes.next(); batch != null; batch = changes.next()) {
+            if (previous > 0) {
+              session.update(retire, IndexKeys.of(batch.keys()), delta);
+            }
+            addUpserts(
+                session, batch.with(ColumnIds.SYS_FROM, LongVector.filled(delta, batch.rows())));
+          }
+          return Done.DONE;
+        });
+  }
+
+  /** One transaction of a few statements, however many the deltas are. */
+  @Override
+  public void applyAll(long previous, Schema schema, List<Copy.Delta> deltas) {
+    DeltaGroup group = DeltaGroup.of(deltas);
+    byte[][] keys = IndexKeys.of(group.lastChanges().keys());
+    long[] since = Arrays.copyOf(group.since().values(), keys.length);
+    change(
+        previous,
+        group.last(),
+        schema,
+        session -> {
+          String end =
+              "changed.since FROM replaced JOIN unnest(?, ?) AS changed (key, since) ON replaced.sys_key = changed.key";
+          session.update(retiring(end), keys, keys, since);
+          add(session, group.ended());
+          addUpserts(session, group.lastChanges());
+          return Done.DONE;
+        });
+  }
+
+  /** Runs the transaction that takes both tables from one delta to a later one. */
+  private void change(long previous, long delta, Schema schema, Sessions.Work<Done> rows) {
+    if (layout.lacking(schema.valueIds()).length > 0) {
+      layout = sessions.write(session -> widen(session, layout.with(schema), previous));
+    }
+    sessions.write(
+        session -> {
+          // First, so that it waits for an earlier try that the server is still working on.
+          advance(session, tables.current(), previous, delta);
+          rows.run(session);
+          advance(session, tables.history(), previous, delta);
+          return delta;
+        });
+  }
+
+  /**
+   * The statement that moves the rows with an array of keys to the history.
+   *
+   * @param ends the rest of its SELECT, which gives each of the {@code replaced} its SYS_TO
+   */
+  private String retiring(String ends) {
+    return """
+        WITH replaced AS (DELETE FROM %s WHERE sys_key = ANY (?) RETURNING %s)
+        INSERT INTO %s (%2$s, sys_to) SELECT replaced.*, %4$s
+        """
+        .formatted(tables.current(), layout.columns(), tables.history(), ends);
+  }
+
+  private void addUpserts(Session session, Batch changes) throws SQLException {
+    LongVector ops = changes.longs(ColumnIds.OP);
+    add(session, changes.filter(row -> ops.get(row) == ColumnIds.UPSERT));
+  }
+
+  /** A transaction of its own, since it locks the readers out. */
+  private Layout widen(Session session, Layout wider, long applied) throws SQLException {
+    List<Layout.Field> added =
+        wider.values().subList(layout.values().size(), wider.values().size());
+    for (String table : tables.both()) {
+      for (Layout.Field field : added) {
+        session.execute("ALTER TABLE " + table + " ADD COLUMN " + field.definition());
+      }
+    }
+    save(session, wider, applied);
+    return wider;
+  }
+
+  @Override
+  public void fill(Snapshot snapshot, BatchCursor versions) {
+    sessions.write(
+        session -> {
+          for (Batch batch = versions.next(); batch != null; batch = versions.next()) {
+            layout = layout.withRest(batch.ids());
+            LongVector to = batch.longs(ColumnIds.SYS_TO);
+            add(session, batch.filter(row -> to.get(row) != ColumnIds.CURRENT));
+            add(
+                session,
+                batch.without(ColumnIds.SYS_TO).filter(row -> to.get(row) == ColumnIds.CURRENT));
+          }
+          save(session, layout, 0);
+          for (String table : tables.both()) {
+            advance(session, table, 0, snapshot.delta());
+          }
+          raiseFloor(session, snapshot.historyFloor());
+          return snapshot;
+        });
+  }
+
+  /** Versions with a SYS_TO go to the history. */
+  private void add(Session session, Batch versions) throws SQLException {
+    if (versions.rows() > 0) {
+      String target =
+          versions.has(ColumnIds.SYS_TO)
+              ? tables.history() + " (" + layout.columns() + ", sys_to)"
+              : tables.current() + " (" + layout.columns() + ")";
+      session.copyIn(target, versions.rows(), new TupleWriter(layout, versions));
+    }
+  }
+
+  @Override
+  public List<StoredRow> lookup(Mark needed, long delta, BytesVector keys) {
+    VersionQuery query = new VersionQuery(tables, layout, delta, delta);
+    TupleReader reader = new TupleReader(query.layout());
+    String condition = Conditions.among(IndexKeys.of(keys));
+    sessions.read(session -> query.run(session, condition, reader::add)).require(needed);
+    Batch found = reader.finish();
+    List<StoredRow> rows = new ArrayList<>();
+    for (int i = 0; i < keys.size(); i++) {
+      int row = found.keys().lowerBound(keys.get(i));
+      rows.add(
+          row < found.rows() && found.keys().compare(row, keys, i) == 0
+              ? StoredRow.of(found.longs(ColumnIds.SYS_FROM).get(row), found, row)
+              : StoredRow.ABSENT);
+    }
+    return rows;
+  }
+
+  @Override
+  public BatchCursor scan(Mark needed, Scan scan) {
+    return new Pages(sessions, tables, layout, needed, scan);
+  }
+
+  @Override
+  public byte @Nullable [] purge(long floor, byte[] from) {
+    return sessions
+        .write(
+            session -> {
+              KeyRange left = IndexKeys.covering(new KeyRange(from, null));
+              KeyRange part =
+                  Pages.firstPart(session, List.of(tables.history()), left, ROWS_A_PURGE);
+              session.update(
+                  "DELETE FROM %s WHERE %s AND sys_to <= ?"
+                      .formatted(tables.history(), Conditions.within(part)),
+                  floor);
+              raiseFloor(session, floor);
+              return part;
+            })
+        .to();
+  }
+
+  private void save(Session session, Layout saved, long applied) throws SQLException {
+    setMark(session, tables.current(), "sys_rest = ?", saved.encode(), "=", applied);
+  }
+
+  private static void advance(Session session, String table, long previous, long delta)
+      throws SQLException {
+    setMark(session, table, "sys_from = ?", delta, "=", previous);
+  }
+
+  private void raiseFloor(Session session, long floor) throws SQLException {
+    setMark(session, tables.history(), "sys_to = greatest(sys_to, ?)", floor, ">=", floor);
+  }
+
+  /** Changes a table's mark, which must compare so with a delta. */
+  private static void setMark(
+      Session session, String table, String change, Object value, String comparison, long delta)
+      throws SQLException {
+    String update =
+        "UPDATE %s SET %s WHERE %s AND sys_from %s ?"
+            .formatted(table, change, Tables.IS_MARK, comparison);
+    if (session.update(update, value, delta) != 1) {
+      throw Mark.moved();
+    }
+  }
+}

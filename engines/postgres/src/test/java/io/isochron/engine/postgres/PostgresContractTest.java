@@ -1,0 +1,162 @@
+package io.isochron.engine.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isochron.core.error.IsochronException;
+import io.isochron.engine.Copy;
+import io.isochron.engine.CopyId;
+import io.isochron.engine.Engine;
+import io.isochron.engine.Scan;
+import io.isochron.engine.server.Generation;
+import io.isochron.engine.server.Server;
+import io.isochron.engine.server.ServerEngine;
+import io.isochron.engine.server.ServerProvider;
+import io.isochron.engine.server.ServerUrl;
+import io.isochron.testkit.engine.NumberedRows;
+import io.isochron.testkit.engine.ServerContract;
+import io.isochron.testkit.postgres.PostgresServer;
+import io.isochron.testkit.sim.SimDisk;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.api.parallel.Resources;
+import org.postgresql.ds.PGSimpleDataSource;
+
+class PostgresContractTest extends ServerContract {
+  private static PostgresServer server;
+
+  @BeforeAll
+  static void start() throws IOException {
+    server = new PostgresServer(0, List.of("max_connections=300"));
+  }
+
+  @AfterAll
+  static void stop() {
+    server.close();
+  }
+
+  @Override
+  protected ServerProvider plugin() {
+    return new PostgresProvider();
+  }
+
+  @Override
+  protected String url() {
+    return server.url();
+  }
+
+  @Override
+  protected List<Consumer<String>> losses() {
+    return List.of(
+        schema -> execute("DROP SCHEMA " + schema + " CASCADE"),
+        schema -> forTables(schema, "current", "TRUNCATE " + schema + ".%I"),
+        schema -> forTables(schema, "history", "DELETE FROM " + schema + ".%I"));
+  }
+
+  @Override
+  protected Runnable backUp(String schema) {
+    String saved = schema + "_saved";
+    execute("CREATE SCHEMA " + saved);
+    forTables(schema, "", "CREATE TABLE " + saved + ".%1$I AS TABLE " + schema + ".%1$I");
+    return () ->
+        execute("DROP SCHEMA %s CASCADE; ALTER SCHEMA %s RENAME TO %1$s".formatted(schema, saved));
+  }
+
+  @Test
+  @ResourceLock(Resources.GLOBAL) // The other tests share the server.
+  void aServerThatStopsSyncingIsUnfitAndCommitsNothing() {
+    try (Server client = plugin().client(ServerUrl.parse(url()), "isochron_unsynced")) {
+      client.check();
+      execute("ALTER SYSTEM SET fsync = off");
+      try {
+        reload();
+        assertThatThrownBy(client::check).hasMessageContaining("fsync = off");
+        assertThatThrownBy(() -> client.drop(new Generation(new CopyId(1, 1), 1)))
+            .hasMessageContaining("fsync = off");
+      } finally {
+        execute("ALTER SYSTEM RESET fsync");
+        reload();
+      }
+    }
+  }
+
+  @Test
+  void copiesLiveInADatabaseThatPublishesEveryTable() {
+    String namespace = "isochron_published";
+    try (Engine engine =
+        new ServerEngine(
+            plugin().client(ServerUrl.parse(url()), namespace), new SimDisk(0).mount())) {
+      try (Copy older = engine.open(new CopyId(1, 0))) {
+        NumberedRows.apply(older, NumberedRows.upserts(LongStream.range(0, 10)));
+      }
+      forTables(namespace, "", "ALTER TABLE " + namespace + ".%I REPLICA IDENTITY DEFAULT");
+      execute("CREATE PUBLICATION everything FOR ALL TABLES");
+      for (int shard = 0; shard < 2; shard++) {
+        try (Copy copy = engine.open(new CopyId(1, shard))) {
+          NumberedRows.apply(copy, NumberedRows.upserts(LongStream.range(0, 20)));
+          assertThat(NumberedRows.count(copy, Scan.at(copy.applied()))).isEqualTo(20);
+        }
+      }
+    } finally {
+      execute("DROP PUBLICATION IF EXISTS everything");
+    }
+  }
+
+  @Test
+  void commitsThatWaitForAnAbsentStandbyDoNotPileUp() {
+    ServerUrl url = ServerUrl.parse(url());
+    PGSimpleDataSource source = new PGSimpleDataSource();
+    source.setUrl("jdbc:postgresql://%s:%s/postgres".formatted(url.host(), url.port()));
+    source.setUser(url.user());
+    source.setPassword(url.password());
+    execute("ALTER SYSTEM SET synchronous_standby_names = 'absent'");
+    try (Sessions sessions = new Sessions(source, "the server", 1, Duration.ofSeconds(1))) {
+      reload();
+      for (String table : List.of("a", "b", "c")) {
+        assertThatThrownBy(
+                () -> sessions.write(session -> session.update("CREATE TABLE " + table + " ()")))
+            .isInstanceOf(IsochronException.class);
+      }
+      String waiting = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+      assertThat(sessions.read(session -> session.query(waiting)).size()).isLessThanOrEqualTo(1);
+    } finally {
+      execute("ALTER SYSTEM RESET synchronous_standby_names");
+      reload();
+    }
+  }
+
+  private static void reload() {
+    execute("SELECT pg_reload_conf(), pg_sleep(1)");
+  }
+
+  private static void forTables(String schema, String suffix, String statement) {
+    execute(
+        """
+        DO $$ DECLARE t text; BEGIN
+          FOR t IN SELECT tablename FROM pg_tables WHERE schemaname = '%s' AND tablename ~ '%s$' LOOP
+            EXECUTE format('%s', t);
+          END LOOP;
+        END $$
+        """
+            .formatted(schema, suffix, statement));
+  }
+
+  private static void execute(String sql) {
+    try (Connection connection = server.connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    } catch (SQLException e) {
+      throw new AssertionError(e);
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package io.isochron.engine.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.bytes.Bytes;
+import io.isochron.core.schema.Schema;
+import io.isochron.engine.Copy;
+import io.isochron.engine.Scan;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A copy in a server. Every read tells the store what it must still hold. */
+final class ServerCopy implements Copy {
+  private final Pins.Pin pin;
+  private final Function<Schema, Store> storeForChanges;
+
+  /** Null until the first change, so that an untouched shard costs the server nothing. */
+  private volatile @Nullable Store store;
+
+  private volatile long applied;
+
+  // Used by one upkeep call at a time.
+  private long purged;
+  private long purging;
+  private byte[] purgedUpTo = Bytes.EMPTY;
+
+  /** An empty copy, whose store is made by its first change. */
+  ServerCopy(Pins.Pin pin, Function<Schema, Store> create) {
+    this.pin = pin;
+    storeForChanges = schema -> store != null ? store : create.apply(schema);
+  }
+
+  ServerCopy(Pins.Pin pin, Store store, long applied) {
+    this(pin, _ -> store);
+    this.store = store;
+    this.applied = applied;
+  }
+
+  @Override
+  public long applied() {
+    return applied;
+  }
+
+  @Override
+  public long durable() {
+    return applied;
+  }
+
+  @Override
+  public long historyFloor() {
+    return pin.floor();
+  }
+
+  @Override
+  public void apply(long delta, Schema schema, BatchCursor changes) {
+    Store changed = storeForChanges.apply(schema);
+    store = changed;
+    changed.apply(applied, delta, schema, changes);
+    applied = delta;
+  }
+
+  @Override
+  public void applyAll(Schema schema, List<Delta> deltas) {
+    Store changed = storeForChanges.apply(schema);
+    store = changed;
+    changed.applyAll(applied, schema, deltas);
+    applied = deltas.getLast().delta();
+  }
+
+  @Override
+  public List<StoredRow> lookup(long delta, BytesVector keys) {
+    long known = applied;
+    if (known == 0) {
+      return Collections.nCopies(keys.size(), StoredRow.ABSENT);
+    }
+    try (Pins.Pin reading = pin.copy()) {
+      return requireNonNull(store)
+          .lookup(new Mark(known, reading.floor()), Math.min(delta, known), keys);
+    }
+  }
+
+  @Override
+  public BatchCursor scan(Scan scan) {
+    long known = applied;
+    if (known == 0) {
+      return BatchCursor.of(List.of());
+    }
+    // The server may hold part or all of a later delta.
+    Scan capped =
+        new Scan(
+            Math.min(scan.first(), known),
+            Math.min(scan.last(), known),
+            scan.changedOnly(),
+            scan.columns(),
+            scan.keys(),
+            scan.bounds(),
+            scan.ordered());
+    Pins.Pin reading = pin.copy();
+    return requireNonNull(store)
+        .scan(new Mark(known, reading.floor()), capped)
+        .map(versions -> exactly(capped, versions))
+        .onClose(reading::close);
+  }
+
+  private static Batch exactly(Scan scan, Batch versions) {
+    BytesVector keys = versions.keys();
+    LongVector from = versions.longs(ColumnIds.SYS_FROM);
+    LongVector to = versions.longs(ColumnIds.SYS_TO);
+    long[] clipped = new long[versions.rows()];
+    Arrays.setAll(clipped, row -> scan.clip(to.get(row)));
+    return versions
+        .with(ColumnIds.SYS_TO, new LongVector(clipped, clipped.length))
+        .project(scan.columns())
+        .filter(row -> scan.wants(from.get(row), to.get(row)) && scan.keys().contains(keys, row));
+  }
+
+  @Override
+  public void checkpoint() {}
+
+  @Override
+  public boolean maintain() {
+    if (purging == purged) {
+      purging = Math.max(purged, Math.min(pin.lowest(), applied));
+      purgedUpTo = Bytes.EMPTY;
+    }
+    if (purging == purged) {
+      return false;
+    }
+    byte[] next = requireNonNull(store).purge(purging, purgedUpTo);
+    if (next == null) {
+      purged = purging;
+    } else {
+      purgedUpTo = next;
+    }
+    return true;
+  }
+
+  @Override
+  public void dropHistory(long floor) {
+    pin.raise(floor);
+  }
+
+  /** Checks only the mark, so it is cheap and may run beside any other call. */
+  @Override
+  public void verify() {
+    long known = applied;
+    if (known > 0) {
+      try (Pins.Pin reading = pin.copy()) {
+        requireNonNull(store).mark().require(new Mark(known, reading.floor()));
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    pin.close();
+  }
+}

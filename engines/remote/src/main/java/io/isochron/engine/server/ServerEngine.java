@@ -1,0 +1,105 @@
+package io.isochron.engine.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.bytes.Hash;
+import io.isochron.core.disk.Disk;
+import io.isochron.core.schema.Schema;
+import io.isochron.engine.Copy;
+import io.isochron.engine.CopyId;
+import io.isochron.engine.Engine;
+import io.isochron.engine.Snapshot;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+
+/**
+ * An engine whose copies lie in a database server. Its calls wait for a socket, and any of them may
+ * throw {@code NODE_UNREACHABLE}, after which the copy is to be opened afresh.
+ */
+public final class ServerEngine implements Engine {
+  private final Server server;
+  private final Claims claims;
+  private final Pins pins = new Pins();
+  private final RandomGenerator tokens;
+
+  /** Takes over the client, and does not need the server to be up. */
+  public ServerEngine(Server server, Disk disk) {
+    this(server, disk, new SecureRandom());
+  }
+
+  /** The same with a source of generations' tokens, which must be safe for many threads. */
+  public ServerEngine(Server server, Disk disk, RandomGenerator tokens) {
+    this.server = server;
+    this.tokens = tokens;
+    claims = new Claims(disk);
+  }
+
+  /** A namespace that no other node of any cluster has. */
+  public static String namespace(UUID cluster, String node) {
+    String plain = node.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
+    return "isochron_%.30s_%016x".formatted(plain, Hash.of((cluster + node).getBytes(UTF_8)));
+  }
+
+  @Override
+  public List<CopyId> stored() {
+    return claims.copies();
+  }
+
+  @Override
+  public Copy open(CopyId id) {
+    Generation claimed = claims.of(id);
+    if (claimed == null) {
+      Generation first = new Generation(id, tokens.nextLong());
+      return new ServerCopy(pins.pin(first, 0), schema -> begin(first, schema));
+    }
+    Store store = server.open(claimed);
+    Mark mark = store.mark();
+    return new ServerCopy(pins.pin(claimed, mark.floor()), store, mark.applied());
+  }
+
+  private Store begin(Generation first, Schema schema) {
+    Store store = server.create(first, schema);
+    claims.put(first);
+    return store;
+  }
+
+  @Override
+  public Copy restore(CopyId id, Snapshot snapshot, BatchCursor versions) {
+    Generation next = new Generation(id, tokens.nextLong());
+    try (Pins.Pin pin = pins.pin(next, snapshot.historyFloor())) {
+      Store store = server.create(next, snapshot.schema());
+      store.fill(snapshot, versions);
+      claims.put(next);
+      return new ServerCopy(pin.copy(), store, snapshot.delta());
+    }
+  }
+
+  @Override
+  public List<String> keepAsDisputed(CopyId id) {
+    return claims.dispute(id);
+  }
+
+  @Override
+  public void drop(CopyId id) {
+    claims.remove(id);
+  }
+
+  /** Removes from the server what was dropped, replaced or never finished, once nobody reads it. */
+  public void sweep() {
+    for (Generation generation : server.list()) {
+      // In this order, since a new generation is claimed while it is pinned.
+      if (!pins.holds(generation) && !claims.keeps(generation)) {
+        server.drop(generation);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    server.close();
+  }
+}

@@ -1,0 +1,78 @@
+// The headline, and the lists of deltas, writes and nodes.
+
+import {byId, el, show, titled} from './dom.js';
+import {clock, count, list, span, whole} from './words.js';
+
+/** Copies are always a moment behind a busy writer, which is no news. */
+const NOTABLE_LAG_MS = 2000;
+
+const text = value => titled(el('td', 'name', value ?? ''), value ?? '');
+const number = value => el('td', 'number', value == null ? '' : whole(value));
+
+function table(rows, ifNone, columns) {
+  if (rows.length === 0) return el('p', 'empty', ifNone);
+  const cells = row => Object.values(columns).map(cell => cell(row));
+  const sample = cells(rows[0]);
+  return el('table', '',
+    el('thead', '', el('tr', '', ...Object.keys(columns).map((name, i) => el('th', sample[i].className, name)))),
+    el('tbody', '', ...rows.map(row => el('tr', '', ...cells(row)))));
+}
+
+export function setHeadline(className, words) {
+  byId('headline').className = className;
+  show(byId('headline'), words);
+  document.title = className === 'current' ? 'Isochron' : `${words} · Isochron`;
+}
+
+/** The one thing that most needs attention. */
+function headline({nodes, tables}, copies) {
+  const down = nodes.filter(node => node.state === 'down').map(node => node.name);
+  const some = n => (n === 1 ? '1 copy is' : `${whole(n)} copies are`);
+  if (down.length) return ['down', `${list(down)} ${down.length > 1 ? 'are' : 'is'} down`];
+  if (copies.down) return ['down', `${some(copies.down)} down`];
+  if (tables.some(it => it.damaged_cold_files)) return ['down', 'Cold history is damaged'];
+  if (copies.fenced) return ['fenced', `${some(copies.fenced)} fenced, and will be rebuilt`];
+  if (copies.rebuilding) return ['rebuilding', `${some(copies.rebuilding)} being rebuilt`];
+  if (copies.lagging && !copies.lag) return ['lagging', `${some(copies.lagging)} catching up`];
+  if (copies.lag?.ms > NOTABLE_LAG_MS) return ['lagging', `${some(copies.lagging)} behind, by ${copies.lag.text}`];
+  return ['current', 'Every node is up, and every engine is keeping up'];
+}
+
+function nodeChip(node) {
+  const remark = node.state === 'up' ? node.is_leader && 'leader' : node.state.replace('_', ' ');
+  return titled(
+    el('li', node.state, el('i'), node.name, remark ? el('span', 'word', remark) : null,
+      node.trouble ? el('small', 'trouble', node.trouble) : null),
+    node.address ? `${node.address}, on ${node.machine}` : '');
+}
+
+export function updatePanels(overview, copies) {
+  const {deltas, writes, nodes, session: [session]} = overview;
+  setHeadline(...headline(overview, copies));
+  show(byId('latest'), `Delta ${whole(session.delta)}`);
+  show(byId('user'), session.user_name);
+
+  show(byId('deltas-note'), deltas.length ? `the latest ${count(deltas.length, 'commit')}` : null);
+  show(byId('deltas'), table(deltas, 'There is no recent delta that you may see.', {
+    Delta: it => number(it.delta),
+    Committed: it => titled(el('td', '', clock(it.committed_at)), new Date(it.committed_at).toISOString()),
+    Rows: it => number(it.row_count),
+    Tables: it => text(it.tables),
+    Label: it => text(it.label),
+    User: it => text(it.user_name),
+  }));
+  show(byId('writes'), table(writes, 'None.', {
+    Write: it => text(String(it.write_id)),
+    'Open for': it => text(span(session.clock - it.opened_at)),
+    Tables: it => text(it.tables),
+    Label: it => text(it.label),
+    User: it => text(it.user_name),
+    Gateway: it => text(it.gateway),
+  }));
+
+  const byNumber = new Intl.Collator('en', {numeric: true});
+  const roles = Map.groupBy(nodes.toSorted((a, b) => byNumber.compare(a.name, b.name)), node => node.role);
+  show(byId('nodes-note'), `${whole(nodes.filter(it => it.state !== 'down').length)} of ${whole(nodes.length)} up`);
+  show(byId('nodes'), ...[...roles].flatMap(([role, members]) =>
+    [el('span', 'quiet', role), el('ul', '', ...members.map(nodeChip))]));
+}

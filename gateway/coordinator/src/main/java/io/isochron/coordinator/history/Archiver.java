@@ -1,0 +1,154 @@
+package io.isochron.coordinator.history;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.ColdRange;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
+import io.isochron.nodeapi.Peers;
+import io.isochron.rpc.Network;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves a table's horizon. Thread-safe; its calls block.
+ *
+ * <p>No row passes through it, and it keeps nothing: a move has no effect until its one entry is in
+ * the catalog. So it may die at any step, and two may work on one table at once.
+ */
+public final class Archiver {
+  private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
+  private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(5);
+
+  /**
+   * A long move is recorded in steps, so that a crash does not lose it all. But each step reads
+   * past the versions that it leaves, so steps grow with the cluster, and with what has been moved.
+   */
+  private static final long LEAST_STEP_ROWS = 50_000_000;
+
+  private static final long STEP_ROWS_A_NODE = LEAST_STEP_ROWS / 8;
+
+  /** The files of so many ordinary rows fit in one entry of the catalog. */
+  private static final long MOST_STEP_ROWS = 1_000_000_000;
+
+  private static final int DELTAS_A_CALL = 4096;
+
+  private final Peers peers;
+  private final Catalog catalog;
+
+  public Archiver(Catalog catalog, Network network, Scheduler scheduler) {
+    this(new Peers(catalog, network, scheduler));
+  }
+
+  Archiver(Peers peers) {
+    this.peers = peers;
+    catalog = peers.catalog();
+  }
+
+  /** Returns once the table's oldest hot delta is at least {@code horizon}, which has committed. */
+  public void archive(int table, long horizon, Pace pace) {
+    long most = MOST_STEP_ROWS;
+    long wanted = Math.max(LEAST_STEP_ROWS, STEP_ROWS_A_NODE * Pace.engineNodes(catalog.state()));
+    for (Table now = table(table); now.history().oldestHot() < horizon; now = table(table)) {
+      Step step = nextStep(now, horizon, Math.min(wanted, most));
+      try {
+        move(now, step, pace);
+        wanted += step.rows();
+      } catch (IsochronException e) {
+        // Wide rows or long keys make a list of files that the catalog refuses as too long.
+        most = step.rows() / 4;
+        if (e.state() != SqlState.LIMIT_EXCEEDED
+            || nextStep(now, horizon, most).through() == step.through()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /**
+   * Exports a step's versions, hot or cold, and records the files. Returns without having done so
+   * if another move has ended meanwhile, or the range has been truncated.
+   */
+  void move(Table table, Step step, Pace pace) {
+    long epoch = table.history().epoch();
+    try {
+      List<ColdFile> files = new Move(peers, table, step, pace).export();
+      ColdRange range = new ColdRange(step.after(), step.through(), files);
+      submit(new Command.Archive(table.id(), epoch, range));
+      LOG.info(
+          "the history of table {} from delta {} to {} is in {} cold files",
+          table.id(),
+          step.after(),
+          step.through(),
+          files.size());
+    } catch (IsochronException e) {
+      LOG.warn(
+          "the history of table {} from delta {} to {} has not moved: {}",
+          table.id(),
+          step.after(),
+          step.through(),
+          e.getMessage());
+      Futures.join(catalog.fresh(CATALOG_PATIENCE));
+      if (table(table.id()).history().epoch() == epoch) {
+        submit(new Command.EndEpoch(table.id(), epoch));
+        if (table(table.id()).floor() < step.through()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private Step nextStep(Table table, long horizon, long wantedRows) {
+    return step(
+        table,
+        table.history().oldestHot(),
+        horizon,
+        wantedRows,
+        from ->
+            catalog.deltas(
+                from,
+                (int) Math.min(DELTAS_A_CALL, horizon - from),
+                peers.scheduler().deadline(CATALOG_PATIENCE)));
+  }
+
+  /** Up to the first delta by which so many rows have changed, or else to the horizon. */
+  static Step step(
+      Table table,
+      long after,
+      long horizon,
+      long wantedRows,
+      LongFunction<List<DeltaRecord>> someDeltasAfter) {
+    long rows = 0;
+    for (long seen = Math.max(after, table.createdAt());
+        seen < Math.min(horizon, table.lastDelta()); ) {
+      for (DeltaRecord delta : someDeltasAfter.apply(seen)) {
+        seen = delta.delta();
+        rows += delta.tables().contains(table.name()) ? delta.rowCount() : 0;
+        if (rows >= wantedRows) {
+          return new Step(after, seen, rows);
+        }
+      }
+    }
+    return new Step(after, horizon, rows);
+  }
+
+  Table table(int id) {
+    Table table = catalog.state().tables().get(id);
+    if (table == null) {
+      throw SqlState.UNDEFINED_TABLE.error("the table was purged while its history was moving");
+    }
+    return table;
+  }
+
+  void submit(Command command) {
+    catalog.submit(command, peers.scheduler().deadline(CATALOG_PATIENCE));
+  }
+}

@@ -1,0 +1,181 @@
+package io.isochron.coordinator.history;
+
+import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.read.ReadOptions;
+import io.isochron.coordinator.read.Reads;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.KeyRange;
+import io.isochron.core.batch.Shards;
+import io.isochron.core.bytes.Bytes;
+import io.isochron.core.bytes.Codec;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
+import io.isochron.engine.CopyId;
+import io.isochron.engine.Scan;
+import io.isochron.nodeapi.Families;
+import io.isochron.nodeapi.Peers;
+import io.isochron.nodeapi.Program;
+import io.isochron.nodeapi.ReadCalls;
+import io.isochron.nodeapi.Route;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * One try at getting a range of a table's history into cold files. Each shard's versions are cut by
+ * key into pieces. For each piece one copy writes the files, and a copy on another machine, of
+ * another family if there is one, reads them back and compares them with its own versions.
+ */
+final class Move {
+  private static final Codec<Program.Files> FILES = Codec.of(Program.Files.class);
+  private static final Codec<Program.Cuts> CUTS = Codec.of(Program.Cuts.class);
+  private static final Duration GLANCE = Duration.ofMillis(100);
+
+  private final Peers peers;
+  private final Table table;
+  private final Step step;
+  private final Pace pace;
+  private final Headway headway;
+  private final CompletableFuture<Done> failed = new CompletableFuture<>();
+
+  /** The nth range of a shard's keys. */
+  private record Piece(int shard, int nth, KeyRange keys) {}
+
+  Move(Peers peers, Table table, Step step, Pace pace) {
+    this.peers = peers;
+    this.table = table;
+    this.step = step;
+    this.pace = pace;
+    String name =
+        "moving the history of table %d from delta %d to %d"
+            .formatted(table.id(), step.after(), step.through());
+    headway = new Headway(peers.scheduler(), name, pace.warnings());
+  }
+
+  /** Every shard's confirmed files. */
+  List<ColdFile> export() {
+    List<Integer> shards =
+        IntStream.range(0, Shards.COUNT)
+            .filter(shard -> table.shards().get(shard).lastChange() > step.after())
+            .boxed()
+            .toList();
+    List<Piece> pieces =
+        step.rows() / Shards.COUNT > pace.pieceRows()
+            ? forEach(shards, "shards are cut into pieces", this::cut)
+            : shards.stream().map(shard -> new Piece(shard, 0, KeyRange.ALL)).toList();
+    // Taking the shards in turn keeps all the nodes at work.
+    List<Piece> inTurn = pieces.stream().sorted(Comparator.comparingInt(Piece::nth)).toList();
+    return forEach(inTurn, "pieces are stored", this::export).stream()
+        .sorted(Comparator.comparingInt(ColdFile::shard))
+        .toList();
+  }
+
+  /** Works on as many items at once as the pace allows, and joins what they give in their order. */
+  private <T, R> List<R> forEach(List<T> items, String outcome, Function<T, List<R>> work) {
+    Scheduler scheduler = peers.scheduler();
+    AtomicInteger next = new AtomicInteger();
+    Map<Integer, List<R>> done = new ConcurrentSkipListMap<>();
+    Runnable worker =
+        () -> {
+          for (int i; !failed.isDone() && (i = next.getAndIncrement()) < items.size(); ) {
+            long began = scheduler.nanoTime();
+            done.put(i, work.apply(items.get(i)));
+            Duration took = Duration.ofNanos(scheduler.nanoTime() - began);
+            scheduler.awaitDone(failed, took.multipliedBy(pace.rests()));
+          }
+        };
+    List<CompletableFuture<Done>> workers = new ArrayList<>();
+    while (workers.size() < Math.min(items.size(), pace.piecesAtOnce())) {
+      workers.add(scheduler.spawn(Futures.asSupplier(worker)));
+      Futures.onFailure(workers.getLast(), failed::completeExceptionally);
+    }
+    // Once they have all stopped, no file comes after the epoch has been ended.
+    CompletableFuture<?> all =
+        CompletableFuture.allOf(workers.toArray(CompletableFuture<?>[]::new));
+    while (!scheduler.awaitDone(all, GLANCE)) {
+      if (pace.cancelled().getAsBoolean()) {
+        failed.completeExceptionally(SqlState.CANCELLED.error("the move of history was cancelled"));
+      }
+      headway.reportIfDue("%d of %d %s".formatted(done.size(), items.size(), outcome));
+    }
+    if (done.size() < items.size()) {
+      Futures.join(failed);
+    }
+    return done.values().stream().flatMap(List::stream).toList();
+  }
+
+  private List<Piece> cut(int shard) {
+    Program program = new Program.Cut(pace.pieceRows());
+    Errand.Answer answer = ask("cut", new Piece(shard, 0, KeyRange.ALL), program, _ -> true);
+    List<Piece> pieces = new ArrayList<>();
+    byte[] from = Bytes.EMPTY;
+    for (byte[] to : CUTS.decode(answer.page()).keys()) {
+      pieces.add(new Piece(shard, pieces.size(), new KeyRange(from, to)));
+      from = to;
+    }
+    pieces.add(new Piece(shard, pieces.size(), new KeyRange(from, null)));
+    return pieces;
+  }
+
+  private List<ColdFile> export(Piece piece) {
+    Program export =
+        new Program.Export(table.history().epoch(), table.everyColumn(), table.schema().valueIds());
+    Errand.Answer written = ask("export", piece, export, _ -> true);
+    Program.Files files = FILES.decode(written.page());
+    ask("confirm", piece, new Program.Confirm(files), witnesses(piece, written.node()));
+    return files.files();
+  }
+
+  /** Every engine will drop these versions, so a bug that the writer's kin share must not pass. */
+  private Predicate<Node> witnesses(Piece piece, Node writer) {
+    Predicate<Node> apart = node -> !node.machine().equals(writer.machine());
+    Predicate<Node> unrelated = apart.and(node -> !Families.areKin(node.role(), writer.role()));
+    CopyId id = new CopyId(table.id(), piece.shard);
+    return Peers.holders(peers.catalog().state(), id).stream().anyMatch(unrelated)
+        ? unrelated
+        : apart;
+  }
+
+  /** Runs a program on one copy that has applied the range, sparing those that answer lookups. */
+  private Errand.Answer ask(String verb, Piece piece, Program program, Predicate<Node> eligible) {
+    CopyId id = new CopyId(table.id(), piece.shard);
+    long needed = table.shards().get(piece.shard).neededFor(step.through());
+    Route route = new Route(id, needed, eligible, Route.FOR_SCANS, pace.maxWait());
+    String lookupEngine = Reads.engineForLookup(table, new ReadOptions(null, Duration.ZERO));
+    return new Errand(peers, headway, route, lookupEngine, verb + " shard " + piece.shard)
+        .run(() -> new ReadCalls.OpenScan(id, needed, scan(piece, program), program), failed);
+  }
+
+  /** The piece's versions that are still retained. Throws if the move is no longer of use. */
+  private Scan scan(Piece piece, Program program) {
+    Table now = peers.catalog().state().tables().getOrDefault(table.id(), table);
+    if (now.floor() >= step.through()) {
+      throw SqlState.ROLLED_BACK.error("the history was truncated while it was moving");
+    }
+    if (now.history().epoch() != table.history().epoch()) {
+      throw SqlState.ROLLED_BACK.error("another move of the history has ended first");
+    }
+    long first = Math.max(step.after(), now.floor());
+    int[] values = program instanceof Program.Cut ? new int[0] : table.everyValueId();
+    return new Scan(
+        first,
+        step.through(),
+        true,
+        Scan.history(first, step.through(), values).columns(),
+        piece.keys,
+        List.of(new Scan.LongBound(ColumnIds.SYS_TO, first + 1, step.through())),
+        program instanceof Program.Export);
+  }
+}

@@ -1,0 +1,147 @@
+package io.isochron.coordinator.history;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Age;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.Tag;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.Backoff;
+import io.isochron.core.run.Deadline;
+import io.isochron.core.run.RetryingTask;
+import io.isochron.core.run.Scheduler;
+import io.isochron.nodeapi.Peers;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out each table's {@code retain_history} and {@code hot_history}, and tidies cold files.
+ */
+public final class Policies {
+  private static final Logger LOG = LoggerFactory.getLogger(Policies.class);
+  private static final Duration TICK = Duration.ofSeconds(2);
+  private static final Duration MAX_WAIT = Duration.ofSeconds(10);
+
+  /** A move waits until it would take one part in this many of what stays hot. */
+  private static final int LEAST_SHARE = 4;
+
+  private final Scheduler scheduler;
+  private final Catalog catalog;
+  private final ElapsedTime elapsed;
+  private final Archiver archiver;
+  private final BooleanSupplier isLeader;
+
+  /** The tables whose last move failed, so that they hold up neither each other nor the cluster. */
+  private final Map<Integer, Rest> resting = new HashMap<>();
+
+  private record Rest(Backoff backoff, Deadline until) {}
+
+  private Policies(Peers peers, InstantSource clock, BooleanSupplier isLeader) {
+    scheduler = peers.scheduler();
+    catalog = peers.catalog();
+    elapsed = new ElapsedTime(clock, scheduler);
+    archiver = new Archiver(peers);
+    this.isLeader = isLeader;
+  }
+
+  /**
+   * Acts whenever this member leads. Truncating does not wait for the cold store, or for a move.
+   */
+  public static void start(Peers peers, InstantSource clock, BooleanSupplier isLeader) {
+    Policies policies = new Policies(peers, clock, isLeader);
+    RetryingTask.repeat(peers.scheduler(), "watching the time", TICK, policies.elapsed::observe);
+    policies.forEachTable("truncating history", policies::truncate);
+    policies.forEachTable("archiving history", policies::moveUnlessResting);
+  }
+
+  private void forEachTable(String what, Consumer<Table> action) {
+    RetryingTask.repeat(
+        scheduler,
+        what,
+        TICK,
+        () -> {
+          for (int id : catalog.state().tables().keySet()) {
+            Table table = catalog.state().tables().get(id);
+            if (table != null && isLeader.getAsBoolean()) {
+              action.accept(table);
+            }
+          }
+        });
+  }
+
+  private void truncate(Table table) {
+    long floor = targetFloor(table);
+    if (floor > table.floor()) {
+      archiver.submit(new Command.RaiseFloor(table.id(), floor));
+    }
+  }
+
+  /** The one place where retention decides how far a table's floor should rise. */
+  private long targetFloor(Table table) {
+    long floor = Math.min(deltaAgo(table.history().retainFor()), table.lastDelta());
+    return floor <= table.floor()
+        ? floor
+        : Math.min(floor, catalog.state().oldestTag(table.id()).map(Tag::delta).orElse(floor));
+  }
+
+  private void moveUnlessResting(Table table) {
+    Rest rest = resting.get(table.id());
+    if (rest != null && !rest.until.hasPassed()) {
+      return;
+    }
+    try {
+      archive(table);
+      Table archived = archiver.table(table.id());
+      Rewrites.due(archived.history()).ifPresent(step -> archiver.move(archived, step, pace()));
+      resting.remove(table.id());
+    } catch (IsochronException e) {
+      Backoff backoff = rest != null ? rest.backoff : new Backoff(TICK, Duration.ofMinutes(10));
+      Duration pause = backoff.next();
+      resting.put(table.id(), new Rest(backoff, scheduler.deadline(pause)));
+      LOG.warn(
+          "the history of table {} did not move, and is tried again in {} s: {}",
+          table.id(),
+          pause.toSeconds(),
+          e.getMessage());
+    }
+  }
+
+  private void archive(Table table) {
+    long horizon = Math.min(deltaAgo(table.history().hotFor()), table.lastDelta());
+    long overdue = horizon - Math.max(table.history().oldestHot(), table.createdAt());
+    if (overdue > 0 && overdue >= (table.lastDelta() - horizon) / LEAST_SHARE) {
+      archiver.archive(table.id(), horizon, pace());
+    }
+  }
+
+  private Pace pace() {
+    return Pace.gentle(catalog.state(), MAX_WAIT, () -> !isLeader.getAsBoolean());
+  }
+
+  /** The delta that was the latest so long ago, or 0. */
+  private long deltaAgo(@Nullable Age age) {
+    if (age == null) {
+      return 0;
+    }
+    CatalogState state = catalog.state();
+    if (age.unit() == null) {
+      return Math.max(0, state.lastDelta() - age.amount());
+    }
+    Instant then = elapsed.ago(age);
+    if (!then.isAfter(Instant.EPOCH)) {
+      return 0;
+    }
+    return then.isBefore(state.stampedAt())
+        ? catalog.deltaAt(then, scheduler.deadline(MAX_WAIT))
+        : state.lastDelta();
+  }
+}

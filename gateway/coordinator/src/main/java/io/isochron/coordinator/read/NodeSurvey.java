@@ -1,0 +1,135 @@
+package io.isochron.coordinator.read;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.Standing;
+import io.isochron.coordinator.read.Progress.CopyStatus;
+import io.isochron.coordinator.read.Progress.NodeState;
+import io.isochron.coordinator.read.Progress.NodeStatus;
+import io.isochron.core.run.Done;
+import io.isochron.nodeapi.HealthCalls;
+import io.isochron.nodeapi.Peers;
+import io.isochron.rpc.Method;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Asks every node at once how it stands, and puts the answers into words. */
+final class NodeSurvey {
+  private final Peers peers;
+  private final CatalogState state;
+  private final Map<String, CompletableFuture<?>> answers = new HashMap<>();
+  private final Map<String, CompletableFuture<String>> ownTroubles = new HashMap<>();
+  private final List<CompletableFuture<Standing.Electorate>> electorates = new ArrayList<>();
+
+  NodeSurvey(Peers peers, CatalogState state) {
+    this.peers = peers;
+    this.state = state;
+    for (Node node : state.nodes().values()) {
+      answers.put(
+          node.name(),
+          node.isEngine()
+              ? Progress.report(peers, node, state)
+              : peers.call(node, HealthCalls.PING, Done.DONE, Progress.REPORT_TIMEOUT));
+      ownTroubles.put(node.name(), ask(node, CatalogMethods.TROUBLE));
+      if (node.role().equals(Node.CATALOG)) {
+        electorates.add(ask(node, CatalogMethods.VOTERS));
+      }
+    }
+  }
+
+  private <R> CompletableFuture<R> ask(Node node, Method<Done, R> method) {
+    return peers.call(node, method, Done.DONE, Progress.REPORT_TIMEOUT);
+  }
+
+  private static <R> Optional<R> answer(@Nullable CompletableFuture<R> reply) {
+    return requireNonNull(reply).handle((value, _) -> Optional.ofNullable(value)).join();
+  }
+
+  List<NodeStatus> statuses() {
+    Set<String> voters =
+        electorates.stream()
+            .flatMap(reply -> answer(reply).stream())
+            .max(Comparator.comparingLong(Standing.Electorate::index))
+            .map(Standing.Electorate::current)
+            .orElse(Set.of());
+    return state.nodes().values().stream()
+        .map(node -> status(node, voters.contains(node.name())))
+        .toList();
+  }
+
+  private NodeStatus status(Node node, boolean votes) {
+    Object answer = answer(answers.get(node.name())).orElse(null);
+    String cause = answer(ownTroubles.get(node.name())).filter(it -> !it.isEmpty()).orElse(null);
+    NodeState standing = NodeState.UP;
+    List<String> troubles = new ArrayList<>();
+    if (node.leaving()) {
+      troubles.add(leaving(node));
+    }
+    if (node.role().equals(Node.CATALOG) && !votes) {
+      troubles.add("it has no vote: finish `cluster add`, or remove it");
+    }
+    if (answer == null) {
+      standing = NodeState.DOWN;
+      troubles.add(cause == null ? "it does not answer this gateway" : "it is starting");
+    } else if (answer instanceof HealthCalls.Report report) {
+      Optional.ofNullable(report.shortage()).ifPresent(troubles::add);
+      List<String> lags = lags(Progress.copiesIn(report, state));
+      if (!lags.isEmpty()) {
+        standing = NodeState.CATCHING_UP;
+        troubles.addAll(lags);
+        cause =
+            report.holdUp() == null && report.index() < state.index()
+                ? "it has yet to hear of the latest deltas from the catalog"
+                : report.holdUp();
+      }
+    }
+    return new NodeStatus(node, standing, votes, troubles, cause);
+  }
+
+  private String leaving(Node node) {
+    long copies = state.copiesOn(node.name());
+    return copies == 0
+        ? "it is leaving, once no write depends on it"
+        : "it is leaving, and has %d copies left to hand over".formatted(copies);
+  }
+
+  private List<String> lags(List<CopyStatus> copies) {
+    Map<String, Long> counts = new TreeMap<>();
+    long oldest =
+        copies.stream()
+            .map(CopyStatus::appliedDelta)
+            .filter(Objects::nonNull)
+            .reduce(state.lastDelta(), Math::min);
+    for (CopyStatus copy : copies) {
+      String doing =
+          switch (copy.state()) {
+            case CURRENT, DOWN -> null;
+            case FENCED -> "fenced, until they have been rebuilt";
+            case REBUILDING -> "being built from other copies";
+            case LAGGING ->
+                copy.appliedDelta() == null
+                    ? "being opened"
+                    : "behind, the furthest at delta %d of %d".formatted(oldest, state.lastDelta());
+          };
+      if (doing != null) {
+        counts.merge(doing, 1L, Long::sum);
+      }
+    }
+    return counts.entrySet().stream()
+        .map(
+            it -> "%d of its %d copies are %s".formatted(it.getValue(), copies.size(), it.getKey()))
+        .toList();
+  }
+}

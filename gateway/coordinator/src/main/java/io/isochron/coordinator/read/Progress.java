@@ -1,0 +1,210 @@
+package io.isochron.coordinator.read;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Change;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Shard;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.Shards;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
+import io.isochron.engine.CopyId;
+import io.isochron.nodeapi.HealthCalls;
+import io.isochron.nodeapi.Peers;
+import io.isochron.rpc.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** How far the copies have got, asked of the engine nodes themselves. Its calls block. */
+public final class Progress {
+  static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration AWAIT_TIMEOUT = Duration.ofSeconds(3);
+
+  /** The {@code state} of {@code sys.shards}. */
+  public enum CopyState {
+    CURRENT,
+    LAGGING,
+    REBUILDING,
+    FENCED,
+    DOWN
+  }
+
+  /** The {@code state} of {@code sys.nodes}. */
+  public enum NodeState {
+    UP,
+    CATCHING_UP,
+    DOWN
+  }
+
+  /**
+   * A row of {@code sys.shards}.
+   *
+   * @param appliedDelta the newest delta at which its engine can answer; null if that is not known
+   */
+  public record CopyStatus(
+      Table table, int shard, Node node, @Nullable Long appliedDelta, CopyState state) {}
+
+  /**
+   * A row of {@code sys.nodes}.
+   *
+   * @param troubles why it lags, is down or is leaving, in words that name no table and no place
+   * @param cause what the node itself, or the network, adds to that
+   */
+  public record NodeStatus(
+      Node node, NodeState state, boolean votes, List<String> troubles, @Nullable String cause) {}
+
+  private final Peers peers;
+
+  public Progress(Catalog catalog, Network network, Scheduler scheduler) {
+    peers = new Peers(catalog, network, scheduler);
+  }
+
+  /** Waits until every copy has applied a delta that {@code state} has. Skips none. */
+  public void awaitApplied(CatalogState state, long delta, Duration maxWait) {
+    Deadline deadline = peers.scheduler().deadline(maxWait);
+    HealthCalls.AwaitApplied request = new HealthCalls.AwaitApplied(state.index(), delta);
+    Set<String> done = new HashSet<>();
+    while (true) {
+      Map<String, CompletableFuture<Done>> asked = new TreeMap<>();
+      for (Node node : holders(peers.catalog().state())) {
+        if (!done.contains(node.name())) {
+          asked.put(
+              node.name(), peers.call(node, HealthCalls.AWAIT_APPLIED, request, AWAIT_TIMEOUT));
+        }
+      }
+      List<String> behind = new ArrayList<>();
+      asked.forEach(
+          (name, reply) -> {
+            try {
+              Futures.join(reply);
+              done.add(name);
+            } catch (IsochronException e) {
+              behind.add(name + ": " + e.getMessage());
+            }
+          });
+      if (behind.isEmpty()) {
+        return;
+      }
+      if (deadline.hasPassed()) {
+        throw SqlState.UNAVAILABLE.error(
+            "delta %d was not applied everywhere within max_wait (%s)"
+                .formatted(delta, String.join("; ", behind)));
+      }
+      peers.scheduler().sleep(Duration.ofMillis(10));
+    }
+  }
+
+  /** Scrubs some shards out of their turn, so that a copy that is wrong is rebuilt at once. */
+  public void scrub(int table, List<Integer> shards) {
+    for (int shard : shards) {
+      CatalogState state = peers.catalog().state();
+      Table living = state.tables().get(table);
+      if (living != null) {
+        new Scrub(peers).compare(state, living, shard);
+      }
+    }
+  }
+
+  /** Every copy, by table and shard. */
+  public List<CopyStatus> copies(CatalogState state) {
+    Map<String, HealthCalls.Report> reports = reports(state);
+    List<CopyStatus> copies = new ArrayList<>();
+    for (Table table : state.tables().values()) {
+      for (int shard = 0; shard < Shards.COUNT; shard++) {
+        for (Node node : Peers.holders(state, new CopyId(table.id(), shard))) {
+          copies.add(status(state, table, shard, node, reports.get(node.name())));
+        }
+      }
+    }
+    return copies;
+  }
+
+  /** The copies of the one node that made a report. */
+  public static List<CopyStatus> copiesIn(HealthCalls.Report report, CatalogState state) {
+    List<CopyStatus> copies = new ArrayList<>();
+    Node node = state.nodes().get(report.boot().node());
+    for (Table table : state.tables().values()) {
+      for (int shard = 0; shard < Shards.COUNT; shard++) {
+        if (node != null && table.shards().get(shard).holders().contains(node.name())) {
+          copies.add(status(state, table, shard, node, report));
+        }
+      }
+    }
+    return copies;
+  }
+
+  /** Every node. An engine node is catching up while any of its copies is not current. */
+  public List<NodeStatus> nodes(CatalogState state) {
+    return new NodeSurvey(peers, state).statuses();
+  }
+
+  private static CopyStatus status(
+      CatalogState state, Table table, int shard, Node node, HealthCalls.@Nullable Report report) {
+    if (report == null) {
+      return new CopyStatus(table, shard, node, null, CopyState.DOWN);
+    }
+    HealthCalls.CopyReport copy = report.copies().get(new CopyId(table.id(), shard));
+    Shard changes = table.shards().get(shard);
+    if (copy == null || copy.condition() == HealthCalls.Condition.OPENING) {
+      // A copy of a shard that has never changed has nothing to catch up on.
+      return changes.lastChange() == 0
+          ? new CopyStatus(table, shard, node, state.lastDelta(), CopyState.CURRENT)
+          : new CopyStatus(table, shard, node, null, CopyState.LAGGING);
+    }
+    if (copy.condition() == HealthCalls.Condition.FENCED) {
+      return new CopyStatus(table, shard, node, null, CopyState.FENCED);
+    }
+    if (copy.applied() < changes.released()) {
+      return copy.applied() == 0
+          ? new CopyStatus(table, shard, node, null, CopyState.REBUILDING)
+          : new CopyStatus(table, shard, node, copy.applied(), CopyState.LAGGING);
+    }
+    List<Change> missing = changes.between(copy.applied(), state.lastDelta());
+    return missing.isEmpty()
+        ? new CopyStatus(table, shard, node, state.lastDelta(), CopyState.CURRENT)
+        : new CopyStatus(table, shard, node, missing.getFirst().delta() - 1, CopyState.LAGGING);
+  }
+
+  /** The reports of the engine nodes that answer. */
+  private Map<String, HealthCalls.Report> reports(CatalogState state) {
+    Map<String, HealthCalls.Report> reports = new ConcurrentHashMap<>();
+    holders(state).stream()
+        .map(
+            node ->
+                report(peers, node, state)
+                    .handle(
+                        (report, failure) ->
+                            failure == null && reports.put(node.name(), report) == null))
+        .toList()
+        .forEach(CompletableFuture::join);
+    return reports;
+  }
+
+  static CompletableFuture<HealthCalls.Report> report(Peers peers, Node node, CatalogState state) {
+    HealthCalls.AwaitApplied known = new HealthCalls.AwaitApplied(state.index(), state.lastDelta());
+    return peers.call(node, HealthCalls.STATUS, known, REPORT_TIMEOUT);
+  }
+
+  private static List<Node> holders(CatalogState state) {
+    Set<String> names =
+        state.tables().values().stream()
+            .flatMap(table -> table.shards().stream())
+            .flatMap(shard -> shard.holders().stream())
+            .collect(Collectors.toSet());
+    return state.nodes().values().stream().filter(node -> names.contains(node.name())).toList();
+  }
+}

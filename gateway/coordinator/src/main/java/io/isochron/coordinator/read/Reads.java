@@ -1,0 +1,285 @@
+package io.isochron.coordinator.read;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.state.Index;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.KeyRange;
+import io.isochron.core.batch.KeyedRow;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.batch.Vector;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.MemoryBudget.Account;
+import io.isochron.core.run.MemoryBudget.Account.Hold;
+import io.isochron.core.run.Scheduler;
+import io.isochron.core.schema.Backfill;
+import io.isochron.core.schema.IndexKey;
+import io.isochron.engine.CopyId;
+import io.isochron.engine.Scan;
+import io.isochron.nodeapi.Peers;
+import io.isochron.nodeapi.Program;
+import io.isochron.nodeapi.RangeCalls;
+import io.isochron.nodeapi.ReadCalls;
+import io.isochron.nodeapi.Route;
+import io.isochron.nodeapi.ShardScan;
+import io.isochron.rpc.Network;
+import io.isochron.rpc.PerLoop;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's reads. Thread-safe, and no read blocks.
+ *
+ * <p>The caller fixes the delta, and passes the table as it stands in any catalog state that has
+ * that delta. A read fails with {@code UNAVAILABLE} if no copy serves it within its wait.
+ */
+public final class Reads {
+  private static final Duration SLOW = Duration.ofMillis(8);
+  private static final Duration SLOW_WHEN_COLD = Duration.ofMillis(500);
+
+  private final Peers peers;
+  private final PerLoop<HedgeTimer> hedges;
+  private final HedgeTimer coldHedges;
+
+  public Reads(Catalog catalog, Network network, Scheduler scheduler) {
+    peers = new Peers(catalog, network, scheduler);
+    hedges = new PerLoop<>(network, scheduler, loop -> new HedgeTimer(scheduler, loop, SLOW));
+    coldHedges = new HedgeTimer(scheduler, scheduler::after, SLOW_WHEN_COLD);
+  }
+
+  /**
+   * One key's row at a delta. Callbacks run on a network thread, mostly the caller's own. A row of
+   * over 144 KB fails with {@code LIMIT_EXCEEDED}, and must be read against a client's memory.
+   */
+  public CompletableFuture<StoredRow> lookup(
+      Table table, long delta, byte[] key, ReadOptions options) {
+    return lookup(
+            table, table.sharding().of(key), delta, List.of(key), ReplyRoom.LIGHT, options, _ -> {})
+        .thenApply(Reads::onlyRow);
+  }
+
+  private static StoredRow onlyRow(ReadCalls.Rows reply) {
+    if (reply.rows().isEmpty()) {
+      throw SqlState.LIMIT_EXCEEDED.error("the row is too large for a point read");
+    }
+    return reply.rows().getFirst();
+  }
+
+  /**
+   * Each key's row at a delta, in the keys' order. {@code served} is first told of the node behind
+   * each answer that is taken. The rows count against the memory, which may refuse them.
+   */
+  public CompletableFuture<List<StoredRow>> lookup(
+      Table table,
+      long delta,
+      BytesVector keys,
+      ReadOptions options,
+      Hold memory,
+      Consumer<Node> served) {
+    return KeyListLookup.start(
+        keys,
+        table.sharding(),
+        memory,
+        (shard, wanted, room) -> lookup(table, shard, delta, wanted, room, options, served));
+  }
+
+  /**
+   * The rows of an ordered scan at one delta, by shard and then by key, if they are few and some
+   * copy of each shard has them at once. Otherwise nothing, and a scan must find them.
+   */
+  public CompletableFuture<Optional<List<KeyedRow>>> fewRows(
+      Table table, Scan scan, List<Integer> shards, ReadOptions options, Consumer<Node> served) {
+    return fewRows(table, scan, null, shards, options, served);
+  }
+
+  /**
+   * The same for rows with given values, through each index that suits in turn; and perhaps with
+   * other rows.
+   *
+   * @param values for some columns' ids, a vector of one row
+   */
+  public CompletableFuture<Optional<List<KeyedRow>>> rowsByIndex(
+      Table table,
+      Scan scan,
+      Map<Integer, Vector> values,
+      List<Integer> shards,
+      ReadOptions options,
+      Consumer<Node> served) {
+    ReadOptions atIndexes = new ReadOptions(Index.ENGINE, options.maxWait());
+    CompletableFuture<Optional<List<KeyedRow>>> found =
+        CompletableFuture.completedFuture(Optional.empty());
+    for (IndexKey key : indexesFor(table, values.keySet(), options)) {
+      if (table.backfillsAt(scan.last()).stream().noneMatch(it -> isSought(it, key, values))) {
+        int hash = IndexKey.hashes(key.columns().stream().map(values::get).toList())[0];
+        RangeCalls.ByIndex index = new RangeCalls.ByIndex(key, hash);
+        found =
+            found.thenCompose(
+                rows ->
+                    rows.isPresent()
+                        ? CompletableFuture.completedFuture(rows)
+                        : fewRows(table, scan, index, shards, atIndexes, served));
+      }
+    }
+    return found;
+  }
+
+  /** The indexes that a read may use if it fixes these columns, best first. */
+  public static List<IndexKey> indexesFor(Table table, Set<Integer> fixed, ReadOptions options) {
+    return !table.indexes().isEmpty()
+            && table.copies().contains(Index.ENGINE)
+            && (options.engine() == null || options.engine().equals(Index.ENGINE))
+        ? table.indexKeys().stream().filter(key -> fixed.containsAll(key.columns())).toList()
+        : List.of();
+  }
+
+  /** Rows that are older than a column do not store its default, so no index lists them. */
+  private static boolean isSought(Backfill backfill, IndexKey key, Map<Integer, Vector> values) {
+    return key.columns().contains(backfill.column())
+        && Arrays.equals(
+            backfill.value(), Backfill.valueOf(requireNonNull(values.get(backfill.column()))));
+  }
+
+  private CompletableFuture<Optional<List<KeyedRow>>> fewRows(
+      Table table,
+      Scan scan,
+      RangeCalls.@Nullable ByIndex index,
+      List<Integer> shards,
+      ReadOptions options,
+      Consumer<Node> served) {
+    if (scan.last() < table.horizon()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    List<Backfill> backfills = table.backfillsAt(scan.last());
+    // An engine would hold a bound against the NULL that it stores for a default.
+    Scan stored = backfills.isEmpty() ? scan : scan.withBounds(List.of());
+    CompletableFuture<Optional<List<KeyedRow>>> found;
+    try {
+      Route anyShard = route(table, 0, scan.last(), Route.FOR_RANGES, options);
+      // A lookup by index may be waiting for an apply, which is no sign of a slow node.
+      HedgeTimer timer = index == null ? hedges.get() : coldHedges;
+      found =
+          new RangeLookup(peers, timer, table, stored, index, served)
+              .start(shards, anyShard.candidatesOf(shards, peers));
+    } catch (IsochronException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    return backfills.isEmpty()
+        ? found
+        : found.thenApply(rows -> rows.map(it -> fill(it, backfills)));
+  }
+
+  /**
+   * Whether each copy that is serving has built a table's indexes, as they were at a catalog entry.
+   * A node that does not answer builds its own when it can.
+   */
+  public boolean areIndexesBuilt(Table table, long entry) {
+    RangeCalls.IndexesOf request = new RangeCalls.IndexesOf(table.id(), entry);
+    return peers.catalog().state().nodes().values().stream()
+        .filter(node -> node.role().equals(Index.ENGINE) && node.up())
+        .map(node -> peers.call(node, RangeCalls.UNBUILT, request, SLOW_WHEN_COLD.multipliedBy(4)))
+        .toList()
+        .stream()
+        .allMatch(reply -> Futures.join(reply.exceptionally(_ -> 0)) == 0);
+  }
+
+  private static List<KeyedRow> fill(List<KeyedRow> rows, List<Backfill> backfills) {
+    return rows.stream()
+        .map(it -> new KeyedRow(it.key(), Backfill.fill(it.row(), backfills)))
+        .toList();
+  }
+
+  /** Starts one shard's part of a scan, with the executor's program run beside the data. */
+  public ShardScan scan(
+      Table table, int shard, Scan scan, byte[] program, ReadOptions options, Account memory) {
+    Route route = route(table, shard, scan.last(), preference(scan.keys()), options);
+    return new ShardScan(
+        peers, route, scan, new Program.Fragment(program, table.backfillsAt(scan.last())), memory);
+  }
+
+  /** Starts fetching one shard's rows as they are; see {@link Program.Versions}. */
+  public ShardScan versions(
+      Table table, int shard, Scan scan, ReadOptions options, Account memory) {
+    Route route = route(table, shard, scan.last(), preference(scan.keys()), options);
+    return new ShardScan(
+        peers, route, scan, new Program.Versions(table.backfillsAt(scan.last())), memory);
+  }
+
+  /** The engine that a lookup asks first. */
+  public static String engineForLookup(Table table, ReadOptions options) {
+    return firstChoice(table, Route.FOR_KEYS, options);
+  }
+
+  /** The engine that a scan of these keys asks first. */
+  public static String engineForScan(Table table, KeyRange keys, ReadOptions options) {
+    return firstChoice(table, preference(keys), options);
+  }
+
+  private CompletableFuture<ReadCalls.Rows> lookup(
+      Table table,
+      int shard,
+      long delta,
+      List<byte[]> keys,
+      ReplyRoom room,
+      ReadOptions options,
+      Consumer<Node> served) {
+    // A cold lookup is slow by nature, so it keeps away from the nodes that serve the latest.
+    boolean cold = delta < table.horizon();
+    Route route;
+    try {
+      route = route(table, shard, delta, cold ? Route.FOR_RANGES : Route.FOR_KEYS, options);
+    } catch (IsochronException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    CompletableFuture<ReadCalls.Rows> stored =
+        ShardLookup.start(
+            peers, cold ? coldHedges : hedges.get(), route, delta, keys, room, served);
+    List<Backfill> backfills = table.backfillsAt(delta);
+    return backfills.isEmpty()
+        ? stored
+        : stored.thenApply(
+            reply ->
+                new ReadCalls.Rows(
+                    reply.rows().stream().map(row -> Backfill.fill(row, backfills)).toList(),
+                    reply.nextBytes()));
+  }
+
+  private static Route route(
+      Table table, int shard, long delta, List<String> preference, ReadOptions options) {
+    String engine = options.engine();
+    if (engine != null && !table.copies().contains(engine)) {
+      throw SqlState.UNAVAILABLE.error(
+          "engine %s does not hold table \"%s\"; it is in %s"
+              .formatted(engine, table.name(), String.join(", ", table.engines())));
+    }
+    long needed = table.shards().get(shard).neededFor(delta);
+    Predicate<Node> eligible = node -> engine == null || engine.equals(node.role());
+    return new Route(
+        new CopyId(table.id(), shard), needed, eligible, preference, options.maxWait());
+  }
+
+  private static List<String> preference(KeyRange keys) {
+    return keys.from().length > 0 && keys.to() != null ? Route.FOR_RANGES : Route.FOR_SCANS;
+  }
+
+  private static String firstChoice(Table table, List<String> preference, ReadOptions options) {
+    return options.engine() != null
+        ? options.engine()
+        : preference.stream()
+            .filter(table.engines()::contains)
+            .findFirst()
+            .orElse(table.engines().getFirst());
+  }
+}

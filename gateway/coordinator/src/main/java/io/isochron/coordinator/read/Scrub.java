@@ -1,0 +1,115 @@
+package io.isochron.coordinator.read;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.KeyRange;
+import io.isochron.core.batch.Shards;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.Futures;
+import io.isochron.engine.CopyId;
+import io.isochron.engine.Scan;
+import io.isochron.engine.fragment.PageCursor;
+import io.isochron.nodeapi.Families;
+import io.isochron.nodeapi.HealthCalls;
+import io.isochron.nodeapi.Peers;
+import io.isochron.nodeapi.Program;
+import io.isochron.nodeapi.Route;
+import io.isochron.nodeapi.ShardScan;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares the copies of one shard after another, history and lookups included, and fences any that
+ * more {@link Families} contradict than support. Checksums catch a damaged file; this catches an
+ * engine that stored the wrong thing.
+ */
+public final class Scrub {
+  private static final Logger LOG = LoggerFactory.getLogger(Scrub.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** Comparing takes at most one part in this many of the time. */
+  private static final int DUTY = 20;
+
+  private final Peers peers;
+  private int turn;
+
+  public Scrub(Peers peers) {
+    this.peers = peers;
+    turn =
+        peers.scheduler().random().nextInt(1 << 20); // Leaders that change often still cover all.
+  }
+
+  public void compareNextShard() {
+    CatalogState state = peers.catalog().state();
+    List<Table> tables = List.copyOf(state.tables().values());
+    if (!tables.isEmpty()) {
+      long began = peers.scheduler().nanoTime();
+      int place = Math.floorMod(turn++, tables.size() * Shards.COUNT);
+      compare(state, tables.get(place / Shards.COUNT), place % Shards.COUNT);
+      peers.scheduler().sleep(Duration.ofNanos((peers.scheduler().nanoTime() - began) * DUTY));
+    }
+  }
+
+  /** Compares one shard's copies at its last released change. */
+  public void compare(CatalogState state, Table table, int shard) {
+    CopyId id = new CopyId(table.id(), shard);
+    long delta = table.shards().get(shard).released();
+    long floor = table.droppable(shard);
+    if (delta == 0) {
+      return;
+    }
+    Scan ordered = Scan.history(floor, delta, table.everyValueId());
+    Scan scan = new Scan(floor, delta, false, ordered.columns(), KeyRange.ALL, List.of(), false);
+    Program digest = new Program.Digest(peers.scheduler().random().nextLong());
+    Map<String, List<Node>> byDigest = new TreeMap<>();
+    for (Node holder : Peers.holders(state, id)) {
+      Route route =
+          new Route(id, delta, node -> node.name().equals(holder.name()), List.of(), Duration.ZERO);
+      try (PageCursor pages = new ShardScan(peers, route, scan, digest)) {
+        byDigest
+            .computeIfAbsent(
+                HexFormat.of().formatHex(requireNonNull(pages.next()).bytes()),
+                _ -> new ArrayList<>())
+            .add(holder);
+      } catch (IsochronException e) {
+        LOG.debug("{} is left out of the scrub of shard {}: {}", holder.name(), id, e.getMessage());
+      }
+    }
+    if (byDigest.size() > 1) {
+      settle(id, delta, byDigest.values());
+    }
+  }
+
+  private void settle(CopyId id, long delta, Collection<List<Node>> camps) {
+    List<Node> believed = Families.believed(camps, Node::role);
+    String names =
+        camps.stream().map(camp -> camp.stream().map(Node::name).toList()).toList().toString();
+    String finding = "the copies of shard %s disagree at delta %d: %s".formatted(id, delta, names);
+    if (believed.isEmpty()) {
+      LOG.error(
+          "{}; engines that share code are one vote, and no majority says which is right, so nothing is repaired; run CHECK TABLE",
+          finding);
+      return;
+    }
+    LOG.error("{}; fencing the minority", finding);
+    camps.stream()
+        .flatMap(List::stream)
+        .filter(node -> !believed.contains(node))
+        .forEach(
+            node ->
+                Futures.bestEffort(
+                    peers.call(
+                        node, HealthCalls.FENCE, new HealthCalls.Fence(id, finding), TIMEOUT),
+                    "fencing a copy"));
+  }
+}

@@ -1,0 +1,141 @@
+package io.isochron.coordinator.write;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Patch;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.error.SqlState;
+import io.isochron.nodeapi.StageCalls.Fate;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One statement's write to one table, which the catalog hears of only as it commits. One entry then
+ * does it all, or is refused with {@code TABLE_BUSY} if another write holds the table or has
+ * changed a shard that this one read. So its result is that of running at its own delta. One thread
+ * at a time.
+ *
+ * <p>If the statement turns out to be large or slow, the write is opened after all, on the same
+ * condition. So is one with a label, which must show among the open writes for as long as it may
+ * yet commit.
+ */
+public final class AutocommitWrite {
+  private static final Duration LONGEST_WAIT = Duration.ofMillis(200);
+
+  private final Writes writes;
+  private final String user;
+  private final int table;
+  private final CatalogState known;
+  private final Duration maxWait;
+  private final InlineRows inline;
+  private long unread = -1;
+  private boolean neededLock;
+  private @Nullable Write opened;
+  private boolean ended;
+
+  AutocommitWrite(Writes writes, String user, int table, CatalogState known, Duration maxWait) {
+    this.writes = writes;
+    this.user = user;
+    this.table = table;
+    this.known = known;
+    this.maxWait = maxWait;
+    inline = new InlineRows(writes.couriers());
+  }
+
+  /** The changes of its statement. */
+  public ChangeStream stream() {
+    return new StatementStream(this::rollBack) {
+      @Override
+      public void add(int table, ShardedBatch changes) {
+        if (opened != null || !inline.offer(table, changes)) {
+          open().add(table, changes);
+        }
+      }
+
+      @Override
+      public List<Fate> fates(Table table, BytesVector keys) {
+        return open().stream(table.id()).fates(table, keys);
+      }
+
+      @Override
+      public PatchStream patch(Patch patch) {
+        return open().stream(table).patch(patch);
+      }
+    };
+  }
+
+  /** Notes that its statement depends on the rows of some keys. */
+  public void hasRead(Table read, BytesVector keys) {
+    for (int row = 0; read.id() == table && row < keys.size(); row++) {
+      unread &= ~(1L << read.sharding().of(keys, row));
+    }
+  }
+
+  /** Takes the table in the catalog, unless it has. Its statement may go on to read any shard. */
+  public Write open() {
+    unread = 0;
+    return opened != null ? opened : open(null);
+  }
+
+  private Write open(@Nullable String label) {
+    requireRunning();
+    neededLock = true;
+    opened = writes.open(asOpen(label), maxWait);
+    inline.spill(opened::add);
+    return opened;
+  }
+
+  /** Whether it has taken the table, and so has seen the catalog's latest state. */
+  public boolean hasOpened() {
+    return opened != null;
+  }
+
+  /** Whether it has tried to take the table, and so would have to again if it were repeated. */
+  public boolean neededLock() {
+    return neededLock;
+  }
+
+  /** As {@link Write#commit}. */
+  public long commit(@Nullable String label, @Nullable String fingerprint) {
+    try {
+      requireRunning();
+      List<Command.Rows> rows =
+          label == null ? inline.forCommit(writes.peers().catalog().state()) : null;
+      if (rows != null) {
+        writes.queues().awaitBriefHolder(table, writes.peers().scheduler().deadline(LONGEST_WAIT));
+        return writes.commit(
+            List.of(table), _ -> new Command.WriteRows(asOpen(null), rows, fingerprint), maxWait);
+      }
+      Write write = opened != null ? opened : open(label);
+      write.extend(new Command.Claim(List.of(), null, label, false));
+      return write.commit(fingerprint);
+    } finally {
+      rollBack();
+    }
+  }
+
+  /** Ends the write unless it has ended. */
+  public void rollBack() {
+    ended = true;
+    if (opened != null) {
+      opened.rollBack();
+    }
+  }
+
+  private Command.OpenLate asOpen(@Nullable String label) {
+    return new Command.OpenLate(
+        new Command.Open(user, new Command.Claim(List.of(table), null, label, false), true),
+        known.lastDelta(),
+        unread,
+        known.stampedAt());
+  }
+
+  private void requireRunning() {
+    if (ended) {
+      throw SqlState.ROLLED_BACK.error(
+          "the write was rolled back and nothing was saved; run the transaction again");
+    }
+  }
+}

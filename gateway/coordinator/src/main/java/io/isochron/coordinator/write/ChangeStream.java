@@ -1,0 +1,47 @@
+package io.isochron.coordinator.write;
+
+import io.isochron.catalog.state.Patch;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.nodeapi.StageCalls.Fate;
+import java.util.List;
+
+/** The changes of one statement, on their way to the stage. One thread at a time. */
+public interface ChangeStream {
+  /**
+   * Adds changes to a table that the write holds, and blocks while earlier ones drain. Of two
+   * changes to a key, the later wins.
+   *
+   * @param changes KEY, OP and whole rows, in any order; keys and rows within their limits
+   */
+  default void add(Table table, Batch changes) {
+    add(table.id(), ShardedBatch.of(changes, table.sharding()));
+  }
+
+  /** As {@link #add(Table, Batch)}, for changes that it takes over. */
+  void add(int table, ShardedBatch changes);
+
+  /**
+   * What the write's statements that had finished when this one began did last to each key. It may
+   * show this statement's own changes too.
+   */
+  List<Fate> fates(Table table, BytesVector keys);
+
+  /**
+   * Where the rest of the statement's changes go, if they name only some columns. The statement's
+   * end is theirs too.
+   */
+  PatchStream patch(Patch patch);
+
+  /** Of two streams joined to a write, the one with the greater order is later. 0 if not joined. */
+  default long order() {
+    return 0;
+  }
+
+  /** Ends a statement that succeeded. */
+  void finish();
+
+  /** Ends a statement that failed, and with it the whole write. Does nothing after an end. */
+  void fail();
+}

@@ -1,0 +1,63 @@
+package io.isochron.coordinator.write;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.state.Node;
+import io.isochron.engine.CopyId;
+import io.isochron.nodeapi.Peers;
+import io.isochron.nodeapi.StageCalls;
+import io.isochron.nodeapi.StagedChunk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One flush of one stream: a chunk for each of some shards, kept until two machines have it. */
+final class ChunkDelivery extends Quorum {
+  private final SendBudget couriers;
+  private final Map<CopyId, StagedChunk> chunks = new HashMap<>();
+
+  ChunkDelivery(Peers peers, SendBudget couriers, long write, List<StagedChunk> chunks) {
+    super(peers, write, chunks.stream().map(StagedChunk::shard).toList());
+    this.couriers = couriers;
+    chunks.forEach(chunk -> this.chunks.put(chunk.shard(), chunk));
+  }
+
+  void deliver(Duration maxWait) {
+    reach(peers.scheduler().deadline(maxWait));
+  }
+
+  @Override
+  boolean hasRoom(Node node) {
+    return !couriers.isStalled(node);
+  }
+
+  @Override
+  boolean isAnswering(String node) {
+    return couriers.isAnswering(node);
+  }
+
+  @Override
+  void ask(Node node, List<CopyId> shards) {
+    List<StagedChunk> message = new ArrayList<>();
+    long bytes = 0;
+    long ahead = 0;
+    for (CopyId shard : shards) {
+      message.add(requireNonNull(chunks.get(shard)));
+      bytes += message.getLast().packed().length;
+      if (bytes >= StageCalls.MESSAGE_BYTES || shard.equals(shards.getLast())) {
+        List<CopyId> sent = message.stream().map(StagedChunk::shard).toList();
+        expect(
+            node,
+            sent,
+            couriers
+                .send(node, write, message, ahead)
+                .thenApply(_ -> new StageCalls.Sealed(node.currentBoot(), sent)));
+        message = new ArrayList<>();
+        ahead += bytes;
+        bytes = 0;
+      }
+    }
+  }
+}

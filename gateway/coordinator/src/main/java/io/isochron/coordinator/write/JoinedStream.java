@@ -1,0 +1,101 @@
+package io.isochron.coordinator.write;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.Patch;
+import io.isochron.catalog.state.Staged;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.nodeapi.StageCalls.Fate;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** A stream that the catalog knows of, so that its write cannot commit without all of it. */
+final class JoinedStream implements ChangeStream {
+  private final Writes writes;
+  private final long write;
+  private final long id;
+  private final Duration maxWait;
+  private final Stager stager;
+
+  /** As it was when this stream had just opened. */
+  private final CatalogState atStart;
+
+  private Map<Long, Patch> patches = Map.of();
+  private @Nullable PatchStream patching;
+  private boolean ended;
+
+  JoinedStream(Writes writes, long write, long id, Duration maxWait) {
+    this.writes = writes;
+    this.write = write;
+    this.id = id;
+    this.maxWait = maxWait;
+    atStart = writes.peers().catalog().state();
+    stager = writes.stager(write, id, 0, true, maxWait);
+  }
+
+  @Override
+  public void add(int table, ShardedBatch changes) {
+    stager.add(table, changes);
+  }
+
+  @Override
+  public List<Fate> fates(Table table, BytesVector keys) {
+    OpenWrite open = Write.requireOpen(atStart, write);
+    LongPredicate closed = it -> it <= atStart.index() && !open.streams().containsKey(it);
+    return new StagedChanges(writes.peers(), write, open.staged(), closed, maxWait)
+        .fates(table, keys);
+  }
+
+  @Override
+  public PatchStream patch(Patch patch) {
+    patches = Map.of(id, patch);
+    patching = new PatchStream(writes, write, id, patch.table(), maxWait);
+    return patching;
+  }
+
+  @Override
+  public long order() {
+    return id;
+  }
+
+  @Override
+  public void finish() {
+    try {
+      finish(Write.sum(stager.drain(), patching == null ? List.of() : patching.drain()), patches);
+    } finally {
+      fail();
+    }
+  }
+
+  /** Ends the stream as having staged these chunks. */
+  void finish(List<Staged> staged, Map<Long, Patch> partial) {
+    try {
+      writes.run(new Command.CloseStream(write, id, staged, partial), maxWait);
+      end();
+    } finally {
+      fail();
+    }
+  }
+
+  @Override
+  public void fail() {
+    if (!ended) {
+      end();
+      writes.leases().abort(write);
+    }
+  }
+
+  private void end() {
+    ended = true;
+    stager.close();
+    if (patching != null) {
+      patching.close();
+    }
+    writes.leases().drop(id);
+  }
+}

@@ -1,0 +1,86 @@
+package io.isochron.coordinator.write;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.state.Staged;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.Sharding;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Locks;
+import io.isochron.core.run.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Stages whole rows of which a statement gave only some columns. The others are those of the
+ * committed row, or defaults, until {@link Settlement} looks at the write's earlier changes.
+ * Thread-safe.
+ */
+public final class PatchStream {
+  // Before these, the stream's numbers are free for what its statement had staged already.
+  private static final int FIRST_OF_DELETES = 1 << 29;
+  private static final int FIRST_OF_CHANGES = 1 << 30;
+
+  private final int table;
+  private final Sharding sharding;
+  private final Scheduler scheduler;
+  private final Stager changes;
+
+  /**
+   * Every delete once more, ahead of all the changes. A chunk keeps only a key's last change, and
+   * an upsert after a delete must still be seen to start from the defaults.
+   */
+  private final Stager deletes;
+
+  private final ReentrantLock lock = new ReentrantLock();
+  private volatile boolean closed;
+
+  PatchStream(Writes writes, long write, long stream, int table, Duration maxWait) {
+    this.table = table;
+    scheduler = writes.peers().scheduler();
+    sharding = requireNonNull(writes.peers().catalog().state().tables().get(table)).sharding();
+    changes = writes.stager(write, stream, FIRST_OF_CHANGES, true, maxWait);
+    deletes = writes.stager(write, stream, FIRST_OF_DELETES, false, maxWait);
+  }
+
+  /** As {@link ChangeStream#add(Table, Batch)}. Calls for one key must not overlap. */
+  public void add(Batch rows) {
+    LongVector ops = rows.longs(ColumnIds.OP);
+    ShardedBatch all = scheduler.call(Scheduler.Pool.WRITE, () -> ShardedBatch.of(rows, sharding));
+    ShardedBatch deleted =
+        ShardedBatch.of(
+            rows.project(ColumnIds.KEY, ColumnIds.OP)
+                .filter(row -> ops.get(row) == ColumnIds.DELETE),
+            sharding);
+    Locks.holding(
+        lock,
+        () -> {
+          if (closed) {
+            throw SqlState.CANCELLED.error("the statement has failed");
+          }
+          changes.add(table, all);
+          if (deleted.rows() > 0) {
+            deletes.add(table, deleted);
+          }
+        });
+  }
+
+  /** As {@link Stager#drain}. No call of {@link #add} may be running. */
+  List<Staged> drain() {
+    return Write.sum(changes.drain(), deletes.drain());
+  }
+
+  void close() {
+    closed = true;
+    Locks.holding(
+        lock,
+        () -> {
+          changes.close();
+          deletes.close();
+        });
+  }
+}

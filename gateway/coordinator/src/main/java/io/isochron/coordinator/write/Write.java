@@ -1,0 +1,285 @@
+package io.isochron.coordinator.write;
+
+import static io.isochron.core.error.Invariants.invariant;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Manifest;
+import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.Patch;
+import io.isochron.catalog.state.Staged;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
+import io.isochron.engine.CopyId;
+import io.isochron.nodeapi.StageCalls.Fate;
+import io.isochron.nodeapi.StagedChunk;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** An open write, as the connection that opened it holds it. One thread at a time. */
+public final class Write {
+  private final Writes writes;
+  private final long id;
+  private final String user;
+  private final Duration maxWait;
+  private final Set<Integer> tables;
+  private @Nullable String label;
+  private @Nullable Long readDelta;
+  private boolean shared;
+  private boolean ended;
+
+  /** Carries every statement until the write is shared. */
+  private final OwnStreams own;
+
+  /** What had been staged when {@link #settle} ran, and what that added. */
+  private List<Staged> settled = List.of();
+
+  private List<Staged> corrections = List.of();
+
+  private final InlineRows inline;
+  private final Brevity brevity;
+
+  Write(Writes writes, long id, Command.Open open, Duration maxWait) {
+    Command.Claim claim = open.claim();
+    this.writes = writes;
+    this.id = id;
+    user = open.user();
+    this.maxWait = maxWait;
+    tables = new TreeSet<>(claim.tables());
+    label = claim.label();
+    readDelta = claim.readDelta();
+    shared = claim.shared();
+    own = new OwnStreams(writes, id, maxWait);
+    inline = new InlineRows(writes.couriers());
+    brevity = new Brevity(writes.leases(), writes.peers().scheduler(), id, open.brief());
+  }
+
+  public long id() {
+    return id;
+  }
+
+  /** Whether other connections may have staged changes too. */
+  public boolean isShared() {
+    return shared;
+  }
+
+  /** Those of some tables that it does not hold. */
+  public List<Integer> lacking(List<Integer> wanted) {
+    return wanted.stream().filter(table -> !tables.contains(table)).toList();
+  }
+
+  /** If it opened as brief, it stays so for as long as it neither scans nor grows large. */
+  public void expectByKey() {
+    brevity.expectByKey();
+  }
+
+  public void beginsScan() {
+    prolongAfter(Brevity.LONGEST);
+  }
+
+  /** If it opened as brief, it stops being so unless it has begun to commit by then. */
+  public void prolongAfter(Duration span) {
+    brevity.endWithin(span);
+  }
+
+  /** Takes more tables, a label, or the right to be joined. Free if it asks for nothing new. */
+  public void extend(Command.Claim claim) {
+    readDelta = claim.readDelta() == null ? readDelta : claim.readDelta();
+    boolean newLabel = claim.label() != null && !claim.label().equals(label);
+    if (newLabel || !tables.containsAll(claim.tables()) || claim.shared() && !shared) {
+      writes.leases().submitUnsaved(new Command.Extend(id, claim), maxWait);
+      tables.addAll(claim.tables());
+      label = newLabel ? claim.label() : label;
+      if (claim.shared() && !shared) {
+        share();
+      }
+    }
+  }
+
+  /** Tells the catalog what has been staged so far, since other connections learn of it there. */
+  private void share() {
+    shared = true;
+    List<Staged> mine = staging().drain();
+    if (!mine.isEmpty()) {
+      writes
+          .openStream(id, user, mine.getFirst().table(), readDelta, maxWait)
+          .finish(mine, own.patches());
+    }
+  }
+
+  /** Begins a statement that changes a table which this write holds. */
+  public ChangeStream stream(int table) {
+    invariant(tables.contains(table), "a write changes only the tables that it holds");
+    if (shared) {
+      // Only the catalog can order this statement among those of other connections.
+      return writes.join(id, user, table, readDelta, maxWait);
+    }
+    requireOpen(writes.peers().catalog().state(), id);
+    return new StatementStream(this::rollBack) {
+      @Override
+      public void add(int table, ShardedBatch changes) {
+        Write.this.add(table, changes);
+      }
+
+      @Override
+      public List<Fate> fates(Table table, BytesVector keys) {
+        return new StagedChanges(writes.peers(), id, staging().drain(), _ -> true, maxWait)
+            .fates(table, keys);
+      }
+
+      @Override
+      public PatchStream patch(Patch patch) {
+        return staging().patch(patch);
+      }
+    };
+  }
+
+  void add(int table, ShardedBatch changes) {
+    if (!inline.offer(table, changes)) {
+      staging().add(table, changes);
+    }
+  }
+
+  /** Its own stream, once that has every change so far. */
+  private OwnStreams staging() {
+    prolongAfter(Duration.ZERO);
+    inline.spill(own::add);
+    return own;
+  }
+
+  /**
+   * Puts right the rows of statements that named only some columns. It must come between the last
+   * change and {@link #commit}.
+   */
+  public void settle(Function<Table, WholeRows> rules) {
+    if (!shared && own.patches().isEmpty()) {
+      return;
+    }
+    OpenWrite open = idle();
+    Map<Long, Patch> patches = shared ? open.patches() : own.patches();
+    if (!patches.isEmpty()) {
+      settled = shared ? open.staged() : staging().drain();
+      corrections = new Settlement(writes, id, patches, rules, maxWait).run(settled);
+    }
+  }
+
+  /**
+   * Seals and commits, and returns the write's delta. The write is over either way: after {@code
+   * OUTCOME_UNKNOWN} it may have committed, and after any other error it has not.
+   */
+  public long commit(@Nullable String fingerprint) {
+    try {
+      long delta = commit(writes.peers().catalog().state(), fingerprint);
+      end();
+      return delta;
+    } finally {
+      // After an unknown outcome this races with the commit in the same log, so exactly one wins.
+      rollBack();
+    }
+  }
+
+  private long commit(CatalogState state, @Nullable String fingerprint) {
+    requireOpen(state, id);
+    if (!shared && !inline.hasSpilled()) {
+      brevity.keep();
+    }
+    List<Command.Rows> few = shared ? null : inline.forCommit(state);
+    if (few != null) {
+      return writes.commit(tables, _ -> new Command.CommitRows(id, few, fingerprint), maxWait);
+    }
+    List<StagedChunk> unsent = shared ? null : inline.pack(state);
+    if (unsent != null) {
+      Sealing sealing = Sealing.carrying(writes.peers(), id, unsent);
+      return commit(sealing.staged(), sealing, fingerprint);
+    }
+    List<Staged> unshared = shared ? List.of() : staging().drain();
+    OpenWrite open = idle();
+    if (!(open.patches().isEmpty() && own.patches().isEmpty())
+        && !sum(unshared, open.staged()).equals(settled)) {
+      throw stillRunning();
+    }
+    List<Staged> mine = sum(unshared, corrections);
+    return commit(mine, new Sealing(writes.peers(), id, sum(mine, open.staged())), fingerprint);
+  }
+
+  private long commit(List<Staged> mine, Sealing sealing, @Nullable String fingerprint) {
+    return writes.commit(
+        sealing.staged().stream().map(Staged::table).distinct().toList(),
+        deadline -> new Command.Commit(id, mine, sealing.gather(deadline), fingerprint),
+        maxWait);
+  }
+
+  /** Ends the write unless it has ended. If the catalog is away, the locks go when it is back. */
+  public void rollBack() {
+    if (!ended) {
+      end();
+      writes.leases().abort(id);
+    }
+  }
+
+  private void end() {
+    ended = true;
+    brevity.keep();
+    own.close();
+    writes.leases().drop(id);
+  }
+
+  private IsochronException stillRunning() {
+    return SqlState.ROLLED_BACK.error(
+        "write " + id + " was rolled back because a joined stream was still running at COMMIT");
+  }
+
+  /** The write as it stands now, with no stream running. */
+  private OpenWrite idle() {
+    Catalog catalog = writes.peers().catalog();
+    OpenWrite open =
+        requireOpen(
+            shared
+                ? Futures.join(catalog.fresh(OwnedWrites.atLeastAMoment(maxWait)))
+                : catalog.state(),
+            id);
+    if (!open.streams().isEmpty()) {
+      throw stillRunning();
+    }
+    if (readDelta != null) {
+      // The tables that other connections took must not have changed since this one's delta either.
+      extend(new Command.Claim(open.tables(), readDelta, null, shared));
+    }
+    return open;
+  }
+
+  static List<Staged> sum(List<Staged> some, List<Staged> others) {
+    Map<CopyId, Manifest> sums = new TreeMap<>();
+    Stream.concat(some.stream(), others.stream())
+        .forEach(
+            it -> sums.merge(new CopyId(it.table(), it.shard()), it.manifest(), Manifest::plus));
+    return staged(sums);
+  }
+
+  static List<Staged> staged(Map<CopyId, Manifest> manifests) {
+    return manifests.entrySet().stream()
+        .map(it -> new Staged(it.getKey().table(), it.getKey().shard(), it.getValue()))
+        .toList();
+  }
+
+  /** The write as it stands in a state that has seen it open. */
+  static OpenWrite requireOpen(CatalogState state, long write) {
+    OpenWrite open = state.writes().get(write);
+    if (open == null) {
+      throw SqlState.ROLLED_BACK.error(
+          "write " + write + " was rolled back and nothing was saved; run the transaction again");
+    }
+    return open;
+  }
+}

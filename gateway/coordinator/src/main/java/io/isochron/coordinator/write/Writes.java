@@ -1,0 +1,203 @@
+package io.isochron.coordinator.write;
+
+import io.isochron.catalog.Accepted;
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.Batch;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Scheduler;
+import io.isochron.nodeapi.HealthCalls;
+import io.isochron.nodeapi.Peers;
+import io.isochron.nodeapi.StagedChunk;
+import io.isochron.rpc.Address;
+import io.isochron.rpc.Network;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's writes. Thread-safe; its calls block.
+ *
+ * <p>Only a commit, a command given to {@link #run} and the end of a joined stream can fail with
+ * {@code OUTCOME_UNKNOWN}. After any other error, nothing was saved.
+ */
+public final class Writes {
+  private static final Duration IN_TOUCH = Duration.ofMillis(20);
+
+  private final Peers peers;
+  private final WirePace pace;
+  private final SendBudget couriers;
+  private final OwnedWrites leases;
+  private final TableQueues queues;
+  private final Map<String, Integer> runningFills = new ConcurrentHashMap<>();
+  private volatile Deadline inTouch;
+
+  /**
+   * Starts coordinating, and answering the pings by which the cluster knows this gateway is alive.
+   *
+   * @param bufferBytes the memory that all streams together may use for rows on their way out
+   */
+  public Writes(Catalog catalog, Network network, Scheduler scheduler, long bufferBytes) {
+    peers = new Peers(catalog, network, scheduler);
+    pace = new WirePace(network, scheduler, this::otherMachines, this::areCompeting);
+    couriers = new SendBudget(peers, pace, bufferBytes);
+    leases = new OwnedWrites(catalog, scheduler);
+    queues = new TableQueues(catalog, scheduler);
+    inTouch = scheduler.deadline(Duration.ZERO);
+    HealthCalls.answerPings(network, catalog);
+  }
+
+  /** A live engine node on each machine but this one. */
+  private List<Node> otherMachines() {
+    Map<String, Node> nodes = peers.catalog().state().nodes();
+    Node self = nodes.get(peers.catalog().boot().node());
+    Map<String, Node> machines = new TreeMap<>();
+    for (Node node : nodes.values()) {
+      if (node.isEngine() && node.up() && self != null && !node.machine().equals(self.machine())) {
+        machines.putIfAbsent(node.machine(), node);
+      }
+    }
+    return List.copyOf(machines.values());
+  }
+
+  /** Whether the cluster has several writes open that may be large. */
+  private boolean areCompeting() {
+    return peers.catalog().state().writes().values().stream().filter(it -> !it.brief()).count() > 1;
+  }
+
+  /** Whether a network lies between this gateway and other nodes. */
+  public boolean isAcrossMachines() {
+    Node self = peers.catalog().state().nodes().get(peers.catalog().boot().node());
+    return self != null && !Address.isLoopback(self.address());
+  }
+
+  /** Notes bulk rows from a client, and completes when the network has room for more of them. */
+  public CompletableFuture<Done> received(long bytes) {
+    return pace.received(bytes);
+  }
+
+  /** Opens a write. On return, the catalog's state shows the schemas of the claimed tables. */
+  public Write open(String user, Command.Claim claim, Duration maxWait) {
+    return open(new Command.Open(user, claim), maxWait);
+  }
+
+  public Write open(Command.Open open, Duration maxWait) {
+    return new Write(this, leases.take(open, maxWait), open, maxWait);
+  }
+
+  Write open(Command.OpenLate late, Duration maxWait) {
+    return new Write(this, leases.take(late, maxWait), late.open(), maxWait);
+  }
+
+  /** Begins one statement's write to a table as it is in a state, and tells nobody yet. */
+  public AutocommitWrite unlocked(String user, int table, CatalogState known, Duration maxWait) {
+    return new AutocommitWrite(this, user, table, known, maxWait);
+  }
+
+  /**
+   * Whether a commit has just been acknowledged. The state is then hardly out of date, and the next
+   * commit is unlikely to be left in doubt by a catalog that is away.
+   */
+  public boolean isInTouch() {
+    return !inTouch.hasPassed();
+  }
+
+  public TableQueues queues() {
+    return queues;
+  }
+
+  /** Opens one statement's stream into a shared write, which any gateway may be coordinating. */
+  public ChangeStream join(
+      long write, String user, int table, @Nullable Long readDelta, Duration maxWait) {
+    return openStream(write, user, table, readDelta, maxWait);
+  }
+
+  JoinedStream openStream(
+      long write, String user, int table, @Nullable Long readDelta, Duration maxWait) {
+    return new JoinedStream(
+        this,
+        write,
+        leases.take(new Command.OpenStream(write, user, List.of(table), readDelta), maxWait),
+        maxWait);
+  }
+
+  /** Readies changes for a stream, on the thread that made them. The caller may reuse its batch. */
+  public ShardedBatch shard(Table table, Batch changes) {
+    return ShardedBatch.of(changes, table.sharding(), couriers.batches);
+  }
+
+  /** Rolls back any gateway's write. Returns false if it was not open. */
+  public boolean cancel(long write, Duration maxWait) {
+    try {
+      run(new Command.Abort(write), maxWait);
+      return true;
+    } catch (IsochronException e) {
+      if (e.state() == SqlState.ROLLED_BACK) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  /** Runs a command that is a whole write by itself, such as CREATE TABLE. */
+  public Accepted run(Command command, Duration maxWait) {
+    return leases.submit(command, maxWait);
+  }
+
+  Stager stager(long write, long stream, int firstSequence, boolean counted, Duration maxWait) {
+    return new Stager(this, write, new StagedChunk.Place(stream, firstSequence), counted, maxWait);
+  }
+
+  /** What gives a change the values of the columns that it leaves out. */
+  public Fills fills() {
+    return new Fills(peers, runningFills);
+  }
+
+  /**
+   * Commits changes to some tables, and returns the delta. It waits while the catalog would refuse
+   * them for its backlog, and makes the command anew if a sealer has restarted since it sealed.
+   */
+  long commit(Collection<Integer> tables, Function<Deadline, Command> command, Duration maxWait) {
+    Catalog catalog = peers.catalog();
+    Deadline deadline = peers.scheduler().deadline(maxWait);
+    BooleanSupplier hasRoom = () -> tables.stream().allMatch(catalog.state().backlog()::admits);
+    while (true) {
+      catalog.changed().await(hasRoom, deadline);
+      Command commit = command.apply(deadline);
+      try {
+        long delta = run(commit, maxWait).delta();
+        inTouch = peers.scheduler().deadline(IN_TOUCH);
+        return delta;
+      } catch (IsochronException e) {
+        if (e.state() != SqlState.UNAVAILABLE || deadline.hasPassed()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  Peers peers() {
+    return peers;
+  }
+
+  SendBudget couriers() {
+    return couriers;
+  }
+
+  OwnedWrites leases() {
+    return leases;
+  }
+}

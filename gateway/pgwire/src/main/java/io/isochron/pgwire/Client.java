@@ -1,0 +1,33 @@
+package io.isochron.pgwire;
+
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.MemoryBudget;
+import io.isochron.core.run.MemoryBudget.Account;
+
+/** A session's hold on its connection. */
+public interface Client {
+  /** The number by which the client knows its session. */
+  int processId();
+
+  /** What the connection holds of the memory that all the server's clients share. */
+  default Account memory() {
+    return MemoryBudget.unlimited();
+  }
+
+  /**
+   * Whether the statement that is starting is known to be the last before an implicit transaction
+   * ends, as far as the protocol tells. Only for the connection's event loop.
+   */
+  default boolean syncsNext() {
+    return false;
+  }
+
+  /** Sends a warning at once, while a statement is running. Any thread may call it. */
+  void warn(IsochronException warning);
+
+  /** Sends a fatal error and closes the connection. Any thread may call it. */
+  void terminate(IsochronException reason);
+
+  /** Runs an action on the connection's event loop, once it has closed. */
+  void onClose(Runnable action);
+}

@@ -1,0 +1,134 @@
+package io.isochron.pgwire;
+
+import io.isochron.core.batch.Vector;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.MemoryBudget.Account.Hold;
+import io.isochron.core.schema.DataType;
+import io.isochron.pgvalues.PgTypes;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a Parse message made.
+ *
+ * @param oids of the parameters: as the client declared them, or else as the statement has them
+ * @param told the columns that the client last had described, for it or for a portal of it
+ */
+record ParsedStatement(
+    Prepared prepared,
+    int[] oids,
+    AtomicReference<@Nullable List<ResultColumn>> told,
+    Hold memory) {
+  private static final int UNSPECIFIED = 0;
+  private static final int UNKNOWN = 705;
+
+  // PostgreSQL's types that no column has here, but a parameter may.
+  private static final int NAME = 19;
+  private static final int FLOAT4 = 700;
+  private static final int BPCHAR = 1042;
+
+  private static final int NAME_BYTES = 63;
+
+  static ParsedStatement of(Prepared prepared, int[] declared, Hold memory) {
+    int[] oids = prepared.parameterTypes().stream().mapToInt(PgTypes::oid).toArray();
+    for (int i = 0; i < Math.min(oids.length, declared.length); i++) {
+      oids[i] = declaredType(declared[i]) == null ? oids[i] : declared[i];
+    }
+    return new ParsedStatement(prepared, oids, new AtomicReference<>(prepared.columns()), memory);
+  }
+
+  /** The type that a client declared for a parameter, or null if it left that to the server. */
+  static @Nullable DataType declaredType(int oid) {
+    DataType type =
+        switch (oid) {
+          case NAME -> DataType.TEXT;
+          case BPCHAR -> DataType.UNPADDED;
+          case FLOAT4 -> DataType.REAL;
+          default -> PgTypes.fromOid(oid);
+        };
+    if (type == null && oid != UNSPECIFIED && oid != UNKNOWN) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "parameters of the type with OID "
+              + Integer.toUnsignedString(oid)
+              + " are not supported");
+    }
+    return type;
+  }
+
+  /** Reads the rest of a Bind message, after the two names. */
+  CompletableFuture<Portal> bind(Message message, Session session, Hold held) {
+    FormatCodes formats = FormatCodes.read(message);
+    int count = message.readShort();
+    formats.requireFit(count, "parameters");
+    if (count != oids.length) {
+      throw SqlState.PROTOCOL_VIOLATION.error(
+          "bind message supplies %d parameters, but the prepared statement requires %d"
+              .formatted(count, oids.length));
+    }
+    Vector[] values = new Vector[count];
+    for (int i = 0; i < count; i++) {
+      try {
+        values[i] = readParameter(message, i, formats.isBinary(i), session);
+      } catch (IsochronException e) {
+        throw e.with(IsochronException.Field.CONTEXT, "portal parameter $" + (i + 1));
+      }
+    }
+    FormatCodes resultFormats = FormatCodes.read(message);
+    message.end();
+    return prepared.boundTo(values).thenApply(bound -> portal(bound, values, resultFormats, held));
+  }
+
+  private Portal portal(Prepared bound, Vector[] values, FormatCodes formats, Hold held) {
+    List<ResultColumn> columns = bound.columns();
+    if (columns != null && !formats.fit(columns.size()) && !columns.equals(told.get())) {
+      throw Prepared.columnsChanged();
+    }
+    if (columns != null) {
+      formats.requireFit(columns.size(), "result columns");
+    }
+    Session.Step step =
+        () -> {
+          if (!Objects.equals(columns, told.get())) {
+            throw Prepared.columnsChanged();
+          }
+          return bound.execute(values);
+        };
+    return new Portal(step, columns, formats, () -> told.set(columns), held);
+  }
+
+  void describe(Replies replies) {
+    replies.parameterDescription(oids);
+    replies.rowDescription(prepared.columns(), FormatCodes.TEXT);
+    told.set(prepared.columns());
+  }
+
+  private Vector readParameter(Message message, int index, boolean binary, Session session) {
+    DataType type = prepared.parameterTypes().get(index);
+    Vector value = type.newVector(1);
+    int length = message.readInt();
+    if (length == -1) {
+      value.appendNull();
+    } else {
+      int from = message.skip(length);
+      int to = endOfValue(oids[index], message.body(), from, from + length);
+      session.format(type, binary).parse(message.body(), from, to, value);
+    }
+    return value;
+  }
+
+  /**
+   * A {@code bpchar} ends before its padding, and a {@code name} with the last letter that fits.
+   */
+  private static int endOfValue(int oid, byte[] bytes, int from, int to) {
+    int end = oid == NAME ? Math.min(to, from + NAME_BYTES) : to;
+    while (end > from
+        && (oid == BPCHAR ? bytes[end - 1] == ' ' : end < to && (bytes[end] & 0xC0) == 0x80)) {
+      end--;
+    }
+    return end;
+  }
+}

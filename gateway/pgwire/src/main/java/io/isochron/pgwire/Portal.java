@@ -1,0 +1,118 @@
+package io.isochron.pgwire;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.core.run.MemoryBudget.Account.Hold;
+import io.isochron.pgvalues.ValueFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a statement, whose rows the client may fetch a few at a time. */
+final class Portal {
+  private final @Nullable List<ResultColumn> columns;
+  private final FormatCodes codes;
+  private final Runnable onDescribed;
+  private final Hold memory;
+  private long blockBytes;
+  private Session.@Nullable Step unstarted;
+  private @Nullable RowSource source;
+  private ValueFormat[] formats = {};
+  private RowSource.@Nullable Block block;
+  private int nextRow;
+  private LongFunction<String> tags = rows -> "SELECT " + rows;
+
+  Portal(
+      Session.Step step,
+      @Nullable List<ResultColumn> columns,
+      FormatCodes codes,
+      Runnable onDescribed,
+      Hold memory) {
+    this.memory = memory;
+    this.onDescribed = onDescribed;
+    this.unstarted = step;
+    this.columns = columns;
+    this.codes = codes;
+  }
+
+  void describe(Replies replies) {
+    replies.rowDescription(columns, codes);
+    onDescribed.run();
+  }
+
+  boolean returnsRows() {
+    return columns != null;
+  }
+
+  boolean isStarted() {
+    return unstarted == null;
+  }
+
+  CompletableFuture<Result> start() {
+    Session.Step step = requireNonNull(unstarted);
+    unstarted = null;
+    return step.run();
+  }
+
+  void open(Result.Rows rows, Session session) {
+    source = rows.source();
+    tags = rows.source()::tag;
+    formats = new ValueFormat[rows.columns().size()];
+    for (int i = 0; i < formats.length; i++) {
+      formats[i] = session.format(rows.columns().get(i).type(), codes.isBinary(i));
+    }
+  }
+
+  /** Whether {@link #fetch} and {@link #close} must be kept off the event loop. */
+  boolean blocks() {
+    return source != null && source.blocks();
+  }
+
+  /** Writes up to {@code limit} rows, running {@code afterRow} after each; returns how many. */
+  long fetch(long limit, Replies replies, Runnable afterRow) {
+    long count = 0;
+    while (count < limit && source != null) {
+      if (block != null && nextRow < block.rows()) {
+        replies.dataRow(block.columns(), nextRow++, formats);
+        count++;
+        afterRow.run();
+      } else {
+        block = source.next();
+        nextRow = 0;
+        countBlock();
+        if (block == null) {
+          closeSource();
+        }
+      }
+    }
+    return count;
+  }
+
+  /** A block counts twice, since a slow client leaves it waiting as replies too. */
+  private void countBlock() {
+    long bytes = 0;
+    for (int i = 0; block != null && i < block.columns().length; i++) {
+      bytes += 2 * block.columns()[i].byteSize();
+    }
+    bytes = bytes < RowSource.COUNTED_BYTES ? 0 : bytes;
+    memory.add(bytes - blockBytes);
+    blockBytes = bytes;
+  }
+
+  String tag(long rows) {
+    return tags.apply(rows);
+  }
+
+  void close() {
+    closeSource();
+    memory.close();
+  }
+
+  private void closeSource() {
+    if (source != null) {
+      source.close();
+      source = null;
+    }
+  }
+}

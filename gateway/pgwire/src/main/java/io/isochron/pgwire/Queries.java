@@ -1,0 +1,394 @@
+package io.isochron.pgwire;
+
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.MemoryBudget.Account.Hold;
+import io.isochron.core.run.Scheduler;
+import io.isochron.core.schema.DataType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The simple and the extended query protocol. Runs on the connection's event loop. */
+final class Queries {
+  private static final long ALL_ROWS = Long.MAX_VALUE;
+
+  /** Up to this length, a text is weighed by it alone, and counts only if it is kept by name. */
+  private static final int SHORT_CHARACTERS = 4096;
+
+  private static final int SHORT_CHARACTER_BYTES = 32;
+  private static final int PARAMETER_BYTES = 160;
+  private static final int OBJECT_BYTES = 1024;
+
+  /** What is under way, which decides what follows a statement or an error. */
+  private enum Mode {
+    /** Messages are taken as they come. */
+    EXTENDED,
+    /** After an error in the extended protocol: all messages are dropped up to the next Sync. */
+    SKIPPING,
+    /** The statements of a simple query are running. */
+    SCRIPT,
+    /** The transaction is to be ended if it is implicit, and the client told to go on. */
+    SYNCING
+  }
+
+  private final Conversation conversation;
+  private final Session session;
+  private final Replies replies;
+  private final Namespace names;
+  private final Scheduler scheduler;
+
+  /** For the simple query that is running, or the statement or portal that has no name yet. */
+  private @Nullable Hold pending;
+
+  private boolean atRest;
+  private Mode mode = Mode.EXTENDED;
+  private Iterator<Session.Step> script = Collections.emptyIterator();
+  private Map<String, String> reported = Map.of();
+
+  Queries(Conversation conversation, Session session, Replies replies, Scheduler scheduler) {
+    this.conversation = conversation;
+    this.session = session;
+    this.replies = replies;
+    this.scheduler = scheduler;
+    this.names = new Namespace(scheduler);
+  }
+
+  /** Whether the last thing said was that the client may begin a transaction. */
+  boolean isAtRest() {
+    return atRest;
+  }
+
+  /** Whether {@link #carryOn} has work to do before the next message. */
+  boolean isMidway() {
+    return mode == Mode.SCRIPT || mode == Mode.SYNCING;
+  }
+
+  void carryOn() {
+    if (mode == Mode.SYNCING || !script.hasNext()) {
+      conversation.await(session.sync(), _ -> readyForQuery());
+    } else {
+      Portal portal =
+          new Portal(
+              script.next(),
+              null,
+              FormatCodes.TEXT,
+              () -> {},
+              conversation.memory().hold("a result"));
+      names.addPortal("", portal);
+      run(portal, ALL_ROWS);
+    }
+  }
+
+  void handle(Message message) {
+    atRest = false;
+    char type = message.type();
+    if (mode == Mode.SKIPPING && type != 'S' && type != 'X') {
+      return;
+    }
+    switch (type) {
+      case 'Q' -> query(message);
+      case 'P' -> parse(message);
+      case 'B' -> bind(message);
+      case 'D' -> describe(message);
+      case 'E' -> execute(message);
+      case 'C' -> close(message);
+      case 'H' -> conversation.flush();
+      case 'S' -> mode = Mode.SYNCING;
+      case 'X' -> conversation.hangUp();
+      case 'c', 'f' -> {} // The end of a COPY that has already failed.
+      case 'F' -> {
+        mode = Mode.SYNCING;
+        throw SqlState.NOT_SUPPORTED.error("fast-path function calls are not supported");
+      }
+      default -> {
+        mode = Mode.SKIPPING;
+        conversation.terminate(
+            SqlState.PROTOCOL_VIOLATION.error("invalid frontend message type " + (int) type));
+      }
+    }
+  }
+
+  void fail(IsochronException error) {
+    session.notUndone().ifPresent(replies::warning);
+    replies.error(error);
+    conversation.flush();
+    dropPending();
+    names.closePortals();
+    session.sent(error);
+    session.fail();
+    mode = isMidway() ? Mode.SYNCING : Mode.SKIPPING;
+  }
+
+  void close() {
+    names.closePortals();
+    session.close();
+    conversation.memory().close();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The session keeps its map until a setting changes.
+  void readyForQuery() {
+    mode = Mode.EXTENDED;
+    script = Collections.emptyIterator();
+    dropPending();
+    Map<String, String> settings = session.reportedSettings();
+    if (settings != reported) {
+      settings.forEach(
+          (name, value) -> {
+            if (!value.equals(reported.get(name))) {
+              replies.parameterStatus(name, value);
+            }
+          });
+      reported = settings;
+    }
+    Session.Status status = session.status();
+    atRest = status == Session.Status.IDLE;
+    if (atRest) {
+      names.closePortals();
+    }
+    replies.readyForQuery(status);
+    conversation.flush();
+  }
+
+  private void query(Message message) {
+    mode = Mode.SCRIPT;
+    Hold held = reserve("a statement", message);
+    String sql = message.readString();
+    message.end();
+    names.closeStatement("");
+    weigh(sql, held, () -> runScript(sql));
+  }
+
+  /** A hold for what a message will become, which for now covers the copies that reading makes. */
+  private Hold reserve(String purpose, Message message) {
+    Hold held = conversation.memory().hold(purpose);
+    pending = held;
+    held.set(message.body().length > SHORT_CHARACTERS ? 3L * message.body().length : 0);
+    return held;
+  }
+
+  private void dropPending() {
+    if (pending != null) {
+      pending.close();
+      pending = null;
+    }
+  }
+
+  /** Takes the memory for a long text before anything is made of it. */
+  private void weigh(String sql, Hold held, Runnable next) {
+    if (sql.length() <= SHORT_CHARACTERS) {
+      next.run();
+      return;
+    }
+    conversation.await(
+        scheduler.spawn(() -> session.footprint(sql)),
+        bytes -> {
+          held.set(bytes);
+          next.run();
+        });
+  }
+
+  private void runScript(String sql) {
+    conversation.await(
+        session.script(sql),
+        steps -> {
+          script = steps.iterator();
+          if (steps.isEmpty()) {
+            replies.emptyQuery();
+            mode = Mode.SYNCING;
+          }
+        });
+  }
+
+  private void parse(Message message) {
+    Hold held = reserve("a prepared statement", message);
+    String name = message.readString();
+    String sql = message.readString();
+    int[] declared = new int[message.readShort()];
+    List<@Nullable DataType> types = new ArrayList<>();
+    for (int i = 0; i < declared.length; i++) {
+      declared[i] = message.readInt();
+      types.add(ParsedStatement.declaredType(declared[i]));
+    }
+    message.end();
+    names.makeRoomForStatement(name);
+    if (!name.isEmpty() && sql.length() <= SHORT_CHARACTERS) {
+      held.add(OBJECT_BYTES + (long) SHORT_CHARACTER_BYTES * sql.length());
+    }
+    weigh(
+        sql,
+        held,
+        () ->
+            conversation.await(
+                session.prepare(sql, types),
+                prepared -> {
+                  held.add(PARAMETER_BYTES * beyondFew(prepared.parameterTypes().size()));
+                  names.addStatement(name, ParsedStatement.of(prepared, declared, held));
+                  pending = null;
+                  replies.parseComplete();
+                }));
+  }
+
+  private static long beyondFew(int parameters) {
+    return Math.max(0, parameters - 100);
+  }
+
+  private void bind(Message message) {
+    Hold held = reserve("a portal", message);
+    String portal = message.readString();
+    ParsedStatement statement = names.statement(message.readString());
+    held.add(PARAMETER_BYTES * beyondFew(statement.oids().length));
+    if (!portal.isEmpty()) {
+      // It keeps its statement's plan alive, even once that is closed.
+      held.add(OBJECT_BYTES + message.body().length + statement.memory().bytes());
+    }
+    conversation.await(
+        statement.bind(message, session, held),
+        bound -> {
+          names.addPortal(portal, bound);
+          pending = null;
+          replies.bindComplete();
+        });
+  }
+
+  private void describe(Message message) {
+    boolean isPortal = readIsPortal(message);
+    String name = message.readString();
+    message.end();
+    List<ResultColumn> ofCursor = isPortal ? session.cursorColumns(name) : null;
+    if (ofCursor != null) {
+      replies.rowDescription(ofCursor, FormatCodes.TEXT);
+    } else if (isPortal) {
+      names.portal(name).describe(replies);
+    } else {
+      names.statement(name).describe(replies);
+    }
+  }
+
+  private void close(Message message) {
+    boolean isPortal = readIsPortal(message);
+    String name = message.readString();
+    message.end();
+    if (isPortal) {
+      names.closePortal(name);
+    } else {
+      names.closeStatement(name);
+    }
+    replies.closeComplete();
+  }
+
+  private static boolean readIsPortal(Message message) {
+    int kind = message.readByte();
+    if (kind != 'P' && kind != 'S') {
+      throw SqlState.PROTOCOL_VIOLATION.error("invalid message subtype " + kind);
+    }
+    return kind == 'P';
+  }
+
+  private void execute(Message message) {
+    String name = message.readString();
+    int maxRows = message.readInt();
+    message.end();
+    Portal portal = names.portal(name);
+    long limit = maxRows <= 0 ? ALL_ROWS : maxRows;
+    if (!portal.isStarted()) {
+      run(portal, limit);
+    } else if (portal.returnsRows()) {
+      fetch(portal, limit);
+    } else {
+      throw SqlState.UNAVAILABLE.error("portal \"" + name + "\" cannot be run again");
+    }
+  }
+
+  private void run(Portal portal, long limit) {
+    conversation.await(portal.start(), result -> deliver(result, portal, limit));
+  }
+
+  private void deliver(Result result, Portal portal, long limit) {
+    switch (result) {
+      case Result.Rows rows -> {
+        portal.open(rows, session);
+        if (rows.warning() != null) {
+          replies.warning(rows.warning());
+        }
+        if (mode == Mode.SCRIPT) {
+          replies.rowDescription(rows.columns(), FormatCodes.TEXT);
+        }
+        fetch(portal, limit);
+      }
+      case Result.Completed(String tag, IsochronException warning) -> {
+        if (warning != null) {
+          replies.warning(warning);
+        }
+        complete(tag);
+      }
+      case Result.Ended(Result inner) -> {
+        names.closePortals();
+        deliver(inner, portal, limit);
+      }
+      case Result.Deallocate(String name, String tag) -> {
+        if (name == null) {
+          names.closeStatements();
+        } else {
+          var _ = names.statement(name);
+          names.closeStatement(name);
+        }
+        complete(tag);
+      }
+      case Result.CopyIn copy -> {
+        if (copy.order() != 0) {
+          replies.parameterStatus("stream_order", String.valueOf(copy.order()));
+        }
+        replies.copyInResponse(copy.binary(), copy.columns());
+        conversation.receive(copy.load(), rows -> complete("COPY " + rows));
+      }
+      case Result.CopyOut copy -> {
+        replies.copyOutResponse(copy.binary(), copy.columns());
+        conversation.stream(
+            outflow -> copy.unload().applyAsLong(new CopyOutput(outflow)),
+            rows -> {
+              replies.copyDone();
+              complete("COPY " + rows);
+            });
+      }
+      case Result.Empty _ -> replies.emptyQuery();
+    }
+  }
+
+  private void fetch(Portal portal, long limit) {
+    if (portal.blocks()) {
+      conversation.stream(
+          outflow -> portal.fetch(limit, outflow.replies(), outflow::sendIfFull),
+          rows -> fetched(portal, rows, limit));
+    } else {
+      conversation.answeredOnLoop();
+      fetched(portal, portal.fetch(limit, replies, () -> {}), limit);
+    }
+  }
+
+  private void fetched(Portal portal, long rows, long limit) {
+    if (rows == limit) {
+      replies.portalSuspended();
+    } else {
+      complete(portal.tag(rows));
+    }
+  }
+
+  private void complete(String tag) {
+    if (mode != Mode.SCRIPT || script.hasNext()) {
+      replies.commandComplete(tag);
+      return;
+    }
+    // As in PostgreSQL, the last statement is complete only once its transaction has committed.
+    mode = Mode.SYNCING;
+    conversation.await(
+        session.sync(),
+        _ -> {
+          replies.commandComplete(tag);
+          readyForQuery();
+        });
+  }
+}

@@ -1,0 +1,88 @@
+package io.isochron.pgwire;
+
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.Done;
+import io.isochron.core.schema.DataType;
+import io.isochron.pgvalues.ValueFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's statements and transaction.
+ *
+ * <p>All calls but {@link #cancel} come from the connection's event loop and must not block. None
+ * is made until the future of the one before has completed. An {@link IsochronException}, thrown or
+ * in a future, goes to the client.
+ */
+public interface Session {
+  /** Where the session stands between statements. */
+  enum Status {
+    IDLE,
+    IN_TRANSACTION,
+    FAILED
+  }
+
+  /** One statement of a simple query, which is planned only when its turn comes. */
+  @FunctionalInterface
+  interface Step {
+    CompletableFuture<Result> run();
+  }
+
+  /** The bytes that a long text will take once it is read and planned. It may block. */
+  default long footprint(String sql) {
+    return sql.length();
+  }
+
+  /** Splits a simple query into its statements, of which there may be none. */
+  CompletableFuture<List<Step>> script(String sql);
+
+  /**
+   * Prepares one statement, or an empty one.
+   *
+   * @param declared the types of the first parameters, which the statement must keep; null where
+   *     the client left one open
+   */
+  CompletableFuture<Prepared> prepare(String sql, List<@Nullable DataType> declared);
+
+  /**
+   * The columns of a cursor that a statement has declared, which clients describe as a portal; or
+   * null.
+   */
+  default @Nullable List<ResultColumn> cursorColumns(String name) {
+    return null;
+  }
+
+  /** A warning to send ahead of an error, if some of the transaction's work stays despite it. */
+  default Optional<IsochronException> notUndone() {
+    return Optional.empty();
+  }
+
+  /** Tells which error the client has been sent, for statistics. */
+  default void sent(IsochronException error) {}
+
+  /** The client has been sent an error, so the transaction can no longer commit. */
+  void fail();
+
+  /**
+   * Ends the transaction, unless the client began it explicitly. If this fails, {@link #fail} and a
+   * second call follow, and that call must succeed.
+   */
+  CompletableFuture<Done> sync();
+
+  Status status();
+
+  /** The settings of which the client is kept informed. A change yields a new map. */
+  Map<String, String> reportedSettings();
+
+  /** How values are written under the present settings. */
+  ValueFormat format(DataType type, boolean binary);
+
+  /** Asks the running statement, if there is one, to stop. Any thread may call it. */
+  void cancel();
+
+  /** The connection has ended, and no statement is running. */
+  void close();
+}

@@ -1,0 +1,152 @@
+package io.isochron.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.isochron.core.error.SqlState;
+import io.isochron.gateway.change.Alterations;
+import io.isochron.gateway.change.Changes;
+import io.isochron.gateway.change.CopyLoad;
+import io.isochron.gateway.change.Definitions;
+import io.isochron.gateway.change.Granting;
+import io.isochron.gateway.change.IndexDefinitions;
+import io.isochron.gateway.change.LoneChange;
+import io.isochron.gateway.change.Tags;
+import io.isochron.gateway.change.Undo;
+import io.isochron.gateway.change.UserDefinitions;
+import io.isochron.gateway.change.ViewDefinitions;
+import io.isochron.gateway.read.CompiledPlan;
+import io.isochron.gateway.read.Parameters;
+import io.isochron.gateway.read.Queries;
+import io.isochron.gateway.read.Snapshot;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.pgvalues.CopyOptions;
+import io.isochron.pgwire.Result;
+import io.isochron.sql.Tables;
+import io.isochron.sql.statement.Statement;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Sends each statement to the code that runs it, on a virtual thread if it may wait. */
+final class Dispatch {
+  /** Gives a plan for a statement that holds for these tables. */
+  @FunctionalInterface
+  interface Planning {
+    CompiledPlan plan(Statement.Plannable statement, Tables tables);
+  }
+
+  private final SessionState session;
+  private final SessionControl control;
+
+  Dispatch(SessionState session) {
+    this.session = session;
+    control = new SessionControl(session);
+  }
+
+  /** Refuses a statement that a failed transaction cannot run. */
+  void requireUsable(Statement statement) {
+    if (session.transaction().hasFailed()
+        && !(statement instanceof Statement.Commit
+            || statement instanceof Statement.Rollback
+            || statement instanceof Statement.RollbackTo)) {
+      throw SqlState.FAILED_TRANSACTION.error(
+          "current transaction is aborted, commands ignored until end of transaction block");
+    }
+  }
+
+  /**
+   * Starts a statement.
+   *
+   * @param amongOthers whether it shares a simple query, and so a transaction, with others
+   */
+  CompletableFuture<Result> run(
+      Statement statement, boolean amongOthers, Parameters parameters, Planning planning) {
+    requireUsable(statement);
+    session.startStatement();
+    boolean inBlock = amongOthers || session.transaction().isExplicit();
+    Snapshot snapshot = new Snapshot(session, parameters);
+    Queries queries = new Queries(session, snapshot, parameters);
+    return switch (statement) {
+      case Statement.Query query -> blocking(() -> queries.select(planning.plan(query, snapshot)));
+      case Statement.Explain explain ->
+          blocking(
+              () ->
+                  queries.explain(planning.plan(explain.statement(), snapshot), explain.analyze()));
+      case Statement.CopyOut copy ->
+          blocking(
+              () ->
+                  queries.copyOut(
+                      planning.plan(copy.query(), snapshot), CopyOptions.of(copy.options())));
+      case Statement.CheckTable check -> blocking(() -> queries.check(check));
+      case Statement.Change change when !inBlock && session.syncsNext() ->
+          blocking(
+              () ->
+                  new LoneChange(session, change, parameters, it -> planning.plan(change, it))
+                      .run());
+      case Statement.Change change ->
+          blocking(() -> Changes.run(session, change, parameters, it -> planning.plan(change, it)));
+      case Statement.Truncate truncate ->
+          blocking(() -> Changes.truncate(session, truncate.tables()));
+      case Statement.CopyIn copy -> blocking(() -> CopyLoad.start(session, copy));
+      case Statement.LockTables lock ->
+          blocking(() -> Changes.lock(session, lock.tables(), inBlock));
+      case Statement.CreateTable create -> blocking(() -> Definitions.create(session, create));
+      case Statement.DropTable drop -> blocking(() -> Definitions.drop(session, drop));
+      case Statement.AlterTable alter -> blocking(() -> Alterations.run(session, alter));
+      case Statement.CreateView create -> blocking(() -> ViewDefinitions.create(session, create));
+      case Statement.DropView drop -> blocking(() -> ViewDefinitions.drop(session, drop));
+      case Statement.CreateTag create -> blocking(() -> Tags.create(session, create));
+      case Statement.CreateIndex create -> blocking(() -> IndexDefinitions.create(session, create));
+      case Statement.DropIndexes drop -> blocking(() -> IndexDefinitions.drop(session, drop));
+      case Statement.DropTag drop -> blocking(() -> Tags.drop(session, drop));
+      case Statement.Restore restore -> blocking(() -> Undo.restore(session, restore));
+      case Statement.Revert revert -> blocking(() -> Undo.revert(session, revert));
+      case Statement.Savepoint set -> done(control.savepoint(set));
+      case Statement.Release release -> done(control.release(release));
+      case Statement.RollbackTo back -> blocking(() -> control.rollBackTo(back));
+      case Statement.Declare declare ->
+          blocking(
+              () ->
+                  control.declare(
+                      declare,
+                      inBlock,
+                      () -> queries.select(planning.plan(declare.query(), snapshot))));
+      case Statement.Fetch fetch -> blocking(() -> control.fetch(fetch));
+      case Statement.Close close -> blocking(() -> control.close(close));
+      case Statement.Commit _ -> control.end(true);
+      case Statement.Rollback _ -> control.end(false);
+      case Statement.Begin begin -> done(control.begin(begin));
+      case Statement.SetTransaction set -> done(control.setTransaction(set, inBlock));
+      case Statement.SetSetting set when SessionControl.namesTag(set) ->
+          blocking(() -> control.setToTag(set, inBlock));
+      case Statement.SetSetting set -> done(control.set(set, inBlock));
+      case Statement.Reset reset -> done(control.reset(reset));
+      case Statement.Show show -> done(control.show(show));
+      case Statement.Discard discard -> done(control.discard(discard));
+      case Statement.Deallocate(String name) ->
+          done(new Result.Deallocate(name, name == null ? "DEALLOCATE ALL" : "DEALLOCATE"));
+
+      case Statement.CreateUser create -> blocking(() -> UserDefinitions.create(session, create));
+      case Statement.AlterUser alter -> blocking(() -> UserDefinitions.alter(session, alter));
+      case Statement.DropUser drop -> blocking(() -> UserDefinitions.drop(session, drop));
+      case Statement.Grant grant -> blocking(() -> Granting.grant(session, grant));
+      case Statement.SetOwner set -> blocking(() -> Granting.setOwner(session, set));
+    };
+  }
+
+  <T> CompletableFuture<T> blocking(Supplier<T> work) {
+    return session
+        .cluster()
+        .scheduler()
+        .spawn(
+            () -> {
+              T result = work.get();
+              session.awaitClient();
+              return result;
+            });
+  }
+
+  private CompletableFuture<Result> done(Result result) {
+    session.awaitClient();
+    return completedFuture(result);
+  }
+}

@@ -1,0 +1,130 @@
+package io.isochron.gateway;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.state.User;
+import io.isochron.coordinator.history.Archiver;
+import io.isochron.coordinator.read.Progress;
+import io.isochron.coordinator.read.Reads;
+import io.isochron.coordinator.read.ScanTurns;
+import io.isochron.coordinator.write.Writes;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Scheduler;
+import io.isochron.gateway.change.ChangeLayout;
+import io.isochron.gateway.read.PlanCache;
+import io.isochron.gateway.session.Cluster;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.traffic.Traffic;
+import io.isochron.gateway.users.Evictions;
+import io.isochron.gateway.users.Logins;
+import io.isochron.pgwire.Backend;
+import io.isochron.pgwire.Client;
+import io.isochron.pgwire.PgServer;
+import io.isochron.pgwire.ScramVerifier;
+import io.isochron.pgwire.Seats;
+import io.isochron.pgwire.Session;
+import io.isochron.pgwire.Startup;
+import io.isochron.rpc.Network;
+import io.isochron.sql.Planner;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** A running gateway. */
+public final class Gateway implements AutoCloseable {
+  private static final Duration DRAIN_LIMIT = Duration.ofSeconds(30);
+  private static final Duration LOGIN_TIMEOUT = Duration.ofMinutes(1);
+
+  private final PgServer server;
+  private final Traffic traffic;
+
+  private Gateway(PgServer server, Traffic traffic) {
+    this.traffic = traffic;
+    this.server = server;
+  }
+
+  /**
+   * Starts taking clients, and answering the cluster's pings.
+   *
+   * @param seats on the network's own loops, so that a point read never changes thread
+   */
+  public static Gateway start(
+      GatewaySettings settings, Catalog catalog, Network network, Scheduler threads, Seats seats) {
+    Scheduler scheduler = threads.forRequests();
+    Cluster cluster =
+        new Cluster(
+            catalog,
+            scheduler,
+            new Reads(catalog, network, scheduler),
+            new Writes(catalog, network, scheduler, settings.writeBufferBytes()),
+            new Progress(catalog, network, scheduler),
+            new Archiver(catalog, network, scheduler),
+            new Traffic(catalog, network, scheduler),
+            new ScanTurns(scheduler, settings.queryMemoryBytes() / 2),
+            settings.queryMemoryBytes());
+    cluster.traffic().start();
+    scheduler.start(Planner::warmUp);
+    PgServer.Settings listening =
+        new PgServer.Settings(
+            settings.address(),
+            settings.tls(),
+            settings.requireTls(),
+            settings.maxConnections(),
+            LOGIN_TIMEOUT);
+    return new Gateway(
+        PgServer.start(listening, new Sessions(settings, cluster), scheduler, seats),
+        cluster.traffic());
+  }
+
+  public Traffic traffic() {
+    return traffic;
+  }
+
+  public InetSocketAddress address() {
+    return server.address();
+  }
+
+  /** Takes no more clients, and gives the transactions of those that it has some time to finish. */
+  public void drain() {
+    server.drain(DRAIN_LIMIT);
+  }
+
+  /** Closes every client's connection, which rolls back their writes. */
+  @Override
+  public void close() {
+    server.close();
+  }
+
+  private static final class Sessions implements Backend {
+    private final GatewaySettings settings;
+    private final Cluster cluster;
+    private final Logins logins;
+    private final Evictions evictions;
+    private final PlanCache plans = new PlanCache();
+
+    Sessions(GatewaySettings settings, Cluster cluster) {
+      this.settings = settings;
+      this.cluster = cluster;
+      logins = new Logins(cluster.catalog(), settings.password());
+      evictions = new Evictions(cluster.catalog(), cluster.scheduler());
+    }
+
+    @Override
+    public CompletableFuture<ScramVerifier> verifier(String user) {
+      return logins.verifier(user);
+    }
+
+    @Override
+    public Session open(Startup startup, ScramVerifier met, Client client) {
+      User user = logins.holder(startup.user(), met).orElseThrow(startup::refusal);
+      if (!startup.database().equals(settings.database())) {
+        throw SqlState.UNKNOWN_DATABASE.error(
+            "database \"%s\" does not exist; this cluster's is \"%s\""
+                .formatted(startup.database(), settings.database()));
+      }
+      SessionState session =
+          new SessionState(cluster, startup, user, client, ChangeLayout::rulesOf);
+      evictions.watch(client, session.identity());
+      return new SqlSession(session, plans);
+    }
+  }
+}

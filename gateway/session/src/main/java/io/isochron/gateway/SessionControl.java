@@ -1,0 +1,161 @@
+package io.isochron.gateway;
+
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.DataType;
+import io.isochron.gateway.read.Cells;
+import io.isochron.gateway.session.Cursors;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.session.Transaction;
+import io.isochron.gateway.settings.Setting;
+import io.isochron.gateway.settings.Settings;
+import io.isochron.pgwire.Result;
+import io.isochron.pgwire.ResultColumn;
+import io.isochron.sql.statement.Statement;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The statements about transactions, cursors and settings. {@link Dispatch} knows which of them
+ * block.
+ */
+record SessionControl(SessionState session) {
+  Result begin(Statement.Begin begin) {
+    if (session.transaction().isExplicit()) {
+      return new Result.Completed(
+          "BEGIN", SqlState.ACTIVE_TRANSACTION.error("there is already a transaction in progress"));
+    }
+    session.transaction().makeExplicit();
+    setReadOnly(Setting.READ_ONLY, begin.readOnly());
+    return new Result.Completed("BEGIN");
+  }
+
+  /** COMMIT or ROLLBACK. The tag tells which of them happened. */
+  CompletableFuture<Result> end(boolean commit) {
+    Transaction transaction = session.transaction();
+    Result result =
+        new Result.Completed(
+            commit && !transaction.hasFailed() ? "COMMIT" : "ROLLBACK",
+            transaction.isExplicit()
+                ? null
+                : SqlState.NO_ACTIVE_TRANSACTION.error("there is no transaction in progress"));
+    return session.endTransaction(commit).thenApply(_ -> new Result.Ended(result));
+  }
+
+  Result savepoint(Statement.Savepoint set) {
+    session.transaction().savepoints().set(set.name(), session.settingScopes());
+    return new Result.Completed("SAVEPOINT");
+  }
+
+  Result release(Statement.Release release) {
+    session.transaction().savepoints().release(release.name());
+    return new Result.Completed("RELEASE");
+  }
+
+  Result rollBackTo(Statement.RollbackTo back) {
+    session.transaction().savepoints().rollBackTo(back.name(), session.settingScopes());
+    return new Result.Ended(new Result.Completed("ROLLBACK"));
+  }
+
+  Result declare(Statement.Declare declare, boolean inBlock, Supplier<Result.Rows> query) {
+    if (!inBlock) {
+      throw SqlState.NO_ACTIVE_TRANSACTION.error(
+          "DECLARE CURSOR can only be used in transaction blocks");
+    }
+    session.transaction().cursors().declare(declare.cursor(), query);
+    return new Result.Completed("DECLARE CURSOR");
+  }
+
+  Result fetch(Statement.Fetch fetch) {
+    Cursors cursors = session.transaction().cursors();
+    return fetch.gives()
+        ? cursors.fetch(fetch.cursor(), fetch.rows())
+        : new Result.Completed("MOVE " + cursors.move(fetch.cursor(), fetch.rows()));
+  }
+
+  Result close(Statement.Close close) {
+    if (close.cursor() == null) {
+      session.transaction().cursors().closeAll();
+      return new Result.Completed("CLOSE CURSOR ALL");
+    }
+    session.transaction().cursors().close(close.cursor());
+    return new Result.Completed("CLOSE CURSOR");
+  }
+
+  Result setTransaction(Statement.SetTransaction set, boolean inBlock) {
+    setReadOnly(set.forSession() ? Setting.DEFAULT_READ_ONLY : Setting.READ_ONLY, set.readOnly());
+    return setDone("SET TRANSACTION", inBlock || set.forSession());
+  }
+
+  private void setReadOnly(Setting setting, @Nullable Boolean readOnly) {
+    if (readOnly != null) {
+      session.settingScopes().set(setting, readOnly.toString(), false);
+    }
+  }
+
+  Result set(Statement.SetSetting set, boolean inBlock) {
+    session.settingScopes().set(Setting.named(set.name()), set.value(), set.local());
+    return setDone("SET LOCAL", inBlock || !set.local());
+  }
+
+  static boolean namesTag(Statement.SetSetting set) {
+    return set.name().equals(Setting.DELTA.sqlName())
+        && set.value() != null
+        && Setting.namesTag(set.value());
+  }
+
+  Result setToTag(Statement.SetSetting set, boolean inBlock) {
+    var _ = session.fresh(); // The tag may have just been made through another gateway.
+    return set(set, inBlock);
+  }
+
+  private static Result setDone(String what, boolean lasts) {
+    return new Result.Completed(
+        "SET",
+        lasts
+            ? null
+            : SqlState.NO_ACTIVE_TRANSACTION.error(
+                what + " can only be used in transaction blocks"));
+  }
+
+  Result reset(Statement.Reset reset) {
+    if (reset.name() == null) {
+      session.settingScopes().resetAll();
+    } else {
+      session.settingScopes().set(Setting.named(reset.name()), null, false);
+    }
+    return new Result.Completed("RESET");
+  }
+
+  static List<ResultColumn> columns(Statement.Show show) {
+    return (show.name() == null
+            ? Stream.of("name", "setting")
+            : Stream.of(Setting.named(show.name()).sqlName()))
+        .map(name -> new ResultColumn(name, DataType.TEXT))
+        .toList();
+  }
+
+  Result show(Statement.Show show) {
+    Settings settings = session.settings();
+    return Cells.result(
+        columns(show),
+        show.name() == null
+            ? Stream.of(Setting.values())
+                .map(it -> Cells.row(it.sqlName(), settings.get(it)))
+                .toList()
+            : List.of(Cells.row(settings.get(Setting.named(show.name())))));
+  }
+
+  Result discard(Statement.Discard discard) {
+    if (!discard.all()) {
+      return new Result.Completed("DISCARD");
+    }
+    if (session.transaction().isExplicit()) {
+      throw SqlState.ACTIVE_TRANSACTION.error("DISCARD ALL cannot run inside a transaction block");
+    }
+    session.settingScopes().resetAll();
+    return new Result.Ended(new Result.Deallocate(null, "DISCARD ALL"));
+  }
+}

@@ -1,0 +1,168 @@
+package io.isochron.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.isochron.catalog.machine.Step;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.core.schema.DataType;
+import io.isochron.gateway.read.CompiledPlan;
+import io.isochron.gateway.read.Parameters;
+import io.isochron.gateway.read.PlanCache;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.session.Transaction;
+import io.isochron.pgvalues.ValueFormat;
+import io.isochron.pgvalues.ValueFormats;
+import io.isochron.pgwire.Prepared;
+import io.isochron.pgwire.Result;
+import io.isochron.pgwire.ResultColumn;
+import io.isochron.pgwire.Session;
+import io.isochron.sql.Template;
+import io.isochron.sql.statement.Footprint;
+import io.isochron.sql.statement.Statement;
+import io.isochron.sql.statement.Statements;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One client's session, as the protocol drives it. Nothing here blocks. */
+public final class SqlSession implements Session {
+  /** Longer texts are cut into statements away from the event loop. */
+  private static final int INLINE_CHARACTERS = 4096;
+
+  private final SessionState session;
+  private final PlanCache plans;
+  private final Dispatch dispatch;
+
+  public SqlSession(SessionState session, PlanCache plans) {
+    this.session = session;
+    this.plans = plans;
+    dispatch = new Dispatch(session);
+    session.cluster().traffic().sessions().increment();
+  }
+
+  @Override
+  public long footprint(String sql) {
+    return Footprint.of(sql);
+  }
+
+  @Override
+  public CompletableFuture<List<Step>> script(String sql) {
+    session.startStatement();
+    Template template = Template.of(sql);
+    if (template != null) {
+      return completedFuture(
+          List.of(() -> new TemplatedQuery(session, plans, dispatch, sql, template).run()));
+    }
+    return parse(sql)
+        .thenApply(
+            statements ->
+                statements.stream().<Step>map(it -> () -> run(it, statements.size() > 1)).toList());
+  }
+
+  private CompletableFuture<Result> run(Statement statement, boolean amongOthers) {
+    return dispatch.run(
+        statement,
+        amongOthers,
+        Parameters.NONE,
+        (plannable, tables) -> {
+          CompiledPlan plan = plans.plan(plannable, List.of(), tables);
+          if (!plan.planned().parameterTypes().isEmpty()) {
+            throw SqlState.UNDEFINED_PARAMETER.error("there is no parameter $1");
+          }
+          return plan;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Prepared> prepare(String sql, List<@Nullable DataType> declared) {
+    session.startStatement();
+    return parse(sql)
+        .thenCompose(
+            statements -> {
+              if (statements.size() > 1) {
+                throw SqlState.SYNTAX_ERROR.error(
+                    "cannot insert multiple commands into a prepared statement");
+              }
+              Statement statement = statements.isEmpty() ? null : statements.getFirst();
+              return PreparedSql.prepare(session, plans, dispatch, statement, declared);
+            });
+  }
+
+  private CompletableFuture<List<Statement>> parse(String sql) {
+    return sql.length() <= INLINE_CHARACTERS
+        ? completedFuture(Statements.parse(sql))
+        : session.cluster().scheduler().spawn(() -> Statements.parse(sql));
+  }
+
+  @Override
+  public @Nullable List<ResultColumn> cursorColumns(String name) {
+    return name.isEmpty() ? null : session.transaction().cursors().columns(name);
+  }
+
+  @Override
+  public Optional<IsochronException> notUndone() {
+    return session.takeNotUndone();
+  }
+
+  @Override
+  public void sent(IsochronException error) {
+    session.cluster().traffic().countError(error.state());
+  }
+
+  @Override
+  public void fail() {
+    session.transaction().fail(session.settings());
+  }
+
+  @Override
+  public CompletableFuture<Done> sync() {
+    session.watchdog().stop();
+    Transaction transaction = session.transaction();
+    if (!transaction.isExplicit()) {
+      return session.endTransaction(true);
+    }
+    if (transaction.hasFailed() && transaction.holdsWrite()) {
+      // Its tables are free as soon as it has failed, without waiting for the client's ROLLBACK.
+      Runnable release = () -> transaction.release(session.settings());
+      return session
+          .cluster()
+          .scheduler()
+          .spawn(Futures.asSupplier(release))
+          .thenCompose(_ -> sync());
+    }
+    session.awaitClient();
+    return completedFuture(Done.DONE);
+  }
+
+  @Override
+  public Status status() {
+    return session.status();
+  }
+
+  @Override
+  public Map<String, String> reportedSettings() {
+    return session.settings().reported();
+  }
+
+  @Override
+  public ValueFormat format(DataType type, boolean binary) {
+    return binary ? ValueFormats.binary(type) : ValueFormats.text(type, session.settings().zone());
+  }
+
+  @Override
+  public void cancel() {
+    session.watchdog().cancel();
+  }
+
+  @Override
+  public void close() {
+    session.cluster().traffic().sessions().decrement();
+    session.watchdog().stop();
+    Futures.bestEffort(session.endTransaction(false), "rolling back after a disconnect");
+  }
+}

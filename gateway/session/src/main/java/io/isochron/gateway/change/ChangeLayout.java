@@ -1,0 +1,334 @@
+package io.isochron.gateway.change;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.write.WholeRows;
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.batch.Vector;
+import io.isochron.core.bytes.ByteSink;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.KeyCodec;
+import io.isochron.core.schema.Schema;
+import io.isochron.pgvalues.ValueFormats;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the columns that a statement names into checked batches of changes. Thread-safe. */
+public final class ChangeLayout implements WholeRows {
+  /** Says where in the statement's input a bad value lies. */
+  @FunctionalInterface
+  interface Locator {
+    Locator NOWHERE = (error, _, _) -> error;
+
+    IsochronException locate(IsochronException error, int row, String column);
+  }
+
+  private final String table;
+  private final Schema schema;
+  private final List<Column> named;
+  private final List<Column> keyColumns;
+  private final List<Column> omitted;
+  private final int[] omittedIds;
+  private final KeyCodec codec;
+  private final Map<Integer, Vector> defaults = new HashMap<>();
+
+  ChangeLayout(Table table, List<Column> named) {
+    schema = table.schema();
+    this.table = table.name();
+    this.named = named;
+    keyColumns = schema.keyColumns();
+    codec = schema.keyCodec();
+    Set<Column> given = Set.copyOf(named);
+    omitted =
+        schema.columns().stream().filter(it -> !given.contains(it) && !schema.isKey(it)).toList();
+    omittedIds = omitted.stream().mapToInt(Column::id).sorted().toArray();
+    schema.columns().stream()
+        .filter(column -> !given.contains(column))
+        .forEach(
+            column ->
+                defaults.put(
+                    column.id(), defaultOf(column.type(), column.defaultValue(), ZoneOffset.UTC)));
+  }
+
+  /** The rules for a table's whole rows. */
+  public static WholeRows rulesOf(Table table) {
+    return new ChangeLayout(table, table.schema().keyColumns());
+  }
+
+  /** A column's default, or NULL, as a vector of one row. */
+  static Vector defaultOf(DataType type, @Nullable String written, ZoneId zone) {
+    Vector value = type.newVector(1);
+    if (written == null) {
+      value.appendNull();
+    } else {
+      byte[] text = written.getBytes(UTF_8);
+      ValueFormats.text(type, zone).parse(text, 0, text.length, value);
+    }
+    return value;
+  }
+
+  /** Whether some columns outside the key are not named. */
+  boolean isPartial() {
+    return !omitted.isEmpty();
+  }
+
+  /** KEY, OP and the named values, from a vector for each named column. */
+  Batch arrange(Vector[] columns, LongVector ops, Locator locator) {
+    int rows = ops.size();
+    Vector[] keyParts = new Vector[keyColumns.size()];
+    for (int i = 0; i < keyParts.length; i++) {
+      Column column = keyColumns.get(i);
+      int at = named.indexOf(column);
+      keyParts[i] = at < 0 ? defaultFor(column).select(new int[rows], rows) : columns[at];
+      requireValues(column, keyParts[i], null, locator);
+    }
+    SortedMap<Integer, Vector> vectors = new TreeMap<>();
+    vectors.put(ColumnIds.KEY, codec.encode(keyParts));
+    vectors.put(ColumnIds.OP, ops);
+    int[] deletes = deletes(ops);
+    for (int i = 0; i < named.size(); i++) {
+      Column column = named.get(i);
+      if (!keyColumns.contains(column)) {
+        requireValues(column, columns[i], ops, locator);
+        vectors.put(column.id(), nullAt(columns[i], deletes));
+      }
+    }
+    int[] ids = vectors.keySet().stream().mapToInt(Integer::intValue).toArray();
+    return withinLimits(new Batch(rows, ids, vectors.values().toArray(Vector[]::new)), locator);
+  }
+
+  /** The ids of the columns outside the key that are not named, ascending. */
+  int[] omittedIds() {
+    return omittedIds;
+  }
+
+  /** Adds the omitted columns: from each upsert's row before it, or else their defaults. */
+  Batch complete(Batch changes, List<StoredRow> before, Locator locator) {
+    List<StoredRow> replaced = IntStream.of(upserts(changes)).mapToObj(before::get).toList();
+    Batch whole = fill(changes, StoredRow.toBatch(replaced, omittedIds), locator);
+    requireOmitted(whole, locator);
+    return whole;
+  }
+
+  /** One change, with its omitted columns taken from another row. */
+  Batch over(Batch change, StoredRow earlier) {
+    return complete(change, List.of(earlier), Locator.NOWHERE);
+  }
+
+  /** The places of the upserts among some changes. */
+  static int[] upserts(Batch changes) {
+    LongVector ops = changes.longs(ColumnIds.OP);
+    int[] places = new int[changes.rows()];
+    int count = 0;
+    for (int row = 0; row < places.length; row++) {
+      places[count] = row;
+      count += ops.get(row) == ColumnIds.UPSERT ? 1 : 0;
+    }
+    return Arrays.copyOf(places, count);
+  }
+
+  /**
+   * As {@link #complete}, without looking for NULLs.
+   *
+   * @param replaced for each upsert, the omitted columns and SYS_FROM of the row before it
+   */
+  Batch fill(Batch changes, Batch replaced, Locator locator) {
+    int ofNewRows = replaced.rows();
+    int ofDeletes = ofNewRows + 1;
+    LongVector ops = changes.longs(ColumnIds.OP);
+    LongVector from = replaced.longs(ColumnIds.SYS_FROM);
+    int[] places = new int[changes.rows()];
+    for (int row = 0, upsert = 0; row < places.length; row++) {
+      if (ops.get(row) == ColumnIds.DELETE) {
+        places[row] = ofDeletes;
+      } else {
+        places[row] = from.get(upsert) == 0 ? ofNewRows : upsert;
+        upsert++;
+      }
+    }
+    int[] all = ColumnIds.union(changes.ids(), omittedIds);
+    Vector[] whole = new Vector[all.length];
+    for (int i = 0; i < all.length; i++) {
+      if (Arrays.binarySearch(omittedIds, all[i]) < 0) {
+        whole[i] = changes.column(all[i]);
+        continue;
+      }
+      Vector stored = replaced.column(all[i]);
+      Vector choices = stored.emptyLike(ofDeletes + 1);
+      choices.appendRange(stored, 0, ofNewRows);
+      choices.append(requireNonNull(defaults.get(all[i])), 0);
+      choices.appendNull();
+      whole[i] = choices.select(places, places.length);
+    }
+    return withinLimits(new Batch(changes.rows(), all, whole), locator);
+  }
+
+  /** Checks NOT NULL in the omitted columns of whole rows. */
+  void requireOmitted(Batch whole, Locator locator) {
+    LongVector ops = whole.longs(ColumnIds.OP);
+    omitted.forEach(column -> requireValues(column, whole.column(column.id()), ops, locator));
+  }
+
+  @Override
+  public Batch defaults() {
+    return new Batch(
+        1, omittedIds, IntStream.of(omittedIds).mapToObj(defaults::get).toArray(Vector[]::new));
+  }
+
+  @Override
+  public void check(Batch changes) {
+    Locator byKey =
+        (error, row, _) ->
+            error.with(
+                IsochronException.Field.DETAIL,
+                "Key " + describe(changes.keys().get(row), ZoneOffset.UTC) + ".");
+    requireOmitted(withinLimits(changes, byKey), byKey);
+  }
+
+  /** Adds the omitted columns with their defaults, whatever rows there are. */
+  Batch asNewRows(Batch changes) {
+    return isPartial()
+        ? complete(changes, Collections.nCopies(changes.rows(), StoredRow.ABSENT), Locator.NOWHERE)
+        : changes;
+  }
+
+  /** A key as {@code (a, b)=(1, x)}. */
+  String describe(byte[] key, ZoneId zone) {
+    Vector[] parts = codec.decode(BytesVector.of(key));
+    StringJoiner values = new StringJoiner(", ");
+    for (int i = 0; i < parts.length; i++) {
+      ByteSink text = new ByteSink();
+      ValueFormats.text(keyColumns.get(i).type(), zone).write(parts[i], 0, text);
+      values.add(new String(text.toArray(), UTF_8));
+    }
+    String names = keyColumns.stream().map(Column::name).collect(Collectors.joining(", "));
+    return "(" + names + ")=(" + values + ")";
+  }
+
+  /** The error for an INSERT of a key that exists. */
+  IsochronException duplicate(byte[] key, ZoneId zone) {
+    return SqlState.UNIQUE_VIOLATION
+        .error("duplicate key value violates unique constraint \"" + table + "_pkey\"")
+        .with(IsochronException.Field.DETAIL, "Key " + describe(key, zone) + " already exists.")
+        .with(IsochronException.Field.TABLE, table)
+        .with(IsochronException.Field.CONSTRAINT, table + "_pkey");
+  }
+
+  /** Refuses a key or a row that is too large, blaming a row on its largest value. */
+  private Batch withinLimits(Batch changes, Locator locator) {
+    BytesVector keys = changes.keys();
+    boolean mayHaveLargeRows = changes.byteSize() > Schema.MAX_ROW_BYTES;
+    for (int row = 0; row < changes.rows(); row++) {
+      if (keys.length(row) > KeyCodec.MAX_KEY_BYTES) {
+        throw locator.locate(
+            tooLarge("a primary key", keys.length(row), KeyCodec.MAX_KEY_BYTES),
+            row,
+            keyColumns.getLast().name());
+      }
+      if (mayHaveLargeRows) {
+        requireSmallRow(changes, row, locator);
+      }
+    }
+    return changes;
+  }
+
+  private void requireSmallRow(Batch changes, int row, Locator locator) {
+    long bytes = 0;
+    int largest = 0;
+    int largestId = 0;
+    for (int i = 0; i < changes.ids().length; i++) {
+      int length = changes.vectors()[i] instanceof BytesVector strings ? strings.length(row) : 0;
+      bytes += length;
+      largestId = length > largest ? changes.ids()[i] : largestId;
+      largest = Math.max(largest, length);
+    }
+    if (bytes > Schema.MAX_ROW_BYTES) {
+      throw locator.locate(
+          tooLarge("a row", bytes, Schema.MAX_ROW_BYTES), row, schema.column(largestId).name());
+    }
+  }
+
+  private static IsochronException tooLarge(String what, long bytes, int limit) {
+    return SqlState.LIMIT_EXCEEDED.error(
+        "%s takes %d bytes, and the limit is %d".formatted(what, bytes, limit));
+  }
+
+  private Vector defaultFor(Column column) {
+    return requireNonNull(defaults.get(column.id()));
+  }
+
+  /** Checks NOT NULL: in the upserts, or in every row if there are no {@code ops}. */
+  private void requireValues(
+      Column column, Vector values, @Nullable LongVector ops, Locator locator) {
+    if (!values.mayHaveNulls() || ops != null && !column.notNull()) {
+      return;
+    }
+    for (int row = 0; row < values.size(); row++) {
+      if (values.isNull(row) && (ops == null || ops.get(row) == ColumnIds.UPSERT)) {
+        IsochronException error =
+            SqlState.NOT_NULL_VIOLATION
+                .error(
+                    "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
+                        .formatted(column.name(), table))
+                .with(IsochronException.Field.TABLE, table)
+                .with(IsochronException.Field.COLUMN, column.name());
+        throw locator.locate(error, row, column.name());
+      }
+    }
+  }
+
+  /** An op is 1 for a delete and else 0, so listing them takes no branch. */
+  private static int[] deletes(LongVector ops) {
+    long count = 0;
+    for (int row = 0; row < ops.size(); row++) {
+      count += ops.get(row);
+    }
+    int[] rows = new int[(int) count];
+    for (int row = 0, next = 0; next < rows.length; row++) {
+      rows[next] = row;
+      next += (int) ops.get(row);
+    }
+    return rows;
+  }
+
+  /** The values with these rows NULL. Deletes mostly come that way, and then nothing is copied. */
+  private static Vector nullAt(Vector values, int[] rows) {
+    boolean allNull = true;
+    for (int row : rows) {
+      allNull &= values.isNull(row);
+    }
+    if (allNull) {
+      return values;
+    }
+    Vector blanked = values.emptyLike(values.size());
+    int from = 0;
+    for (int row : rows) {
+      blanked.appendRange(values, from, row);
+      blanked.appendNull();
+      from = row + 1;
+    }
+    blanked.appendRange(values, from, values.size());
+    return blanked;
+  }
+}

@@ -1,0 +1,253 @@
+package io.isochron.gateway.change;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.executor.Query;
+import io.isochron.executor.context.OpenTable;
+import io.isochron.executor.plan.TableRef;
+import io.isochron.executor.rows.Rows;
+import io.isochron.gateway.read.CompiledPlan;
+import io.isochron.gateway.read.Parameters;
+import io.isochron.gateway.read.ReadRules;
+import io.isochron.gateway.read.Run;
+import io.isochron.gateway.read.Snapshot;
+import io.isochron.gateway.read.TableAccess;
+import io.isochron.gateway.session.Overlay;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.session.Transaction;
+import io.isochron.gateway.settings.Settings;
+import io.isochron.pgwire.Result;
+import io.isochron.sql.Planned;
+import io.isochron.sql.Planner;
+import io.isochron.sql.Tables;
+import io.isochron.sql.statement.Statement;
+import io.isochron.sql.statement.TableName;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** INSERT, UPSERT, UPDATE, DELETE, TRUNCATE and LOCK TABLE. They block. */
+public final class Changes {
+  private Changes() {}
+
+  /**
+   * Runs a change.
+   *
+   * @param planner gives a plan that holds for the tables that it is given
+   */
+  public static Result run(
+      SessionState session,
+      Statement.Change statement,
+      Parameters parameters,
+      Function<Tables, CompiledPlan> planner) {
+    Transaction.requireWritable(session.settings());
+    CatalogState locked = take(session, statement.table());
+    Snapshot snapshot = new Snapshot(session, parameters);
+    if (session.settings().write() == null) {
+      snapshot.knowing(locked); // A joined statement takes its table later, with its stream.
+    }
+    return run(session, statement, locked, snapshot, false, parameters, planner);
+  }
+
+  /**
+   * Takes a table, and returns a state that is fresh and shows the lock. Opening a write gives that
+   * by itself, so the table is first looked for in the state at hand.
+   */
+  static CatalogState take(SessionState session, TableName name) {
+    Catalog catalog = session.cluster().catalog();
+    Settings settings = session.settings();
+    Transaction transaction = session.transaction();
+    if (settings.write() != null) {
+      return session.fresh();
+    }
+    if (!transaction.holdsWrite() && session.cluster().writes().isInTouch()) {
+      try {
+        transaction.lock(List.of(ReadRules.latest(catalog.state(), name).id()), settings);
+        var _ = session.rights(catalog.state());
+        return catalog.state();
+      } catch (IsochronException e) {
+        if (e.state() != SqlState.UNDEFINED_TABLE && e.state() != SqlState.NOT_PERMITTED) {
+          throw e;
+        }
+      }
+    }
+    transaction.lock(List.of(ReadRules.latest(session.fresh(), name).id()), settings);
+    return catalog.state();
+  }
+
+  /** Runs a change and commits it. Without the lock, the state may be out of date. */
+  static Result runAndCommit(
+      SessionState session,
+      Statement.Change statement,
+      CatalogState known,
+      Snapshot snapshot,
+      Parameters parameters,
+      Function<Tables, CompiledPlan> planner) {
+    return run(session, statement, known, snapshot, true, parameters, planner);
+  }
+
+  private static Result run(
+      SessionState session,
+      Statement.Change statement,
+      CatalogState known,
+      Snapshot snapshot,
+      boolean commits,
+      Parameters parameters,
+      Function<Tables, CompiledPlan> planner) {
+    Transaction transaction = session.transaction();
+    Returned returned =
+        new Returned(
+            session.cluster().queryMemoryBytes(), session.memory().hold("the rows of RETURNING"));
+    TableWriter writer = new TableWriter(session, statement.table(), known);
+    try {
+      Table table = writer.table();
+      Tables.Reference written = Tables.Reference.written(statement.table());
+      Tables.Reference read = Tables.Reference.current(statement.table());
+      CompiledPlan plan =
+          planner.apply(
+              name -> {
+                if (!name.equals(written) && !name.equals(read)) {
+                  return snapshot.resolve(name);
+                }
+                session
+                    .rights(name.written() ? known : snapshot.state())
+                    .require(name.written() ? Right.WRITE : Right.SELECT, table);
+                return new Tables.Stored(table.id(), table.name(), table.schema());
+              });
+      // Its own changes are laid over a table's current rows, but have no place in its history.
+      plan.planned()
+          .resolved()
+          .forEach(
+              (name, relation) -> {
+                if (name.period() == TableRef.Period.HISTORY) {
+                  snapshot.requireUnchanged(name, relation);
+                }
+              });
+      Overlay overlay = transaction.overlay();
+      Run run =
+          new Run(
+              session,
+              session.settings(),
+              snapshot,
+              parameters,
+              it ->
+                  new LockingScans(
+                      overlaid(it, overlay, () -> mayReadSysFrom(statement, plan)), transaction));
+
+      write(plan, run, writer, returned);
+      long rows = writer.finish();
+      if (commits && returned.isSureToBeSent()) {
+        session.commitAhead();
+      } else {
+        transaction.takeLock();
+      }
+      String tag =
+          switch (statement.verb()) {
+            case INSERT, UPSERT -> "INSERT 0 " + rows;
+            case UPDATE -> "UPDATE " + rows;
+            case DELETE -> "DELETE " + rows;
+          };
+      return plan.columns().isEmpty()
+          ? new Result.Completed(tag)
+          : new Result.Rows(plan.columns(), returned.source(tag));
+    } catch (IsochronException e) {
+      returned.drop();
+      throw e;
+    } finally {
+      writer.fail();
+    }
+  }
+
+  private static boolean mayReadSysFrom(Statement.Change statement, CompiledPlan plan) {
+    Stream<String> views =
+        plan.planned().resolved().values().stream()
+            .flatMap(
+                it -> it instanceof Tables.View view ? Stream.of(view.query()) : Stream.empty());
+    return Stream.concat(Stream.of(statement.source().text()), views)
+        .anyMatch(text -> text.toLowerCase(Locale.ROOT).contains("sys_from"));
+  }
+
+  private static OpenTable overlaid(
+      TableAccess table, Overlay overlay, BooleanSupplier mayReadSysFrom) {
+    OverlaidTable overlaid = OverlaidTable.of(table, overlay);
+    if (!overlaid.staged().isEmpty() && mayReadSysFrom.getAsBoolean()) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "the staged rows of \"" + table.table().name() + "\" have no sys_from until they commit");
+    }
+    return overlaid;
+  }
+
+  private static void write(CompiledPlan plan, Run run, TableWriter writer, Returned returned) {
+    Planned.Change change = (Planned.Change) plan.planned();
+    ChangeLayout layout = new ChangeLayout(writer.table(), change.columns());
+    long op = change.verb() == Statement.Verb.DELETE ? ColumnIds.DELETE : ColumnIds.UPSERT;
+    Function<Rows, Batch> arrange =
+        rows ->
+            layout.arrange(
+                rows.columns(), LongVector.filled(op, rows.count()), ChangeLayout.Locator.NOWHERE);
+    Query namedKeys = plan.namedKeys();
+    Consumer<Batch> sink =
+        switch (change.verb()) {
+          case INSERT ->
+              switch (change.conflict()) {
+                case REFUSE -> batch -> writer.insert(batch, layout);
+                case SKIP -> writer::add;
+                case UPDATE -> writer::addOnce;
+              };
+          case UPSERT, UPDATE ->
+              batch -> writer.upsert(batch, layout, ChangeLayout.Locator.NOWHERE);
+          case DELETE -> namedKeys == null ? writer::add : writer::deleteNamed;
+        };
+    (namedKeys == null ? plan.query() : namedKeys)
+        .run(run)
+        .drain(
+            rows -> {
+              Rows kept = rows;
+              if (change.conflict() == Planned.Conflict.SKIP) {
+                int[] absent = writer.claimAbsent(arrange.apply(rows).keys());
+                kept = rows.select(absent, absent.length);
+              }
+              if (kept.count() > 0) {
+                sink.accept(arrange.apply(kept));
+                returned.add(kept.columnRange(change.columns().size(), kept.width()));
+              }
+            });
+  }
+
+  /** Deletes every row, so that the history stays. */
+  public static Result truncate(SessionState session, List<TableName> names) {
+    lock(session, names, true);
+    for (TableName name : names) {
+      Statement.Change delete = Statement.Truncate.delete(name);
+      run(
+          session,
+          delete,
+          Parameters.NONE,
+          tables -> CompiledPlan.of(Planner.plan(delete, List.of(), tables)));
+    }
+    return new Result.Completed("TRUNCATE TABLE");
+  }
+
+  /** Takes all the tables, or none. */
+  public static Result lock(SessionState session, List<TableName> names, boolean inBlock) {
+    if (!inBlock && session.settings().write() == null) {
+      throw SqlState.NO_ACTIVE_TRANSACTION.error(
+          "LOCK TABLE can only be used in transaction blocks");
+    }
+    CatalogState state = session.fresh();
+    List<Integer> ids =
+        names.stream().map(name -> ReadRules.latest(state, name).id()).distinct().toList();
+    session.transaction().lock(ids, session.settings());
+    return new Result.Completed("LOCK TABLE");
+  }
+}

@@ -1,0 +1,315 @@
+package io.isochron.gateway.change;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.write.ShardedBatch;
+import io.isochron.coordinator.write.Writes;
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.Vector;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.BufferPool;
+import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.MemoryBudget.Account.Hold;
+import io.isochron.core.run.MemoryBudget.Need;
+import io.isochron.core.run.Scheduler;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.DataType;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.session.Transaction;
+import io.isochron.pgvalues.CopyOptions;
+import io.isochron.pgvalues.CopyReader;
+import io.isochron.pgvalues.CopyRows;
+import io.isochron.pgvalues.CopySplitter;
+import io.isochron.pgvalues.Segment;
+import io.isochron.pgwire.CopyInput;
+import io.isochron.pgwire.Result;
+import io.isochron.sql.statement.Statement;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One COPY FROM STDIN. The connection's thread cuts the stream into segments, the WRITE pool parses
+ * several at once, and they reach the write in the order in which they came.
+ */
+public final class CopyLoad {
+  private static final String OP_COLUMN = "sys_op";
+
+  /** The segments that may be on their way at once, which bounds a stream's memory. */
+  private static final int WINDOW = 8;
+
+  /** What the buffers and vectors that wait to be used again may take. */
+  private static final long SPARE_BYTES = 32 << 20;
+
+  /** Counted for the bytes that wait in the connection, which lie outside the heap. */
+  private static final long INPUT_BYTES = 2 << 20;
+
+  /** A COPY this small is parsed on its own thread, and not in the pool behind large ones. */
+  private static final int FEW_BYTES = 512 << 10;
+
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
+  private static final Duration PAUSE = Duration.ofMillis(5);
+
+  private final SessionState session;
+  private final Hold buffers;
+  private final Hold spareMemory;
+  private volatile boolean keepsSpares;
+  private long received;
+  private boolean isWhole;
+  private final TableWriter writer;
+  private final ChangeLayout layout;
+  private final CopyReader reader;
+  private final int width;
+  private final @Nullable CopyFilter filter;
+  private final CopyOptions options;
+  private long skipped;
+  private final BufferPool<CopyRows> spares = new BufferPool<>(WINDOW * CopySplitter.SEGMENT_BYTES);
+
+  /** The position of {@code sys_op} among the columns, or -1. */
+  private final int opColumn;
+
+  private final Deque<CompletableFuture<Done>> inFlight = new ArrayDeque<>();
+  private CompletableFuture<Done> newest = completedFuture(Done.DONE);
+
+  /** Rises before and after each piece of input, so it is even while the client is awaited. */
+  private final AtomicLong turns = new AtomicLong();
+
+  private CopyLoad(
+      SessionState session, TableWriter writer, Statement.CopyIn statement, CopyOptions options) {
+    List<String> given = statement.columns();
+    this.session = session;
+    this.writer = writer;
+    buffers = session.memory().hold("a COPY");
+    spareMemory = session.memory().hold("a COPY");
+    Table table = writer.table();
+    List<String> names =
+        given.isEmpty() ? table.schema().columns().stream().map(Column::name).toList() : given;
+    width = names.size();
+    opColumn = names.indexOf(OP_COLUMN);
+    List<Column> columns = columns(table, names);
+    layout = new ChangeLayout(table, columns);
+    List<DataType> types = new ArrayList<>(columns.stream().map(Column::type).toList());
+    if (opColumn >= 0) {
+      types.add(opColumn, DataType.INTEGER);
+    }
+    Map<String, Vector> defaults = new HashMap<>();
+    for (Column column : columns) {
+      if (column.defaultValue() != null) {
+        defaults.put(
+            column.name(),
+            ChangeLayout.defaultOf(column.type(), column.defaultValue(), ZoneOffset.UTC));
+      }
+    }
+    reader =
+        new CopyReader(options, table.name(), names, types, defaults, session.settings().zone());
+    this.options = options;
+    filter =
+        statement.where() == null
+            ? null
+            : new CopyFilter(session, statement.where(), table.name(), names, types);
+  }
+
+  /** Opens the stream before the client is told to send, which is what orders repeated keys. */
+  public static Result start(SessionState session, Statement.CopyIn statement) {
+    Transaction.requireWritable(session.settings());
+    CopyOptions options = CopyOptions.of(statement.options());
+    TableWriter writer =
+        new TableWriter(session, statement.table(), Changes.take(session, statement.table()));
+    try {
+      CopyLoad load = new CopyLoad(session, writer, statement, options);
+      return new Result.CopyIn(options.isBinary(), load.width, writer.order(), load::load);
+    } catch (IsochronException e) {
+      writer.fail();
+      throw e;
+    }
+  }
+
+  private static List<Column> columns(Table table, List<String> names) {
+    Set<String> seen = new HashSet<>();
+    List<Column> columns = new ArrayList<>();
+    for (String name : names) {
+      if (!seen.add(name)) {
+        throw SqlState.DUPLICATE_COLUMN.error("column \"" + name + "\" specified more than once");
+      }
+      if (!name.equals(OP_COLUMN)) {
+        columns.add(table.column(name));
+      }
+    }
+    return columns;
+  }
+
+  private long load(CopyInput input) {
+    try (buffers;
+        spareMemory) {
+      session.cancellation().onCancel(input::abort);
+      Writes writes = session.cluster().writes();
+      if (writes.isAcrossMachines()) {
+        input.paceBy(writes::received);
+      }
+      session
+          .watchdog()
+          .startIdling(
+              session.settings().idleTimeout(),
+              () -> turns.get() % 2 == 0 ? turns.get() : new Object());
+      CopySplitter splitter = reader.splitter(segment -> submit(segment, input));
+      try {
+        input.forEach(
+            bytes -> {
+              turns.incrementAndGet();
+              received += bytes.remaining();
+              splitter.feed(bytes);
+              buffers.set(splitter.capacity() + Math.min(received, INPUT_BYTES));
+              turns.incrementAndGet();
+            });
+        session.watchdog().stopIdling();
+        isWhole = true;
+        splitter.finish();
+      } finally {
+        // Whatever went wrong here, an error in an earlier line is the one to report.
+        Futures.join(newest);
+      }
+      long rows = writer.finish();
+      if (skipped > 0) {
+        input.warn(
+            SqlState.INVALID_TEXT.error(
+                (skipped == 1 ? "1 row was" : skipped + " rows were")
+                    + " skipped due to data type incompatibility"));
+      }
+      session.awaitClient();
+      return rows;
+    } finally {
+      writer.fail();
+    }
+  }
+
+  private void submit(Segment segment, CopyInput input) {
+    if (inFlight.size() == WINDOW) {
+      Futures.join(inFlight.remove());
+    }
+    Runnable repay = borrow(segment.footprint(width));
+    if (isWhole && received <= FEW_BYTES && inFlight.isEmpty()) {
+      try {
+        parse(segment).run();
+      } finally {
+        repay.run();
+      }
+      return;
+    }
+    reserveSpares();
+    Scheduler scheduler = session.cluster().scheduler();
+    CompletableFuture<Runnable> parsing =
+        scheduler.compute(Scheduler.Pool.WRITE, () -> parse(segment));
+    CompletableFuture<Done> previous = newest;
+    newest =
+        scheduler.spawn(
+            () -> {
+              Futures.join(previous);
+              Futures.join(parsing).run();
+              return Done.DONE;
+            });
+    inFlight.add(newest);
+    Futures.always(newest, repay);
+    Futures.onFailure(newest, _ -> input.abort(SqlState.CANCELLED.error("the COPY has failed")));
+  }
+
+  /** Holds up the client until a segment fits: first for this stream's own, then for others'. */
+  private Runnable borrow(long bytes) {
+    Scheduler scheduler = session.cluster().scheduler();
+    Deadline deadline = scheduler.deadline(LONGEST_WAIT);
+    while (true) {
+      Runnable repay = session.memory().borrow(bytes, inFlight.isEmpty());
+      if (repay != null) {
+        return repay;
+      }
+      session.cancellation().check();
+      if (!inFlight.isEmpty()) {
+        Futures.join(inFlight.remove());
+        deadline = scheduler.deadline(LONGEST_WAIT);
+      } else if (deadline.hasPassed() || buffers.isHopeless(bytes)) {
+        throw buffers.refusal(bytes);
+      } else {
+        scheduler.sleep(PAUSE);
+      }
+    }
+  }
+
+  /** Spares are kept only where as much again is to spare. */
+  private void reserveSpares() {
+    if (!keepsSpares
+        && received >= CopySplitter.SEGMENT_BYTES
+        && spareMemory.trySet(2 * SPARE_BYTES, Need.SPARE)) {
+      spareMemory.set(SPARE_BYTES);
+      keepsSpares = true;
+    }
+  }
+
+  /** Returns what passes the segment's rows on to the write. */
+  private Runnable parse(Segment segment) {
+    CopyRows rows = reader.parse(segment, spares.take());
+    if (!keepsSpares) {
+      reader.dropSpares();
+    }
+    int bad = rows.skipped();
+    int bytes = segment.byteSize();
+    CopyFilter where = filter;
+    // A condition may ask the session, so it is tested in the stream's order.
+    Runnable send =
+        where == null ? arrange(rows, bytes) : () -> arrange(where.apply(rows), bytes).run();
+    return () -> {
+      skipped += bad;
+      options.requireFewSkipped(skipped);
+      send.run();
+    };
+  }
+
+  private Runnable arrange(CopyRows rows, int bytes) {
+    if (rows.rows() == 0) {
+      return () -> {};
+    }
+    List<Vector> columns = new ArrayList<>(List.of(rows.columns()));
+    LongVector ops =
+        opColumn < 0
+            ? LongVector.filled(ColumnIds.UPSERT, rows.rows())
+            : ops((LongVector) columns.remove(opColumn), rows);
+    Batch changes = layout.arrange(columns.toArray(Vector[]::new), ops, rows::locate);
+    if (layout.isPartial()) {
+      return () -> writer.upsert(changes, layout, rows::locate);
+    }
+    ShardedBatch sharded = session.cluster().writes().shard(writer.table(), changes);
+    if (keepsSpares && !writer.mayKeepRows()) {
+      spares.give(rows, bytes);
+    }
+    return () -> writer.upsert(changes, sharded);
+  }
+
+  private static LongVector ops(LongVector given, CopyRows rows) {
+    for (int row = 0; row < given.size(); row++) {
+      if (Long.compareUnsigned(given.get(row), ColumnIds.DELETE) > 0) {
+        throw rows.locate(
+            SqlState.INVALID_PARAMETER.error(
+                "sys_op must be 0 or empty to upsert and 1 to delete, not " + given.get(row)),
+            row,
+            OP_COLUMN);
+      }
+    }
+    // A NULL reads as 0, which is UPSERT; a new vector over the same values forgets that it was
+    // one.
+    return new LongVector(given.values(), given.size());
+  }
+}

@@ -1,0 +1,208 @@
+package io.isochron.gateway.change;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.Accepted;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.EngineList;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.write.Writes;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.bytes.ByteSink;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.Schema;
+import io.isochron.gateway.read.ReadRules;
+import io.isochron.gateway.session.Cluster;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.session.Transaction;
+import io.isochron.gateway.settings.Setting;
+import io.isochron.pgvalues.ValueFormats;
+import io.isochron.pgwire.Result;
+import io.isochron.sql.lex.Token;
+import io.isochron.sql.lex.Tokens;
+import io.isochron.sql.statement.ColumnDefinition;
+import io.isochron.sql.statement.Source;
+import io.isochron.sql.statement.Statement;
+import io.isochron.sql.statement.TableName;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** CREATE TABLE and DROP TABLE, each of which is a write of its own. They block. */
+public final class Definitions {
+  private static final String ENGINES_OPTION = "engines";
+  static final String SHARD_BY_OPTION = "shard_by";
+
+  private Definitions() {}
+
+  public static Result create(SessionState session, Statement.CreateTable statement) {
+    String tag = "CREATE TABLE";
+    requireOwnWrite(session, tag);
+    if (statement.table().schema() != null) {
+      throw SqlState.NOT_SUPPORTED.error("tables can be created only in the schema public");
+    }
+    requireKnown(statement.options().keySet());
+    Command.Definition create =
+        new Command.CreateTable(
+            statement.table().name(),
+            schema(statement, session.settings().zone()),
+            engines(session.cluster(), statement.options()),
+            HistoryStatements.age(statement.options(), HistoryStatements.HOT, null),
+            HistoryStatements.age(statement.options(), HistoryStatements.RETAIN, null),
+            session.user(),
+            session.settings().ifSet(Setting.LABEL));
+    try {
+      commit(session, tag, create);
+    } catch (IsochronException e) {
+      if (!statement.ifNotExists() || e.state() != SqlState.DUPLICATE_TABLE) {
+        throw e;
+      }
+    }
+    return new Result.Completed(tag);
+  }
+
+  public static Result drop(SessionState session, Statement.DropTable statement) {
+    String tag = "DROP TABLE";
+    requireOwnWrite(session, tag);
+    if (statement.tables().size() > 1 && session.settings().ifSet(Setting.LABEL) != null) {
+      throw SqlState.NOT_SUPPORTED.error("a label covers one write; drop one table at a time");
+    }
+    CatalogState state = session.fresh();
+    Set<Integer> ids = new LinkedHashSet<>();
+    for (TableName name : statement.tables()) {
+      // PURGE also reaches a table that has been dropped without it.
+      Optional<Table> last =
+          ReadRules.everNamed(state, name)
+              .filter(table -> statement.purge() || table.droppedAt() == 0)
+              .reduce((_, later) -> later);
+      if (last.isEmpty() && !statement.ifExists()) {
+        throw SqlState.UNDEFINED_TABLE.error("table \"" + name + "\" does not exist");
+      }
+      last.ifPresent(table -> session.rights(state).require(Right.OWNER, table));
+      last.ifPresent(table -> ids.add(table.id()));
+    }
+    String label = session.settings().ifSet(Setting.LABEL);
+    ids.forEach(
+        id ->
+            commit(
+                session,
+                tag,
+                new Command.DropTable(
+                    id, statement.purge(), statement.cascade(), session.user(), label)));
+    return new Result.Completed(tag);
+  }
+
+  static void requireOwnWrite(SessionState session, String what) {
+    Transaction transaction = session.transaction();
+    if (transaction.isExplicit()
+        || transaction.holdsWrite()
+        || session.settings().write() != null) {
+      throw SqlState.ACTIVE_TRANSACTION.error(
+          what + " is a write of its own, and cannot run inside a transaction block");
+    }
+    Transaction.requireWritable(session.settings());
+  }
+
+  /** Runs a command that makes a delta. */
+  static void commit(SessionState session, String what, Command.Definition command) {
+    session.noteCommit(submit(session, what, command).delta());
+    session.transaction().forgetSnapshot();
+  }
+
+  /**
+   * Runs a command that takes effect at once, whatever becomes of the statements after it. The
+   * catalog checks the user's right to it.
+   */
+  static Accepted submit(SessionState session, String what, Command.Definition command) {
+    var _ = session.rights(session.cluster().catalog().state());
+    Writes writes = session.cluster().writes();
+    Command permitted = new Command.As(session.user(), command);
+    Accepted accepted =
+        writes
+            .queues()
+            .inTurn(
+                List.of(),
+                session.patience(),
+                () -> writes.run(permitted, session.settings().maxWait()));
+    session.noteDoneAhead(what);
+    return accepted;
+  }
+
+  private static Schema schema(Statement.CreateTable statement, ZoneId zone) {
+    Map<String, Column> columns = new LinkedHashMap<>();
+    for (ColumnDefinition given : statement.columns()) {
+      int id = ColumnIds.of(columns.size(), given.type().holdsBytes());
+      columns.put(
+          given.name(),
+          new Column(id, given.name(), given.type(), given.notNull(), storedDefault(given, zone)));
+    }
+    return new Schema(
+        List.copyOf(columns.values()),
+        statement.key().stream().map(name -> requireNonNull(columns.get(name)).id()).toList(),
+        shardBy(statement));
+  }
+
+  private static int shardBy(Statement.CreateTable statement) {
+    String named = statement.options().get(SHARD_BY_OPTION);
+    if (named == null) {
+      return 0;
+    }
+    List<String> key = statement.key();
+    Tokens tokens = new Source(named, 0).tokens();
+    List<String> names = tokens.list(tokens::name);
+    tokens.expect(Token.Kind.END);
+    if (names.size() > key.size() || !key.subList(0, names.size()).equals(names)) {
+      throw SqlState.INVALID_PARAMETER.error(
+          "shard_by must name the first columns of the primary key (%s), in that order"
+              .formatted(String.join(", ", key)));
+    }
+    return names.size() == key.size() ? 0 : names.size();
+  }
+
+  /** Checks the default, and gives it in a form that means the same in every time zone. */
+  static @Nullable String storedDefault(ColumnDefinition given, ZoneId zone) {
+    if (given.defaultValue() == null) {
+      return null;
+    }
+    ByteSink text = new ByteSink();
+    ValueFormats.text(given.type(), ZoneOffset.UTC)
+        .write(ChangeLayout.defaultOf(given.type(), given.defaultValue(), zone), 0, text);
+    return new String(text.toArray(), UTF_8);
+  }
+
+  static void requireKnown(Collection<String> options) {
+    for (String option : options) {
+      if (!option.equals(ENGINES_OPTION)
+          && !option.equals(SHARD_BY_OPTION)
+          && !HistoryStatements.POLICIES.contains(option)) {
+        throw SqlState.INVALID_PARAMETER.error(
+            "unrecognized parameter \""
+                + option
+                + "\"; a table takes \"engines\", \"shard_by\", \"hot_history\" and \"retain_history\"");
+      }
+    }
+  }
+
+  static List<String> engines(Cluster cluster, Map<String, String> options) {
+
+    String named = options.get(ENGINES_OPTION);
+    if (named == null) {
+      return cluster.defaultEngines();
+    }
+    List<String> engines = EngineList.parse(named);
+    engines.forEach(cluster::requireEngine);
+    return engines;
+  }
+}

@@ -1,0 +1,62 @@
+package io.isochron.gateway.change;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Age;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.history.Pace;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
+import io.isochron.gateway.session.SessionState;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The forms of ALTER TABLE that look after history. They take no delta and no lock. */
+final class HistoryStatements {
+  static final String HOT = "hot_history";
+  static final String RETAIN = "retain_history";
+
+  /** The table options that are policies. */
+  static final List<String> POLICIES = List.of(HOT, RETAIN);
+
+  private HistoryStatements() {}
+
+  /** Blocks until the versions that ended by a delta are in the cold store. */
+  static void archive(SessionState session, Table table, long horizon) {
+    CatalogState state = session.cluster().catalog().state();
+    state.requireCommitted(horizon);
+    AtomicBoolean abandoned = new AtomicBoolean();
+    Consumer<String> warn =
+        trouble -> {
+          if (!abandoned.get()) {
+            session.warn(SqlState.WARNING.error(trouble));
+          }
+        };
+    Pace pace = Pace.brisk(state, session.settings().maxWait(), abandoned::get, warn);
+    Runnable move = () -> session.cluster().archiver().archive(table.id(), horizon, pace);
+    try {
+      session.cancellation().await(session.cluster().scheduler().spawn(Futures.asSupplier(move)));
+    } finally {
+      abandoned.set(true);
+    }
+  }
+
+  /** The command that sets and resets those of some options that are policies. */
+  static Command.Definition policies(
+      Table table, Map<String, String> set, Collection<String> reset) {
+    return new Command.SetPolicies(
+        table.id(),
+        age(set, HOT, reset.contains(HOT) ? null : table.history().hotFor()),
+        age(set, RETAIN, reset.contains(RETAIN) ? null : table.history().retainFor()));
+  }
+
+  /** The age that some options give a policy, if they name it. */
+  static @Nullable Age age(Map<String, String> options, String name, @Nullable Age otherwise) {
+    String text = options.get(name);
+    return text != null ? Age.parse(text) : otherwise;
+  }
+}

@@ -1,0 +1,113 @@
+package io.isochron.gateway.change;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.write.AutocommitWrite;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.gateway.read.CompiledPlan;
+import io.isochron.gateway.read.Parameters;
+import io.isochron.gateway.read.ReadRules;
+import io.isochron.gateway.read.Snapshot;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.session.Transaction;
+import io.isochron.gateway.settings.Setting;
+import io.isochron.gateway.settings.Settings;
+import io.isochron.pgwire.Result;
+import io.isochron.sql.Tables;
+import io.isochron.sql.statement.Statement;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change that is a whole transaction. It runs without its table's lock and commits at once, so
+ * that any number of them pass each other. One that is overtaken runs again, at last with the lock.
+ */
+public final class LoneChange {
+  private static final int MOST_TRIES = 4;
+
+  /** These say nothing of the state that a statement ran on. */
+  private static final Set<SqlState> FINAL =
+      EnumSet.of(SqlState.OUTCOME_UNKNOWN, SqlState.UNAVAILABLE, SqlState.CANCELLED);
+
+  private final SessionState session;
+  private final Statement.Change statement;
+  private final Parameters parameters;
+  private final Function<Tables, CompiledPlan> planner;
+  private @Nullable AutocommitWrite write;
+
+  /** As for {@link Changes#run}, of a statement outside a block that the client's Sync follows. */
+  public LoneChange(
+      SessionState session,
+      Statement.Change statement,
+      Parameters parameters,
+      Function<Tables, CompiledPlan> planner) {
+    this.session = session;
+    this.statement = statement;
+    this.parameters = parameters;
+    this.planner = planner;
+  }
+
+  public Result run() {
+    Settings settings = session.settings();
+    Transaction.requireWritable(settings);
+    if (!session.transaction().isBlank(settings)) {
+      return Changes.run(session, statement, parameters, planner);
+    }
+    // A labelled write is opened anyway, and a repeat must hear of its label before all else.
+    boolean passes = settings.ifSet(Setting.LABEL) == null;
+    for (int tries = 0; passes && tries < MOST_TRIES; tries++) {
+      boolean guessing = tries == 0 && mayGuess();
+      write = null;
+      try {
+        Result result = runUnlocked(guessing);
+        if (result != null) {
+          return result;
+        }
+        passes = false;
+      } catch (IsochronException e) {
+        boolean mayBeMisled =
+            guessing && !FINAL.contains(e.state()) && (write == null || !write.hasOpened());
+        if (e.state() != SqlState.TABLE_BUSY && !mayBeMisled) {
+          throw e;
+        }
+        session.transaction().release(settings);
+        session.transaction().forgetSnapshot();
+        passes = write == null || !write.neededLock();
+      }
+    }
+    CatalogState locked = Changes.take(session, statement.table());
+    session.transaction().expectByKey();
+    Snapshot snapshot = new Snapshot(session, parameters).knowing(locked);
+    return Changes.runAndCommit(session, statement, locked, snapshot, parameters, planner);
+  }
+
+  /**
+   * Whether to run on the state at hand, and spare the wait for a fresh one. The commit checks all
+   * that is taken from it, and whatever else the statement reads waits for a fresh state after all.
+   */
+  private boolean mayGuess() {
+    return (statement.verb() == Statement.Verb.INSERT || statement.verb() == Statement.Verb.UPSERT)
+        && session.cluster().writes().isInTouch();
+  }
+
+  /** Returns null if a longer write holds the table. */
+  private @Nullable Result runUnlocked(boolean guessing) {
+    CatalogState known = guessing ? session.cluster().catalog().state() : session.fresh();
+    Table table = ReadRules.latest(known, statement.table());
+    if (session.cluster().writes().queues().isHeldForLong(table.id())) {
+      return null;
+    }
+    write = session.transaction().beginUnlocked(table, known, session.settings());
+    Snapshot snapshot = new Snapshot(session, parameters);
+    return Changes.runAndCommit(
+        session,
+        statement,
+        known,
+        guessing ? snapshot : snapshot.knowing(known),
+        parameters,
+        planner);
+  }
+}

@@ -1,0 +1,244 @@
+package io.isochron.gateway.change;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.read.ReadOptions;
+import io.isochron.coordinator.write.ChangeStream;
+import io.isochron.coordinator.write.ShardedBatch;
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.MemoryBudget.Account.Hold;
+import io.isochron.executor.context.OpenTable;
+import io.isochron.gateway.read.ReadRules;
+import io.isochron.gateway.read.TableAccess;
+import io.isochron.gateway.session.Overlay;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.settings.Settings;
+import io.isochron.nodeapi.StageCalls.Fate;
+import io.isochron.sql.statement.TableName;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One statement's changes to one table, which it holds from its start. One thread at a time. */
+final class TableWriter {
+  /** So many changes of only some columns are made whole by plain lookups, in one round trip. */
+  private static final int FEW_ROWS = Batch.ROWS;
+
+  private final SessionState session;
+  private final Overlay overlay;
+  private final ChangeStream stream;
+  private final TableAccess committed;
+
+  /** The keys that this statement has inserted, or has deleted ahead of partial rows. */
+  private final KeySet keys;
+
+  private final Hold keyMemory;
+  private final Hold rowMemory;
+
+  private @Nullable PatchWriter patches;
+  private long rows;
+
+  /** Takes the table. The caller must end with {@link #finish} or {@link #fail}. */
+  TableWriter(SessionState session, TableName name, CatalogState fresh) {
+    Settings settings = session.settings();
+    int id = ReadRules.latest(fresh, name).id();
+    this.session = session;
+    stream = session.transaction().stream(id, settings);
+    overlay = session.transaction().overlay();
+    // Nobody else can change the table from the delta of a state that shows the lock. A write
+    // without the lock keeps to the state that its commit will be checked against.
+    CatalogState locked =
+        session.transaction().isUnlocked() ? fresh : session.cluster().catalog().state();
+    Table table = locked.tables().get(id);
+    if (table == null) {
+      stream.fail();
+      throw SqlState.ROLLED_BACK.error("the write was rolled back, and its table purged");
+    }
+    ReadOptions anyEngine = new ReadOptions(null, settings.maxWait());
+    committed = new TableAccess(session, table, locked.lastDelta(), locked.lastDelta(), anyEngine);
+    keyMemory = session.memory().hold("the keys of a statement");
+    rowMemory = session.memory().hold("the rows that a statement replaces");
+    keys =
+        new KeySet(
+            session.cluster().queryMemoryBytes(),
+            keyMemory,
+            "send whole rows by COPY or UPSERT, or fewer rows");
+  }
+
+  long order() {
+    return stream.order();
+  }
+
+  Table table() {
+    return committed.table();
+  }
+
+  /** Adds or replaces rows, and deletes others. Omitted columns keep the values that they had. */
+  void upsert(Batch changes, ChangeLayout layout, ChangeLayout.Locator locator) {
+    rows += changes.rows();
+    if (!layout.isPartial()) {
+      send(changes);
+    } else if (rows <= FEW_ROWS && overlay.isComplete(table().id())) {
+      send(layout.complete(changes, rowsBefore(changes), locator));
+    } else if (patches == null && ChangeLayout.upserts(changes).length == 0) {
+      send(layout.asNewRows(changes));
+    } else {
+      if (patches == null) {
+        session.transaction().takeLock();
+        patches = new PatchWriter(session, committed, layout, stream);
+      }
+      session.cluster().traffic().rowsReceived().add(changes.rows());
+      patches.add(changes, locator);
+    }
+  }
+
+  /**
+   * What each upsert replaces. Earlier upserts of this statement omit the same columns and so leave
+   * them as they were; only its deletes need to be remembered.
+   */
+  private List<StoredRow> rowsBefore(Batch changes) {
+    LongVector ops = changes.longs(ColumnIds.OP);
+    BytesVector changed = changes.keys();
+    boolean anyUpsert = ChangeLayout.upserts(changes).length > 0;
+    List<StoredRow> before =
+        new ArrayList<>(
+            anyUpsert
+                ? lookUp(visible(), changed)
+                : Collections.nCopies(ops.size(), StoredRow.ABSENT));
+    for (int row = 0; row < ops.size(); row++) {
+      if (ops.get(row) == ColumnIds.DELETE) {
+        keys.add(changed.get(row));
+      } else if (keys.contains(changed, row)) {
+        before.set(row, StoredRow.ABSENT);
+      }
+    }
+    return before;
+  }
+
+  /** The rows, and a copy of them, count against the client's memory until the next lookup. */
+  private List<StoredRow> lookUp(OpenTable table, BytesVector wanted) {
+    rowMemory.set(0);
+    List<StoredRow> found = table.lookup(wanted);
+    rowMemory.set(2 * StoredRow.bytesOf(found));
+    return found;
+  }
+
+  void insert(Batch changes, ChangeLayout layout) {
+    List<StoredRow> before = lookUp(visible(), changes.keys());
+    Batch whole = layout.complete(changes, before, ChangeLayout.Locator.NOWHERE);
+    for (int row = 0; row < changes.rows(); row++) {
+      byte[] key = changes.keys().get(row);
+      if (before.get(row).exists() || !keys.add(key)) {
+        throw layout.duplicate(key, session.settings().zone());
+      }
+    }
+    rows += changes.rows();
+    send(whole);
+  }
+
+  /** The places of the keys that have no row, and that this statement has not met before. */
+  int[] claimAbsent(BytesVector offered) {
+    List<StoredRow> before = lookUp(visible(), offered);
+    return IntStream.range(0, offered.size())
+        .filter(row -> !before.get(row).exists() && keys.add(offered.get(row)))
+        .toArray();
+  }
+
+  /** Sends whole rows whose keys must all differ. */
+  void addOnce(Batch changes) {
+    for (int row = 0; row < changes.rows(); row++) {
+      if (!keys.add(changes.keys().get(row))) {
+        throw SqlState.CARDINALITY_VIOLATION.error(
+            "ON CONFLICT DO UPDATE command cannot affect row a second time; send each key once, or use UPSERT");
+      }
+    }
+    add(changes);
+  }
+
+  /** Sends whole rows, and deletes of rows that are known to exist. */
+  void add(Batch changes) {
+    rows += changes.rows();
+    send(changes);
+  }
+
+  /** Once false, it stays so for the statement. Any thread may ask. */
+  boolean mayKeepRows() {
+    return overlay.mayKeep(table().id());
+  }
+
+  /** Sends whole rows and deletes. It reads the batch's vectors only if it {@link #mayKeepRows}. */
+  void upsert(Batch changes, ShardedBatch sharded) {
+    rows += changes.rows();
+    session.cancellation().check();
+    session.cluster().traffic().rowsReceived().add(changes.rows());
+    overlay.addCopy(table().id(), changes);
+    stream.add(table().id(), sharded);
+  }
+
+  /** The table's versions since a delta. Refuses if the write has changed it, as they lack that. */
+  TableAccess since(long delta) {
+    if (!overlay.of(table()).isEmpty()) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "this write has already changed \"" + table().name() + "\"; restore or revert first");
+    }
+    table().requireRetained(delta);
+    return new TableAccess(session, table(), delta, committed.last(), committed.options());
+  }
+
+  /** Deletes keys that may have no row. The lookup serves only to count those that do. */
+  void deleteNamed(Batch deletes) {
+    BytesVector named = deletes.keys();
+    boolean inSight = overlay.isComplete(table().id());
+    List<Fate> fates =
+        inSight ? Collections.nCopies(named.size(), Fate.UNTOUCHED) : stream.fates(table(), named);
+    List<StoredRow> before = lookUp(inSight ? visible() : committed, named);
+    for (int row = 0; row < named.size(); row++) {
+      boolean exists =
+          fates.get(row) == Fate.UNTOUCHED
+              ? before.get(row).exists()
+              : fates.get(row) == Fate.UPSERTED;
+      rows += exists && keys.add(named.get(row)) ? 1 : 0;
+    }
+    send(deletes);
+  }
+
+  private OpenTable visible() {
+    return OverlaidTable.of(committed, overlay);
+  }
+
+  private void send(Batch changes) {
+    session.cancellation().check();
+    session.cluster().traffic().rowsReceived().add(changes.rows());
+    stream.add(table(), changes);
+    overlay.add(table().id(), changes);
+  }
+
+  /** Ends the statement, and returns how many rows it changed. */
+  long finish() {
+    keyMemory.close();
+    rowMemory.close();
+    if (patches != null) {
+      patches.finish();
+    }
+    stream.finish();
+    overlay.endStatement(table().id());
+    return rows;
+  }
+
+  /** Rolls the write back, unless the statement has finished. */
+  void fail() {
+    keyMemory.close();
+    rowMemory.close();
+    if (patches != null) {
+      patches.close();
+    }
+    stream.fail();
+  }
+}

@@ -1,0 +1,235 @@
+package io.isochron.gateway.change;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Deed;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.KeyRange;
+import io.isochron.core.batch.Shards;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Schema;
+import io.isochron.engine.Scan;
+import io.isochron.executor.rows.RowCursor;
+import io.isochron.executor.rows.Rows;
+import io.isochron.gateway.read.Cells;
+import io.isochron.gateway.read.Parameters;
+import io.isochron.gateway.read.Queries;
+import io.isochron.gateway.read.ReadRules;
+import io.isochron.gateway.read.TableAccess;
+import io.isochron.gateway.session.Cluster;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.session.Transaction;
+import io.isochron.pgwire.Result;
+import io.isochron.pgwire.ResultColumn;
+import io.isochron.sql.statement.Statement;
+import io.isochron.sql.statement.TableName;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** RESTORE TABLE and REVERT DELTA: ordinary writes, whose changes come from history. They block. */
+public final class Undo {
+  public static final List<ResultColumn> SKIPPED_COLUMNS =
+      List.of(
+          new ResultColumn("table_name", DataType.TEXT),
+          new ResultColumn("skipped_key", DataType.TEXT),
+          new ResultColumn("changed_by", DataType.BIGINT));
+
+  /** One shard's share of the work. */
+  private record Part(TableAccess history, int shard, long through) {
+    Inverse open() {
+      int[] values = history.table().schema().valueIds();
+      int[] ids = ColumnIds.union(values, ColumnIds.SYS_FROM, ColumnIds.KEY, ColumnIds.SYS_TO);
+      Scan changed =
+          new Scan(history.first(), history.last(), true, ids, KeyRange.ALL, List.of(), true);
+      return new Inverse(history.rows(shard, changed), history.first(), through, values);
+    }
+  }
+
+  private final SessionState session;
+  private final CatalogState state;
+  private final Deque<Part> withSkippedKeys = new ArrayDeque<>();
+
+  private Undo(SessionState session) {
+    Transaction.requireWritable(session.settings());
+    this.session = session;
+    state = session.fresh();
+  }
+
+  public static Result restore(SessionState session, Statement.Restore statement) {
+    Undo undo = new Undo(session);
+    long delta = Parameters.delta(statement.delta(), undo.state);
+    Table table = undo.stillLiving(ReadRules.storedName(statement.table()), delta);
+    long rows = undo.stage(table, delta, Long.MAX_VALUE);
+    undo.describe("restore_table", table.name(), "to delta " + delta);
+    return new Result.Completed("RESTORE " + rows);
+  }
+
+  /** Stages every change first. The result then lists the keys that were skipped. */
+  public static Result revert(SessionState session, Statement.Revert statement) {
+    Undo undo = new Undo(session);
+    long delta = statement.delta();
+    List<Table> tables = undo.changedBy(delta);
+    session.transaction().lock(tables.stream().map(Table::id).toList(), session.settings());
+    tables.forEach(table -> undo.stage(table, delta - 1, delta));
+    undo.describe(
+        "revert_delta",
+        tables.stream().map(Table::name).collect(Collectors.joining(",")),
+        "delta " + delta);
+    return Queries.result(session, SKIPPED_COLUMNS, undo.new SkippedKeys());
+  }
+
+  private void describe(String kind, String object, String detail) {
+    session.transaction().describe(Deed.of(kind, object, detail), session.settings());
+  }
+
+  private List<Table> changedBy(long delta) {
+    state.requireCommitted(delta);
+    if (delta == 0) {
+      throw SqlState.INVALID_PARAMETER.error("delta 0 is no write; the first is 1");
+    }
+    Cluster cluster = session.cluster();
+    DeltaRecord write =
+        cluster.catalog().deltas(delta - 1, 1, cluster.deadline(session.settings())).getFirst();
+    if (!session.rights(state).sees(write)) {
+      throw SqlState.NOT_PERMITTED.error(
+          "permission denied for delta %d; reverting it needs the rights SELECT and WRITE on each of its tables"
+              .formatted(delta));
+    }
+    if (write.rowCount() == 0 && !write.tables().isEmpty()) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "delta %d created, altered or dropped \"%s\"; only changes to rows can be reverted"
+              .formatted(delta, write.tables().getFirst()));
+    }
+    return write.tables().stream().map(name -> stillLiving(name, delta - 1)).toList();
+  }
+
+  private Table stillLiving(String name, long delta) {
+    Table table = ReadRules.table(state, name, delta);
+    session.rights(state).require(Right.SELECT, table);
+    session.rights(state).require(Right.WRITE, table);
+    if (table.droppedAt() != 0) {
+      throw SqlState.UNDEFINED_TABLE.error(
+          "the table \"%s\" of delta %d was dropped by delta %d; copy its rows into a new one"
+              .formatted(name, delta, table.droppedAt()));
+    }
+    return table;
+  }
+
+  /**
+   * Undoes a table's deltas after one and up to another, and returns how many rows that changes.
+   */
+  private long stage(Table table, long after, long through) {
+    TableWriter writer = new TableWriter(session, new TableName(null, table.name()), state);
+    try {
+      TableAccess history = writer.since(after);
+      Schema then = history.table().schemaAt(after);
+      requireNoneReplaced(history.table(), then, after);
+      int[] kept = ColumnIds.union(then.valueIds(), ColumnIds.KEY, ColumnIds.OP);
+      ChangeLayout layout =
+          new ChangeLayout(history.table(), sharedColumns(history.table().schema(), then));
+      for (int shard = 0; shard < Shards.COUNT; shard++) {
+        if (history.table().shards().get(shard).neededFor(through) > after) {
+          stage(
+              new Part(history, shard, through),
+              changes -> writer.add(layout.asNewRows(changes.project(kept))));
+        }
+      }
+      return writer.finish();
+    } finally {
+      writer.fail();
+    }
+  }
+
+  private void stage(Part part, Consumer<Batch> writer) {
+    boolean skips = false;
+    try (Inverse inverse = part.open()) {
+      for (Inverse.Step step = inverse.next(); step != null; step = inverse.next()) {
+        if (step.changes().rows() > 0) {
+          writer.accept(step.changes());
+        }
+        skips |= step.skipped().size() > 0;
+      }
+    }
+    if (skips) {
+      withSkippedKeys.add(part);
+    }
+  }
+
+  /** The old rows have no value for a newer column, and its namesake's may not fit it. */
+  private static void requireNoneReplaced(Table table, Schema then, long delta) {
+    for (Column column : table.schema().columns()) {
+      boolean isNewer = then.columns().stream().noneMatch(old -> old.id() == column.id());
+      if (isNewer && then.column(column.name()).isPresent()) {
+        throw SqlState.NOT_SUPPORTED
+            .error(
+                "column \"%s\" of \"%s\" has been replaced since delta %d, so its values would be lost"
+                    .formatted(column.name(), table.name(), delta))
+            .with(
+                IsochronException.Field.HINT,
+                ("Write the old rows back with UPSERT INTO ... SELECT ... FOR SYSTEM_TIME AS OF DELTA"
+                        + " %d. To give the column its default instead, rename it first.")
+                    .formatted(delta));
+      }
+    }
+  }
+
+  private static List<Column> sharedColumns(Schema today, Schema then) {
+    Set<Integer> ids = then.columns().stream().map(Column::id).collect(Collectors.toSet());
+    return today.columns().stream().filter(column -> ids.contains(column.id())).toList();
+  }
+
+  /** There may be too many to remember, so it reads the shards that have any once more. */
+  private final class SkippedKeys implements RowCursor {
+    private @Nullable Inverse inverse;
+
+    @Override
+    public @Nullable Rows next() {
+      while (!withSkippedKeys.isEmpty()) {
+        Part part = withSkippedKeys.element();
+        inverse = inverse == null ? part.open() : inverse;
+        Inverse.Step step = inverse.next();
+        if (step == null) {
+          close();
+          withSkippedKeys.remove();
+        } else if (step.skipped().size() > 0) {
+          return rows(part.history.table(), step);
+        }
+      }
+      return null;
+    }
+
+    private Rows rows(Table table, Inverse.Step step) {
+      ChangeLayout layout = new ChangeLayout(table, table.schema().columns());
+      return Cells.rows(
+          SKIPPED_COLUMNS,
+          IntStream.range(0, step.skipped().size())
+              .mapToObj(
+                  row ->
+                      Cells.row(
+                          table.name(),
+                          layout.describe(step.skipped().get(row), session.settings().zone()),
+                          step.skippedFor().get(row)))
+              .toList());
+    }
+
+    @Override
+    public void close() {
+      if (inverse != null) {
+        inverse.close();
+        inverse = null;
+      }
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package io.isochron.gateway.read;
+
+import io.isochron.core.schema.DataType;
+import io.isochron.executor.LightQuery;
+import io.isochron.executor.Query;
+import io.isochron.pgwire.ResultColumn;
+import io.isochron.sql.Planned;
+import io.isochron.sql.PointRead;
+import io.isochron.sql.SessionFunction;
+import io.isochron.sql.Tables;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A planned statement, ready to run. Thread-safe.
+ *
+ * @param namedKeys see {@link Planned.Change#namedKeys}
+ * @param light the same query, if it may be run on the event loop
+ * @param columns of a query's result; for a change, those of its RETURNING
+ */
+public record CompiledPlan(
+    Planned planned,
+    Query query,
+    @Nullable Query namedKeys,
+    @Nullable LightQuery light,
+    List<ResultColumn> columns) {
+  public static CompiledPlan of(Planned planned) {
+    Query query = Query.prepare(planned.plan());
+    return switch (planned) {
+      case Planned.Select select ->
+          new CompiledPlan(
+              planned, query, null, light(select), columns(select.names(), query.types()));
+      case Planned.Change change ->
+          new CompiledPlan(
+              planned,
+              query,
+              change.namedKeys() == null ? null : Query.prepare(change.namedKeys()),
+              null,
+              columns(change.returning(), query.types()));
+    };
+  }
+
+  /** A read on the event loop checks only its table, and so would miss a change to a view. */
+  private static @Nullable LightQuery light(Planned.Select select) {
+    return select.resolved().size() == 1
+            && select.resolved().values().stream().allMatch(Tables.Stored.class::isInstance)
+        ? LightQuery.of(select.plan(), SessionFunction.READ_DELTA.sqlName()::equals)
+        : null;
+  }
+
+  /** The last few of a plan's columns, with their names. */
+  private static List<ResultColumn> columns(List<String> names, List<DataType> types) {
+    int first = types.size() - names.size();
+    return IntStream.range(0, names.size())
+        .mapToObj(i -> new ResultColumn(names.get(i), types.get(first + i)))
+        .toList();
+  }
+
+  public @Nullable PointRead pointRead() {
+    return planned instanceof Planned.Select select ? select.pointRead() : null;
+  }
+
+  public boolean readsTables() {
+    return planned.resolved().values().stream().anyMatch(Tables.Stored.class::isInstance);
+  }
+
+  /** Whether each of its names still means what it meant. */
+  public boolean holdsFor(Tables tables) {
+    return planned.resolved().entrySet().stream()
+        .allMatch(name -> tables.resolve(name.getKey()).equals(name.getValue()));
+  }
+}

@@ -1,0 +1,124 @@
+package io.isochron.gateway.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
+import io.isochron.executor.plan.TableRef;
+import io.isochron.gateway.session.SessionState;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read of one table that never blocks, and so can stay on the event loop.
+ *
+ * <p>It reads at the delta that the gateway already knows while it asks the catalog for the latest,
+ * so that the two round trips overlap. It reads again only if its shards turn out to have changed.
+ * Whatever is out of the ordinary, errors too, is left to the general path.
+ */
+abstract class EarlyRead<T> {
+  /** What was read, and the statement's delta. */
+  record Found<T>(long statementDelta, T rows) {}
+
+  final SessionState session;
+  private final TableRef planned;
+  private final @Nullable Long fixedDelta;
+  private final OptionalLong namedDelta;
+
+  EarlyRead(SessionState session, TableRef planned, OptionalLong namedDelta) {
+    this.session = session;
+    this.planned = planned;
+    this.namedDelta = namedDelta;
+    fixedDelta = session.fixedDelta();
+  }
+
+  abstract CompletableFuture<T> lookUp(Table table, long delta);
+
+  /** The same, given the answer at an earlier delta, which still holds for the unchanged shards. */
+  CompletableFuture<T> amend(
+      CompletableFuture<T> guess, long guessedDelta, Table table, long delta) {
+    return lookUp(table, delta);
+  }
+
+  /** The last change to any shard that it reads. */
+  abstract long lastChange(Table table);
+
+  /** Nothing, if the general path must answer. */
+  final CompletableFuture<Optional<Found<T>>> run() {
+    return session.cancellation().race(find());
+  }
+
+  private CompletableFuture<Optional<Found<T>>> find() {
+    CatalogState known = session.cluster().catalog().state();
+    Table guessed = tableIn(known);
+    if (guessed == null) {
+      return completedFuture(Optional.empty());
+    }
+    CompletableFuture<CatalogState> fresh =
+        session.settings().write() == null && !session.transaction().holdsWrite()
+            ? session.cluster().freshForReads(session.settings())
+            : session.cluster().fresh(session.settings());
+    long guessedDelta = tableDelta(known);
+    CompletableFuture<T> guess = lookUp(guessed, guessedDelta);
+    return fresh.thenCompose(
+        state -> {
+          Table table = tableIn(state);
+          if (table == null) {
+            return completedFuture(Optional.empty());
+          }
+          long delta = tableDelta(state);
+          if (guessedDelta < table.floor() || !table.copies().equals(guessed.copies())) {
+            return found(state, lookUp(table, delta));
+          }
+          if (delta != guessedDelta && lastChange(table) > guessedDelta) {
+            return found(state, amend(guess, guessedDelta, table, delta));
+          }
+          // An older guess can be refused where the delta is not, as when a truncation overtakes
+          // it.
+          return found(
+              state,
+              delta == guessedDelta
+                  ? guess
+                  : guess.exceptionallyCompose(
+                      failure ->
+                          Futures.unwrap(failure) instanceof IsochronException error
+                                  && error.state() == SqlState.HISTORY_GONE
+                              ? lookUp(table, delta)
+                              : guess));
+        });
+  }
+
+  private CompletableFuture<Optional<Found<T>>> found(
+      CatalogState state, CompletableFuture<T> rows) {
+    return rows.thenApply(stored -> Optional.of(new Found<>(statementDelta(state), stored)));
+  }
+
+  private long statementDelta(CatalogState state) {
+    return fixedDelta == null ? state.lastDelta() : fixedDelta;
+  }
+
+  private long tableDelta(CatalogState state) {
+    return namedDelta.orElse(statementDelta(state));
+  }
+
+  /** The table that was planned for, if the user can read it with the same name and columns. */
+  private @Nullable Table tableIn(CatalogState state) {
+    Table table = state.tables().get(planned.id());
+    long delta = tableDelta(state);
+    return table != null
+            && session.identity().mayRead(state, table.id())
+            && !session.transaction().hasChanged(table.id(), session.settings(), state)
+            && Math.max(delta, statementDelta(state)) <= state.lastDelta()
+            && delta >= table.floor()
+            && table.existsAt(delta)
+            && table.name().equals(planned.name())
+            && table.schemaAt(delta).equals(planned.schema())
+        ? table
+        : null;
+  }
+}

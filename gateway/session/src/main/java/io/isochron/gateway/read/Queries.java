@@ -1,0 +1,253 @@
+package io.isochron.gateway.read;
+
+import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.read.ReadOptions;
+import io.isochron.coordinator.read.Reads;
+import io.isochron.core.batch.KeyRange;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
+import io.isochron.core.schema.DataType;
+import io.isochron.executor.Checksums;
+import io.isochron.executor.Query;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.TableRef;
+import io.isochron.executor.rows.RowCursor;
+import io.isochron.executor.rows.Rows;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.settings.Setting;
+import io.isochron.gateway.settings.Settings;
+import io.isochron.pgvalues.CopyOptions;
+import io.isochron.pgvalues.CopyWriter;
+import io.isochron.pgwire.Result;
+import io.isochron.pgwire.ResultColumn;
+import io.isochron.pgwire.RowSource;
+import io.isochron.sql.Planned;
+import io.isochron.sql.Tables;
+import io.isochron.sql.statement.Statement;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The statements that read tables through the executor. They block. */
+public final class Queries {
+  public static final List<ResultColumn> EXPLAIN_COLUMNS =
+      List.of(new ResultColumn("QUERY PLAN", DataType.TEXT));
+
+  public static final List<ResultColumn> CHECK_COLUMNS =
+      List.of(
+          new ResultColumn("engine", DataType.TEXT),
+          new ResultColumn("delta", DataType.BIGINT),
+          new ResultColumn("row_count", DataType.BIGINT),
+          new ResultColumn("checksum", DataType.TEXT),
+          new ResultColumn("agrees", DataType.BOOLEAN));
+
+  private final SessionState session;
+  private final Snapshot snapshot;
+  private final Parameters parameters;
+
+  /** For one statement. */
+  public Queries(SessionState session, Snapshot snapshot, Parameters parameters) {
+    this.session = session;
+    this.snapshot = snapshot;
+    this.parameters = parameters;
+  }
+
+  public Result.Rows select(CompiledPlan plan) {
+    return result(session, plan.columns(), start(plan));
+  }
+
+  /** Rows that are read only as the client takes them. */
+  public static Result.Rows result(
+      SessionState session, List<ResultColumn> columns, RowCursor cursor) {
+    return new Result.Rows(
+        columns,
+        new RowSource() {
+          @Override
+          public @Nullable Block next() {
+            Rows rows = fetch(session, cursor);
+            return rows == null ? null : new Block(rows.count(), rows.columns());
+          }
+
+          @Override
+          public boolean blocks() {
+            return true;
+          }
+
+          @Override
+          public void close() {
+            cursor.close();
+          }
+        });
+  }
+
+  public Result copyOut(CompiledPlan plan, CopyOptions options) {
+    CopyWriter writer =
+        new CopyWriter(
+            options,
+            plan.columns().stream().map(ResultColumn::name).toList(),
+            plan.query().types(),
+            session.settings().zone());
+    return new Result.CopyOut(
+        options.isBinary(),
+        plan.columns().size(),
+        out -> {
+          try (RowCursor cursor = start(plan)) {
+            long count = 0;
+            if (options.isBinary()) {
+              out.writeAhead(writer::begin);
+            } else {
+              out.write(writer::begin);
+            }
+            for (Rows rows = fetch(session, cursor); rows != null; rows = fetch(session, cursor)) {
+              for (int row = 0; row < rows.count(); row++) {
+                writer.row(rows.columns(), row, out.beginRow());
+                out.endRow();
+              }
+              count += rows.count();
+            }
+            out.write(writer::end);
+            return count;
+          }
+        });
+  }
+
+  /** The plan, the delta and the engines; with {@code analyze}, also what running it took. */
+  public Result explain(CompiledPlan plan, boolean analyze) {
+    List<String> lines =
+        analyze
+            ? analyze(plan)
+            : Stream.concat(
+                    plan.query().explain().stream(),
+                    tables(plan, table -> firstChoices(table, plan.pointRead() != null)))
+                .toList();
+    return Cells.result(EXPLAIN_COLUMNS, lines.stream().map(line -> Cells.row(line)).toList());
+  }
+
+  private List<String> analyze(CompiledPlan plan) {
+    if (plan.planned() instanceof Planned.Change) {
+      throw SqlState.NOT_SUPPORTED.error("EXPLAIN ANALYZE of a change is not supported");
+    }
+    if (plan.planned().resolved().values().stream()
+        .anyMatch(it -> it instanceof Tables.View view && view.barrier())) {
+      snapshot
+          .rights()
+          .requireSuperuser(
+              "EXPLAIN ANALYZE another user's view, as that counts the rows it leaves out");
+    }
+    LongSupplier clock = session.cluster().scheduler()::nanoTime;
+    long began = clock.getAsLong();
+    Run run = begin(plan);
+    List<String> lines = new ArrayList<>(plan.query().analyze(run, clock));
+    double millis = (clock.getAsLong() - began) / 1e6;
+    tables(plan, table -> run.answerers().engines(table.id())).forEach(lines::add);
+    lines.addAll(run.answerers().lines());
+    lines.add(String.format(Locale.ROOT, "Execution Time: %.3f ms", millis));
+    return lines;
+  }
+
+  /** A line for each table that a plan reads. */
+  private Stream<String> tables(CompiledPlan plan, Function<Table, String> engines) {
+    return plan.planned().resolved().entrySet().stream()
+        .filter(name -> name.getValue() instanceof Tables.Stored)
+        .map(name -> snapshot.span(name.getKey()))
+        .map(
+            span ->
+                "Table %s at delta %d, engine: %s"
+                    .formatted(span.table().name(), span.last(), engines.apply(span.table())))
+        .sorted()
+        .distinct();
+  }
+
+  private String firstChoices(Table table, boolean byKey) {
+    ReadOptions options = session.settings().readOptions();
+    String forKeys = Reads.engineForLookup(table, options);
+    String forScans = Reads.engineForScan(table, KeyRange.ALL, options);
+    String forRanges = Reads.engineForScan(table, KeyRange.startingWith(new byte[1]), options);
+    return byKey || forKeys.equals(forScans) && forKeys.equals(forRanges)
+        ? forKeys
+        : "%s for scans, %s for key ranges, %s for keys".formatted(forScans, forRanges, forKeys);
+  }
+
+  public Result check(Statement.CheckTable statement) {
+    long delta =
+        statement.delta() == null
+            ? snapshot.delta()
+            : Parameters.delta(statement.delta(), snapshot.state());
+    Table table = ReadRules.table(snapshot.state(), ReadRules.storedName(statement.table()), delta);
+    snapshot.rights().require(Right.SELECT, table);
+    if (statement.delta() == null) {
+      snapshot.requireUnchanged(
+          Tables.Reference.current(statement.table()),
+          new Tables.Stored(table.id(), table.name(), table.schemaAt(delta)));
+    }
+    Query checksum =
+        Query.prepare(
+            Checksums.ofShards(
+                new TableRef(
+                    table.id(),
+                    table.name(),
+                    table.schemaAt(delta),
+                    TableRef.Period.AS_OF_DELTA,
+                    List.of(Expr.Literal.of(DataType.BIGINT, delta)))));
+    TableCheck check = new TableCheck();
+    Map<String, CompletableFuture<Map<Integer, TableCheck.Totals>>> sums = new LinkedHashMap<>();
+    session.noteRead(snapshot.delta());
+    for (String engine : table.engines()) {
+      RowCursor shards = checksum.run(run(session.settings().with(Setting.ENGINE, engine)));
+      sums.put(engine, session.cluster().scheduler().spawn(() -> TableCheck.byShard(shards)));
+    }
+    // Every engine's read ends before the statement does, also when one fails.
+    Futures.join(CompletableFuture.allOf(sums.values().toArray(CompletableFuture<?>[]::new)));
+    sums.forEach((engine, sum) -> check.add(engine, Futures.join(sum)));
+    session.cluster().progress().scrub(table.id(), check.disputed());
+    Rows rows = Cells.rows(CHECK_COLUMNS, check.rows(delta));
+    return new Result.Rows(
+        CHECK_COLUMNS, RowSource.of(rows.count(), rows.columns()), check.warning(table.name()));
+  }
+
+  private RowCursor start(CompiledPlan plan) {
+    RowCursor rows = plan.query().run(begin(plan));
+    // A client may fetch for hours, and a revoke must not wait for that.
+    return new RowCursor() {
+      @Override
+      public @Nullable Rows next() {
+        snapshot.requireRightsKept();
+        return rows.next();
+      }
+
+      @Override
+      public void close() {
+        rows.close();
+      }
+    };
+  }
+
+  private Run begin(CompiledPlan plan) {
+    plan.planned().resolved().forEach(snapshot::requireUnchanged);
+    if (plan.readsTables()) {
+      session.noteRead(snapshot.delta());
+    }
+    return run(session.settings());
+  }
+
+  private Run run(Settings settings) {
+    return new Run(session, settings, snapshot, parameters, table -> table);
+  }
+
+  /** Between fetches it is the client's turn, since sending rows waits for it. */
+  private static @Nullable Rows fetch(SessionState session, RowCursor cursor) {
+    session.watchdog().stopIdling();
+    session.cancellation().check();
+    Rows rows = cursor.next();
+    session.awaitClient();
+    return rows;
+  }
+}

@@ -1,0 +1,92 @@
+package io.isochron.gateway.read;
+
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.KeyedRow;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.batch.Vector;
+import io.isochron.core.error.SqlState;
+import io.isochron.engine.Scan;
+import io.isochron.engine.fragment.PageCursor;
+import io.isochron.executor.context.FewRows;
+import io.isochron.executor.context.OpenTable;
+import io.isochron.executor.context.QueryContext;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.TableRef;
+import io.isochron.executor.rows.RowCursor;
+import io.isochron.executor.rows.Rows;
+import io.isochron.gateway.session.SessionState;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A light query's run over the rows that were fetched for it. Nothing here waits: whatever would
+ * have to is refused, which sends the query down the general path.
+ */
+record RowsAtHand(
+    SessionState session, Parameters parameters, long statementDelta, List<KeyedRow> rows)
+    implements QueryContext, OpenTable {
+  @Override
+  public OpenTable open(TableRef table, long[] arguments) {
+    return this;
+  }
+
+  @Override
+  public Optional<List<KeyedRow>> fewRows(FewRows wanted) {
+    return Optional.of(rows);
+  }
+
+  @Override
+  public long first() {
+    return statementDelta;
+  }
+
+  @Override
+  public long last() {
+    return statementDelta;
+  }
+
+  /** The only call that a light query makes is {@code read_delta()}. */
+  @Override
+  public Vector call(Expr.SessionCall function, Rows arguments) {
+    return LongVector.filled(statementDelta, arguments.count());
+  }
+
+  @Override
+  public Vector parameter(int index) {
+    return parameters.get(index);
+  }
+
+  @Override
+  public ZoneId timeZone() {
+    return session.settings().zone();
+  }
+
+  @Override
+  public void checkCancelled() {}
+
+  @Override
+  public long memoryLimit() {
+    return session.cluster().queryMemoryBytes();
+  }
+
+  @Override
+  public List<StoredRow> lookup(BytesVector keys) {
+    throw notAtHand();
+  }
+
+  @Override
+  public PageCursor scan(int shard, Scan scan, byte[] program) {
+    throw notAtHand();
+  }
+
+  @Override
+  public RowCursor systemView(String name) {
+    throw notAtHand();
+  }
+
+  private static RuntimeException notAtHand() {
+    return SqlState.UNAVAILABLE.error("the query needs more than the rows at hand");
+  }
+}

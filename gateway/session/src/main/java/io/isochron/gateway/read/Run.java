@@ -1,0 +1,123 @@
+package io.isochron.gateway.read;
+
+import io.isochron.core.batch.Vector;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.MemoryBudget.Account;
+import io.isochron.core.run.Scheduler;
+import io.isochron.executor.context.OpenTable;
+import io.isochron.executor.context.QueryContext;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.TableRef;
+import io.isochron.executor.rows.RowCursor;
+import io.isochron.executor.rows.Rows;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.settings.Settings;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** One run of one statement, as the executor sees it. */
+public class Run implements QueryContext {
+  private final SessionState session;
+  private final Settings settings;
+  private final Snapshot snapshot;
+  private final Parameters parameters;
+  private final SessionCalls calls;
+  private final Answerers answerers = new Answerers();
+  private final Function<TableAccess, OpenTable> currentRows;
+
+  /**
+   * A run under these settings.
+   *
+   * @param currentRows may alter how a table is seen that is read at the statement's delta
+   */
+  public Run(
+      SessionState session,
+      Settings settings,
+      Snapshot snapshot,
+      Parameters parameters,
+      Function<TableAccess, OpenTable> currentRows) {
+    this.session = session;
+    this.settings = settings;
+    this.snapshot = snapshot;
+    this.parameters = parameters;
+    this.currentRows = currentRows;
+    calls = new SessionCalls(session, snapshot);
+  }
+
+  Answerers answerers() {
+    return answerers;
+  }
+
+  @Override
+  public OpenTable open(TableRef reference, long[] arguments) {
+    Snapshot.Span span = snapshot.span(reference.name(), reference.period(), arguments);
+    if (span.table().id() != reference.id()
+        || !span.table().schemaAt(span.last()).equals(reference.schema())) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "\"%s\" had other columns at delta %d; name that delta by a literal or a parameter"
+              .formatted(reference.name(), span.last()));
+    }
+    session.noteRead(snapshot.delta());
+    TableAccess table =
+        new TableAccess(
+            session, span.table(), span.first(), span.last(), settings.readOptions(), answerers);
+    return reference.period() == TableRef.Period.CURRENT ? currentRows.apply(table) : table;
+  }
+
+  @Override
+  public RowCursor systemView(String name) {
+    return systemView(name, Map.of());
+  }
+
+  @Override
+  public RowCursor systemView(String name, Map<Integer, Vector> wanted) {
+    return CatalogTable.find(name)
+        .map(table -> table.rows(calls::objects, settings))
+        .orElseGet(() -> SysView.find(name).orElseThrow().rows(session, snapshot.state(), wanted));
+  }
+
+  @Override
+  public Vector call(Expr.SessionCall function, Rows arguments) {
+    return calls.answer(function, arguments);
+  }
+
+  @Override
+  public Vector parameter(int index) {
+    return parameters.get(index);
+  }
+
+  @Override
+  public ZoneId timeZone() {
+    return settings.zone();
+  }
+
+  @Override
+  public void checkCancelled() {
+    session.cancellation().check();
+  }
+
+  @Override
+  public <T> List<T> map(int count, IntFunction<T> task) {
+    Scheduler scheduler = session.cluster().scheduler();
+    List<CompletableFuture<T>> running =
+        IntStream.range(0, count)
+            .mapToObj(i -> scheduler.compute(Scheduler.Pool.QUERY, () -> task.apply(i)))
+            .toList();
+    return running.stream().map(session.cancellation()::await).toList();
+  }
+
+  @Override
+  public long memoryLimit() {
+    return session.cluster().queryMemoryBytes();
+  }
+
+  @Override
+  public Account memory() {
+    return session.memory();
+  }
+}

@@ -1,0 +1,118 @@
+package io.isochron.gateway.read;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.OpenWrite;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.Vector;
+import io.isochron.core.run.Futures;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.rows.Rows;
+import io.isochron.gateway.session.Cluster;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.settings.Setting;
+import io.isochron.gateway.settings.Settings;
+import io.isochron.sql.CatalogFunction;
+import io.isochron.sql.SessionFunction;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The functions that ask about the session or act on the cluster, for one statement. */
+final class SessionCalls {
+  private final SessionState session;
+  private final Snapshot snapshot;
+  private final @Nullable Long previousReadDelta;
+  private @Nullable CatalogObjects objects;
+
+  SessionCalls(SessionState session, Snapshot snapshot) {
+    this.session = session;
+    this.snapshot = snapshot;
+    previousReadDelta = session.lastReadDelta();
+  }
+
+  /** Made once, so that all of a statement sees the same. */
+  CatalogObjects objects() {
+    if (objects == null) {
+      objects = new CatalogObjects(snapshot.state(), snapshot.rights());
+    }
+    return objects;
+  }
+
+  Vector answer(Expr.SessionCall call, Rows arguments) {
+    CatalogFunction ofCatalog = CatalogFunction.named(call.name()).orElse(null);
+    IntFunction<@Nullable Object> function =
+        ofCatalog == null
+            ? row -> answer(SessionFunction.of(call), arguments, row)
+            : row -> new CatalogCalls(session, this::objects).answer(ofCatalog, arguments, row);
+    Vector values = call.type().newVector(arguments.count());
+    for (int row = 0; row < arguments.count(); row++) {
+      boolean nullIn = arguments.width() > 0 && arguments.column(0).isNull(row);
+      Cells.append(values, nullIn ? null : function.apply(row));
+    }
+    return values;
+  }
+
+  private @Nullable Object answer(SessionFunction function, Rows in, int row) {
+    Settings settings = session.settings();
+    return switch (function) {
+      case READ_DELTA -> {
+        session.noteRead(snapshot.delta());
+        yield snapshot.delta();
+      }
+      case LAST_READ_DELTA -> previousReadDelta;
+      case LAST_COMMIT_DELTA -> session.lastCommitDelta();
+      case TAGGED_DELTA -> snapshot.state().tag(requireNonNull(text(in, 0, row))).delta();
+      case WRITE_ID -> session.transaction().share(settings);
+      case AWAIT_APPLIED -> awaitApplied(number(in, 0, row), settings);
+      case CANCEL_WRITE -> cancelWrite(number(in, 0, row), settings);
+      case VERSION -> "PostgreSQL " + settings.get(Setting.SERVER_VERSION) + " (Isochron)";
+      case CURRENT_SETTING -> {
+        String name = requireNonNull(text(in, 0, row));
+        boolean lenient = number(in, 1, row) == 1;
+        yield lenient && Setting.find(name).isEmpty() ? null : settings.get(Setting.named(name));
+      }
+      case SET_CONFIG -> {
+        Setting setting = Setting.named(requireNonNull(text(in, 0, row)));
+        if (setting == Setting.DELTA) {
+          var _ = snapshot.state(); // It may name a tag that another gateway has just made.
+        }
+        session.settingScopes().set(setting, text(in, 1, row), number(in, 2, row) == 1);
+        yield session.settings().get(setting);
+      }
+      case NOW -> session.transaction().startedAt();
+      case CURRENT_USER -> session.user();
+      case CURRENT_DATABASE -> session.database();
+      case CURRENT_SCHEMA -> "public";
+      case PG_BACKEND_PID -> session.processId();
+    };
+  }
+
+  private boolean cancelWrite(long id, Settings settings) {
+    OpenWrite write = snapshot.state().writes().get(id);
+    if (write != null && !snapshot.rights().controls(write.user(), write.openedAt())) {
+      snapshot.rights().requireSuperuser("cancel another user's write");
+    }
+    return write != null && session.cluster().writes().cancel(id, settings.maxWait());
+  }
+
+  private long awaitApplied(long delta, Settings settings) {
+    Cluster cluster = session.cluster();
+    CatalogState state = snapshot.state();
+    state.requireCommitted(delta);
+    Runnable wait = () -> cluster.progress().awaitApplied(state, delta, settings.maxWait());
+    session.cancellation().await(cluster.scheduler().spawn(Futures.asSupplier(wait)));
+    return delta;
+  }
+
+  private static long number(Rows in, int column, int row) {
+    return ((LongVector) in.column(column)).get(row);
+  }
+
+  private static @Nullable String text(Rows in, int column, int row) {
+    BytesVector strings = (BytesVector) in.column(column);
+    return strings.isNull(row) ? null : new String(strings.get(row), UTF_8);
+  }
+}

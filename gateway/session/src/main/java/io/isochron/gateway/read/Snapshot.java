@@ -1,0 +1,305 @@
+package io.isochron.gateway.read;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Access;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Rights;
+import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.View;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.DataType;
+import io.isochron.executor.plan.TableRef;
+import io.isochron.gateway.session.Cluster;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.settings.Settings;
+import io.isochron.sql.Tables;
+import io.isochron.sql.logical.Relation;
+import io.isochron.sql.statement.Operand;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one statement sees of the catalog: a fresh state, fetched when first needed, and the delta
+ * that it reads. Looking at them fixes nothing for the transaction. Its calls may block.
+ *
+ * <p>Every plan, new or cached, resolves its names here before it runs, so this is where the rights
+ * to read are checked.
+ */
+public final class Snapshot implements Tables {
+  /** A table, and the first and last delta that a reference to it reads. */
+  record Span(Table table, long first, long last) {}
+
+  /** Something that the statement reads, and by whose right. */
+  private record Read(String user, Securable thing) {}
+
+  private final Set<Read> reads = new HashSet<>();
+  private @Nullable Access checked;
+  private final SessionState session;
+  private final Settings settings;
+  private final @Nullable Parameters parameters;
+  private @Nullable Long delta;
+  private @Nullable CatalogState state;
+
+  /** While preparing: how many changes of columns to look past, and how many there are. */
+  private int stepsBack;
+
+  private int mostSteps;
+
+  /** The parameters are null while a statement is only being prepared. */
+  public Snapshot(SessionState session, @Nullable Parameters parameters) {
+    this.session = session;
+    this.parameters = parameters;
+    settings = session.settings();
+    delta = session.fixedDelta();
+  }
+
+  /** Spares the wait for a fresh state, where one has come since the statement began. */
+  public Snapshot knowing(CatalogState fresh) {
+    state = fresh;
+    return this;
+  }
+
+  public CatalogState state() {
+    if (state == null) {
+      state = session.fresh();
+    }
+    return state;
+  }
+
+  Rights rights() {
+    return session.rights(state());
+  }
+
+  long delta() {
+    if (delta == null) {
+      delta = state().lastDelta();
+    }
+    state().requireCommitted(delta);
+    return delta;
+  }
+
+  /**
+   * Plans a statement whose parameters are not known yet. Where one names a delta, the statement
+   * may be meant for columns that are gone, so ever older ones are tried.
+   */
+  public CompiledPlan underAnyColumns(Supplier<CompiledPlan> planning) {
+    for (; ; stepsBack++) {
+      try {
+        return planning.get();
+      } catch (IsochronException e) {
+        if (e.state() != SqlState.UNDEFINED_COLUMN || stepsBack >= mostSteps) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Whether, by what this gateway knows without waiting, a plan is for the right columns. */
+  public boolean seemsToFit(CompiledPlan plan) {
+    CatalogState known = session.cluster().catalog().state();
+    for (Map.Entry<Reference, Relation> name : plan.planned().resolved().entrySet()) {
+      if (name.getKey().hasParameter()
+          && name.getValue() instanceof Stored planned
+          && !seemsToFit(name.getKey(), planned, known)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean seemsToFit(Reference reference, Stored planned, CatalogState known) {
+    if (reference.period() == TableRef.Period.AS_OF_TIME
+        || reference.arguments().getLast() instanceof Operand.Tag) {
+      return false;
+    }
+    long last =
+        requireNonNull(parameters)
+            .evaluate(reference.arguments().getLast(), DataType.BIGINT, settings.zone(), known);
+    Table table = known.tables().get(planned.id());
+    return last <= known.lastDelta()
+        && table != null
+        && table.existsAt(last)
+        && table.schemaAt(last).equals(planned.schema());
+  }
+
+  @Override
+  public Relation resolve(Reference reference) {
+    Relation builtIn = BuiltIns.find(reference.name());
+    if (builtIn != null) {
+      return builtIn;
+    }
+    String name = ReadRules.storedName(reference.name());
+    var view = state().views().get(name);
+    // A view yields to a table that had its name at the delta that is read.
+    if (view != null
+        && (reference.isLatest()
+            ? state().table(name, delta()).isEmpty()
+            : !state().tableIds().containsKey(name))) {
+      require(reference, Securable.view(view.id()));
+      boolean barrier = !rights().isSuperuser() && !owner(view).equals(session.user());
+      return new View(name, view.query(), view.columns(), seenBy(view), barrier);
+    }
+    Span span = span(reference);
+    require(reference, Securable.table(span.table.id()));
+    return new Stored(span.table.id(), span.table.name(), span.table.schemaAt(span.last));
+  }
+
+  /** Refuses a read, unless it names a delta, of a table that this transaction has changed. */
+  public void requireUnchanged(Reference reference, Relation relation) {
+    if (reference.isLatest()
+        && settings.delta() == null
+        && relation instanceof Stored table
+        && session.transaction().hasChanged(table.id(), settings, state())) {
+      throw SqlState.NOT_SUPPORTED
+          .error(
+              "reading \"%s\" is not supported in a transaction that has changed it"
+                  .formatted(table.name()))
+          .with(
+              IsochronException.Field.HINT,
+              "Staged rows are never visible. Commit first, use RETURNING, or name a delta with FOR SYSTEM_TIME AS OF DELTA.");
+    }
+  }
+
+  /** A view reads with its owner's rights, so that it can show a part of what they may see. */
+  private void require(Reference reference, Securable thing) {
+    var view = reference.view() == null ? null : state().views().get(reference.view());
+    Rights rights = view == null ? rights() : state().rights(owner(view));
+    if (parameters == null && rights.sees(thing)) {
+      return; // Preparing shows only columns, which is how a writer learns them.
+    }
+    rights.require(reference.written() ? Right.WRITE : Right.SELECT, thing);
+    if (!reference.written()) {
+      reads.add(new Read(rights.user(), thing));
+    }
+  }
+
+  /**
+   * Refuses if, by what this gateway has heard so far, a right that was used has since been lost.
+   */
+  @SuppressWarnings("ReferenceEquality") // States share the one object until a right changes.
+  void requireRightsKept() {
+    CatalogState now = session.cluster().catalog().state();
+    if (!reads.isEmpty() && now.access() != checked && now.index() > state().index()) {
+      var _ = session.rights(now);
+      reads.forEach(read -> now.rights(read.user).require(Right.SELECT, read.thing));
+      checked = now.access();
+    }
+  }
+
+  private String owner(io.isochron.catalog.state.View view) {
+    return state().access().on(Securable.view(view.id())).owner();
+  }
+
+  private Map<String, Relation> seenBy(io.isochron.catalog.state.View view) {
+    Map<String, Relation> seen = new HashMap<>();
+    view.tables()
+        .forEach(
+            (name, id) ->
+                seen.put(
+                    name,
+                    new Stored(
+                        id,
+                        name,
+                        requireNonNull(state().tables().get(id)).schemaAt(view.madeAt()))));
+    view.views()
+        .forEach(
+            (name, width) -> {
+              List<Column> columns = requireNonNull(state().views().get(name)).columns();
+              seen.put(name, new View(name, "", columns.stream().limit(width).toList()));
+            });
+    return seen;
+  }
+
+  Span span(Reference reference) {
+    String name = ReadRules.storedName(reference.name());
+    if (parameters == null && reference.hasParameter()) {
+      return latestNamed(name);
+    }
+    DataType type =
+        reference.period() == TableRef.Period.AS_OF_TIME ? DataType.TIMESTAMPTZ : DataType.BIGINT;
+    Parameters given = parameters == null ? Parameters.NONE : parameters;
+    long[] arguments =
+        reference.arguments().stream()
+            .mapToLong(operand -> given.evaluate(operand, type, settings.zone(), state()))
+            .toArray();
+    return span(name, reference.period(), arguments);
+  }
+
+  /** The last table of a name, even if it is dropped, as a parameter may name one of its deltas. */
+  private Span latestNamed(String name) {
+    long last = state().lastDelta();
+    for (int id : state().tableIds().getOrDefault(name, List.of())) {
+      Table table = state().tables().get(id);
+      last = table == null || table.droppedAt() == 0 ? state().lastDelta() : table.droppedAt() - 1;
+    }
+    Table table = ReadRules.table(state(), name, last);
+    List<Table.Columns> schemas = table.schemas();
+    mostSteps = Math.max(mostSteps, schemas.size() - 1);
+    long since = schemas.get(Math.max(0, schemas.size() - 1 - stepsBack)).since();
+    return new Span(table, since, since);
+  }
+
+  Span span(String name, TableRef.Period period, long... arguments) {
+    long last =
+        switch (period) {
+          case CURRENT, HISTORY -> delta();
+          case AS_OF_DELTA -> arguments[0];
+          case AS_OF_TIME -> deltaAt(Instant.EPOCH.plus(arguments[0], ChronoUnit.MICROS));
+          case CHANGES -> arguments[1];
+        };
+    Table table = ReadRules.table(state(), name, last);
+    long first =
+        switch (period) {
+          case CURRENT, AS_OF_DELTA, AS_OF_TIME -> last;
+          case HISTORY -> ReadRules.oldestDelta(table);
+          case CHANGES -> arguments[0];
+        };
+    if (first < 0 || first > last) {
+      throw SqlState.INVALID_PARAMETER.error(
+          "changes() needs a first delta from 0 to its second, " + last + ", but got " + first);
+    }
+    table.requireRetained(first);
+    if (first < table.createdAt() && state().table(name, first).isPresent()) {
+      throw SqlState.UNDEFINED_TABLE.error(
+          "\"%s\" was another table at delta %d; the present one begins at delta %d"
+              .formatted(name, first, table.createdAt()));
+    }
+    return new Span(table, first, last);
+  }
+
+  private long deltaAt(Instant time) {
+    Cluster cluster = session.cluster();
+    if (!time.isBefore(state().stampedAt())) {
+      // Until an entry is stamped later, a commit in flight could still change the answer. Whether
+      // the time has come is the catalog's to say, since this gateway's clock may be wrong.
+      tick();
+    }
+    if (!time.isBefore(state().stampedAt())) {
+      throw SqlState.INVALID_PARAMETER.error("cannot read at " + time + ", which is in the future");
+    }
+    return cluster.catalog().deltaAt(time, cluster.deadline(settings));
+  }
+
+  private void tick() {
+    var _ = delta(); // The statement's own delta must not move with the state.
+    try {
+      session.cluster().writes().run(new Command.Tick(), settings.maxWait());
+    } catch (IsochronException e) {
+      throw SqlState.UNAVAILABLE.error("the catalog did not answer within max_wait", e);
+    }
+    state = session.cluster().catalog().state();
+  }
+}

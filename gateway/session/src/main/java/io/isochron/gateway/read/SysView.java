@@ -1,0 +1,411 @@
+package io.isochron.gateway.read;
+
+import static io.isochron.core.error.Invariants.invariant;
+import static io.isochron.core.schema.DataType.BIGINT;
+import static io.isochron.core.schema.DataType.BOOLEAN;
+import static io.isochron.core.schema.DataType.INTEGER;
+import static io.isochron.core.schema.DataType.TEXT;
+import static io.isochron.core.schema.DataType.TIMESTAMPTZ;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.EngineList;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.ColdRange;
+import io.isochron.catalog.state.Deed;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.EventRecord;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.Rights;
+import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.TableHistory;
+import io.isochron.catalog.state.Tag;
+import io.isochron.coordinator.read.Progress;
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.Vector;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.DataType;
+import io.isochron.executor.rows.RowCursor;
+import io.isochron.executor.rows.Rows;
+import io.isochron.gateway.session.Cluster;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.settings.Settings;
+import io.isochron.gateway.traffic.Traffic;
+import io.isochron.pgwire.ResultColumn;
+import io.isochron.sql.Tables;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The views in the schema {@code sys}. They show the present, whatever delta a session reads, and
+ * only what its user may see.
+ */
+@SuppressWarnings("ImmutableEnumChecker") // The lists of columns are immutable.
+enum SysView {
+  DELTAS(
+      "delta committed_at label user_name tables row_count fingerprint write_id kind",
+      BIGINT,
+      TIMESTAMPTZ,
+      TEXT,
+      TEXT,
+      TEXT,
+      BIGINT,
+      TEXT,
+      BIGINT,
+      TEXT),
+  RECENT_DELTAS(DELTAS),
+  EVENTS(
+      "happened_at latest_delta user_name kind object detail event",
+      TIMESTAMPTZ,
+      BIGINT,
+      TEXT,
+      TEXT,
+      TEXT,
+      TEXT,
+      BIGINT),
+  WRITES(
+      "write_id label user_name tables opened_at gateway streams",
+      BIGINT,
+      TEXT,
+      TEXT,
+      TEXT,
+      TIMESTAMPTZ,
+      TEXT,
+      INTEGER),
+  TABLES(
+      "table_name engines last_delta oldest_hot_delta oldest_delta table_id hot_history retain_history cold_files cold_rows cold_bytes damaged_cold_files shard_by",
+      TEXT,
+      TEXT,
+      BIGINT,
+      BIGINT,
+      BIGINT,
+      INTEGER,
+      TEXT,
+      TEXT,
+      BIGINT,
+      BIGINT,
+      BIGINT,
+      BIGINT,
+      TEXT),
+  COLD_FILES(
+      "table_name table_id file shard after_delta through_delta row_count bytes damaged",
+      TEXT,
+      INTEGER,
+      TEXT,
+      INTEGER,
+      BIGINT,
+      BIGINT,
+      BIGINT,
+      INTEGER,
+      BOOLEAN),
+  SHARDS(
+      "table_name engine shard node applied_delta state", TEXT, TEXT, INTEGER, TEXT, BIGINT, TEXT),
+  TAGS("name delta tables user_name created_at", TEXT, BIGINT, TEXT, TEXT, TIMESTAMPTZ),
+  TRAFFIC(
+      "gateway ended_at point_reads read_p50_us read_p99_us rows_received",
+      TEXT,
+      TIMESTAMPTZ,
+      BIGINT,
+      BIGINT,
+      BIGINT,
+      BIGINT),
+  USERS(
+      "user_name is_superuser may_create has_password created_at",
+      TEXT,
+      BOOLEAN,
+      BOOLEAN,
+      BOOLEAN,
+      TIMESTAMPTZ),
+  GRANTS("object_type object_name user_name privilege dropped_by", TEXT, TEXT, TEXT, TEXT, BIGINT),
+  NODES(
+      "name role address state is_leader machine votes trouble",
+      TEXT,
+      TEXT,
+      TEXT,
+      TEXT,
+      BOOLEAN,
+      TEXT,
+      BOOLEAN,
+      TEXT);
+
+  private static final int LABEL_COLUMN = 2;
+  private static final int RECENT = 200;
+
+  private final List<ResultColumn> columns;
+  private final Tables.SystemView relation;
+
+  SysView(String names, DataType... types) {
+    relation = Tables.SystemView.of("sys." + name().toLowerCase(Locale.ROOT), names, types);
+    columns = Cells.columns(relation);
+  }
+
+  /** A view with the columns of another. */
+  SysView(SysView like) {
+    this(
+        like.columns.stream().map(ResultColumn::name).collect(Collectors.joining(" ")),
+        like.columns.stream().map(ResultColumn::type).toArray(DataType[]::new));
+  }
+
+  static Optional<SysView> find(String name) {
+    return Arrays.stream(values()).filter(view -> view.relation.name().equals(name)).findFirst();
+  }
+
+  Tables.SystemView relation() {
+    return relation;
+  }
+
+  /** May leave out rows that differ from the wanted values, which are given by column. */
+  RowCursor rows(SessionState session, CatalogState state, Map<Integer, Vector> wanted) {
+    Cluster cluster = session.cluster();
+    Rights rights = session.rights(state);
+    Stream<Table> tables = state.tables().values().stream().filter(rights::sees);
+    return switch (this) {
+      case DELTAS ->
+          wanted.get(LABEL_COLUMN) instanceof BytesVector label
+              ? labelled(
+                  cluster,
+                  session.settings(),
+                  rights,
+                  new String(label.get(0), UTF_8),
+                  state.lastDelta())
+              : deltas(cluster, session.settings(), rights, 0, state.lastDelta());
+      case RECENT_DELTAS ->
+          deltas(
+              cluster,
+              session.settings(),
+              rights,
+              Math.max(0, state.lastDelta() - RECENT),
+              state.lastDelta());
+      case EVENTS ->
+          paged(
+              0,
+              state.audit().lastEvent(),
+              after -> cluster.catalog().events(after, cluster.deadline(session.settings())),
+              event -> Stream.of(event).filter(rights::sees).map(SysView::row));
+      case WRITES ->
+          cursor(
+              state.writes().values().stream()
+                  .filter(rights::sees)
+                  .map(write -> row(write, state)));
+      case TABLES -> cursor(tables.filter(SysView::isLiving).map(SysView::row));
+      case COLD_FILES -> cursor(tables.flatMap(SysView::coldFiles));
+      case SHARDS ->
+          cursor(
+              cluster.progress().copies(state).stream()
+                  .filter(copy -> isLiving(copy.table()) && rights.sees(copy.table()))
+                  .map(SysView::row));
+      case TAGS ->
+          cursor(
+              state.tags().values().stream()
+                  .filter(rights::sees)
+                  .map(tag -> row(tag, state, rights)));
+      case USERS -> cursor(new AccessRows(state, rights).users());
+      case GRANTS -> cursor(new AccessRows(state, rights).grants());
+      case TRAFFIC -> cursor(cluster.traffic().ofAllGateways(state).stream().map(SysView::row));
+      case NODES -> {
+        String leader = cluster.catalog().leader().orElse("");
+        yield cursor(
+            cluster.progress().nodes(state).stream().map(node -> row(node, leader, rights)));
+      }
+    };
+  }
+
+  private RowCursor cursor(Stream<List<@Nullable Object>> rows) {
+    return RowCursor.of(Cells.rows(columns, rows.toList()));
+  }
+
+  private RowCursor labelled(
+      Cluster cluster, Settings settings, Rights rights, String label, long last) {
+    return cursor(
+        cluster.catalog().labelled(label, cluster.deadline(settings)).stream()
+            .filter(delta -> delta.delta() <= last)
+            .flatMap(delta -> rows(delta, rights)));
+  }
+
+  private RowCursor deltas(
+      Cluster cluster, Settings settings, Rights rights, long after, long last) {
+    return paged(
+        after,
+        last,
+        given ->
+            cluster
+                .catalog()
+                .deltas(
+                    given, (int) Math.min(Batch.ROWS, last - given), cluster.deadline(settings)),
+        delta -> rows(delta, rights));
+  }
+
+  /** What is kept for ever comes a page at a time. Its records are numbered with no gaps. */
+  private <T> RowCursor paged(
+      long after,
+      long last,
+      LongFunction<List<T>> pageAfter,
+      Function<T, Stream<List<@Nullable Object>>> shown) {
+    return new RowCursor() {
+      private long given = after;
+
+      @Override
+      public @Nullable Rows next() {
+        while (given < last) {
+          List<T> page = pageAfter.apply(given);
+          List<List<@Nullable Object>> seen =
+              page.stream().limit(last - given).flatMap(shown).toList();
+          invariant(!page.isEmpty(), "the catalog's history reaches as far as its state");
+          given += page.size();
+          if (!seen.isEmpty()) {
+            return Cells.rows(columns, seen);
+          }
+        }
+        return null;
+      }
+    };
+  }
+
+  private static boolean isLiving(Table table) {
+    return table.droppedAt() == 0;
+  }
+
+  /** Of a delta that also changed tables that the user does not see, only a part is shown. */
+  private static Stream<List<@Nullable Object>> rows(DeltaRecord delta, Rights rights) {
+    boolean whole = rights.sees(delta);
+    List<String> tables = whole ? delta.tables() : rights.seenTables(delta);
+    return !whole && tables.isEmpty()
+        ? Stream.empty()
+        : Stream.of(
+            Cells.row(
+                delta.delta(),
+                delta.committedAt(),
+                whole ? delta.label() : null,
+                delta.user(),
+                String.join(",", tables),
+                whole ? delta.rowCount() : null,
+                whole ? delta.fingerprint() : null,
+                delta.write(),
+                delta.kind()));
+  }
+
+  private static List<@Nullable Object> row(EventRecord event) {
+    Deed deed = event.deed();
+    return Cells.row(
+        event.happenedAt(),
+        event.latestDelta(),
+        event.user(),
+        deed.kind(),
+        deed.object(),
+        deed.detail(),
+        event.number());
+  }
+
+  private static List<@Nullable Object> row(OpenWrite write, CatalogState state) {
+    return Cells.row(
+        write.id(),
+        write.label(),
+        write.user(),
+        names(write.tables(), state),
+        write.openedAt(),
+        write.gateway().node(),
+        write.streams().size());
+  }
+
+  private static List<@Nullable Object> row(Tag tag, CatalogState state, Rights rights) {
+    List<Integer> seen =
+        tag.tables().stream().filter(id -> rights.sees(Securable.table(id))).toList();
+    return Cells.row(tag.name(), tag.delta(), names(seen, state), tag.user(), tag.createdAt());
+  }
+
+  private static String names(List<Integer> tables, CatalogState state) {
+    return tables.stream()
+        .map(id -> requireNonNull(state.tables().get(id)).name())
+        .collect(Collectors.joining(","));
+  }
+
+  private static List<@Nullable Object> row(Table table) {
+    long oldest = ReadRules.oldestDelta(table);
+    TableHistory history = table.history();
+    return Cells.row(
+        table.name(),
+        EngineList.print(table.copies()),
+        table.lastDelta(),
+        Math.max(oldest, table.horizon()),
+        oldest,
+        table.id(),
+        Objects.toString(history.hotFor(), null),
+        Objects.toString(history.retainFor(), null),
+        history.files().count(),
+        history.files().mapToLong(ColdFile::rows).sum(),
+        history.files().mapToLong(ColdFile::bytes).sum(),
+        history.files().filter(ColdFile::damaged).count(),
+        String.join(",", table.schema().shardColumns().stream().map(Column::name).toList()));
+  }
+
+  private static Stream<List<@Nullable Object>> coldFiles(Table table) {
+    return table.history().cold().stream()
+        .flatMap(range -> range.files().stream().map(file -> row(table, range, file)));
+  }
+
+  private static List<@Nullable Object> row(Table table, ColdRange range, ColdFile file) {
+    return Cells.row(
+        table.name(),
+        table.id(),
+        file.name(),
+        file.shard(),
+        range.after(),
+        range.through(),
+        file.rows(),
+        file.bytes(),
+        file.damaged());
+  }
+
+  private static List<@Nullable Object> row(Progress.CopyStatus copy) {
+    Node node = copy.node();
+    return Cells.row(
+        copy.table().name(),
+        node.role(),
+        copy.shard(),
+        node.name(),
+        copy.appliedDelta(),
+        copy.state());
+  }
+
+  private static List<@Nullable Object> row(Traffic.Second second) {
+    return Cells.row(
+        second.gateway(),
+        second.at(),
+        second.pointReads(),
+        second.p50Micros(),
+        second.p99Micros(),
+        second.rowsReceived());
+  }
+
+  private static List<@Nullable Object> row(
+      Progress.NodeStatus status, String leader, Rights rights) {
+    Node node = status.node();
+    List<String> troubles = new ArrayList<>(status.troubles());
+    if (status.cause() != null && rights.isSuperuser()) {
+      troubles.add(status.cause());
+    }
+    return Cells.row(
+        node.name(),
+        node.role(),
+        rights.isSuperuser() ? node.address() : null,
+        status.state(),
+        node.name().equals(leader),
+        rights.isSuperuser() ? node.machine() : null,
+        status.votes(),
+        troubles.isEmpty() ? null : String.join("; ", troubles));
+  }
+}

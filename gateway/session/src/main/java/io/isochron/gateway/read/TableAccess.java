@@ -1,0 +1,136 @@
+package io.isochron.gateway.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.read.ReadOptions;
+import io.isochron.coordinator.read.Reads;
+import io.isochron.coordinator.read.ScanTurns;
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.KeyedRow;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.MemoryBudget.Account.Hold;
+import io.isochron.engine.Scan;
+import io.isochron.engine.fragment.Page;
+import io.isochron.engine.fragment.PageCursor;
+import io.isochron.executor.context.FewRows;
+import io.isochron.executor.context.OpenTable;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.nodeapi.ShardScan;
+import io.isochron.nodeapi.VersionScan;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table at some deltas, read from the engines. Its waits end when the statement is cancelled.
+ *
+ * @param answerers is told which node served each lookup, and each shard's scan as it is closed
+ */
+public record TableAccess(
+    SessionState session,
+    Table table,
+    long first,
+    long last,
+    ReadOptions options,
+    Answerers answerers,
+    ScanTurns.Reader turn)
+    implements OpenTable {
+
+  public TableAccess(
+      SessionState session, Table table, long first, long last, ReadOptions options) {
+    this(session, table, first, last, options, new Answerers());
+  }
+
+  TableAccess(
+      SessionState session,
+      Table table,
+      long first,
+      long last,
+      ReadOptions options,
+      Answerers answerers) {
+    this(
+        session,
+        table,
+        first,
+        last,
+        options,
+        answerers,
+        session.cluster().scanTurns().new Reader());
+  }
+
+  @Override
+  public List<StoredRow> lookup(BytesVector keys) {
+    session.noteLookup(table, keys);
+    try (Hold memory = session.memory().hold("the rows of a list of keys")) {
+      return session
+          .cancellation()
+          .await(
+              session
+                  .cluster()
+                  .reads()
+                  .lookup(
+                      table,
+                      last,
+                      keys,
+                      options,
+                      memory,
+                      node -> answerers.note(Answerers.Kind.LOOKUP, table.id(), node)));
+    }
+  }
+
+  @Override
+  public Optional<List<KeyedRow>> fewRows(FewRows wanted) {
+    Reads reads = session.cluster().reads();
+    Consumer<Node> served = node -> answerers.note(Answerers.Kind.LOOKUP, table.id(), node);
+    return session
+        .cancellation()
+        .await(new FewRowsRead(reads, table, wanted, options).at(last, served));
+  }
+
+  @Override
+  public PageCursor scan(int shard, Scan scan, byte[] program) {
+    return cancellable(
+        () ->
+            session.cluster().reads().scan(table, shard, scan, program, options, session.memory()));
+  }
+
+  /**
+   * One shard's versions, for an ordered scan with KEY; and with SYS_FROM, if of several deltas.
+   */
+  public BatchCursor rows(int shard, Scan scan) {
+    return new VersionScan(
+        cancellable(
+            () ->
+                session.cluster().reads().versions(table, shard, scan, options, session.memory())));
+  }
+
+  private PageCursor cancellable(Supplier<ShardScan> starter) {
+    ShardScan pages = turn.start(starter, options.maxWait(), session.cancellation()::race);
+    return new PageCursor() {
+      private CompletableFuture<Optional<Page>> reading = completedFuture(Optional.empty());
+
+      @Override
+      public @Nullable Page next() {
+        if (pages.isReady()) {
+          return pages.next();
+        }
+        reading = session.cluster().scheduler().spawn(() -> Optional.ofNullable(pages.next()));
+        return session.cancellation().await(reading).orElse(null);
+      }
+
+      @Override
+      public void close() {
+        Optional.ofNullable(pages.server())
+            .ifPresent(node -> answerers.note(Answerers.Kind.SCAN, table.id(), node));
+        Futures.always(reading, pages::close);
+      }
+    };
+  }
+}

@@ -1,0 +1,118 @@
+package io.isochron.gateway.read;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.Shards;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.executor.rows.RowCursor;
+import io.isochron.nodeapi.Families;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** What CHECK TABLE makes of each engine's counts and checksums, shard by shard. */
+final class TableCheck {
+  private static final BigInteger MODULUS = BigInteger.ONE.shiftLeft(128);
+
+  /** The rows of a shard or a table, summed up. */
+  record Totals(long rows, BigInteger checksum) {
+    static final Totals EMPTY = new Totals(0, BigInteger.ZERO);
+
+    Totals plus(Totals other) {
+      return new Totals(rows + other.rows, checksum.add(other.checksum).mod(MODULUS));
+    }
+  }
+
+  private final Map<String, Map<Integer, Totals>> engines = new LinkedHashMap<>();
+
+  /** Reads an engine's answer to {@code Checksums.ofShards}. */
+  static Map<Integer, Totals> byShard(RowCursor shards) {
+    Map<Integer, Totals> totals = new HashMap<>();
+    shards.drain(
+        rows -> {
+          for (int row = 0; row < rows.count(); row++) {
+            String checksum = new String(((BytesVector) rows.column(2)).get(row), UTF_8);
+            totals.put(
+                (int) ((LongVector) rows.column(0)).get(row),
+                new Totals(((LongVector) rows.column(1)).get(row), new BigInteger(checksum, 16)));
+          }
+        });
+    return totals;
+  }
+
+  void add(String engine, Map<Integer, Totals> totals) {
+    engines.put(engine, totals);
+  }
+
+  /** A row for each engine. It agrees if, on every shard, it is with the majority. */
+  List<List<@Nullable Object>> rows(long delta) {
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    engines.forEach(
+        (engine, shards) -> {
+          Totals sum = shards.values().stream().reduce(Totals.EMPTY, Totals::plus);
+          boolean agrees =
+              IntStream.range(0, Shards.COUNT).allMatch(shard -> majority(shard).contains(engine));
+          rows.add(Cells.row(engine, delta, sum.rows, "%032x".formatted(sum.checksum), agrees));
+        });
+    return rows;
+  }
+
+  /** The shards on which the engines differ. */
+  List<Integer> disputed() {
+    return IntStream.range(0, Shards.COUNT)
+        .filter(shard -> camps(shard).size() > 1)
+        .boxed()
+        .toList();
+  }
+
+  /** Names the shards on which the engines differ, and who is the odd one out; null if none. */
+  @Nullable IsochronException warning(String table) {
+    Map<String, List<Integer>> findings = new LinkedHashMap<>();
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      List<String> majority = majority(shard);
+      List<String> odd = engines.keySet().stream().filter(it -> !majority.contains(it)).toList();
+      if (!odd.isEmpty()) {
+        String finding =
+            majority.isEmpty()
+                ? "no majority among " + camps(shard)
+                : "odd one out: " + String.join(", ", odd);
+        findings.computeIfAbsent(finding, _ -> new ArrayList<>()).add(shard);
+      }
+    }
+    if (findings.isEmpty()) {
+      return null;
+    }
+    StringJoiner all = new StringJoiner("; ");
+    findings.forEach((finding, shards) -> all.add("shards " + shards + ", " + finding));
+    return SqlState.DAMAGED
+        .error("the engines disagree on \"%s\": %s".formatted(table, all))
+        .with(
+            IsochronException.Field.HINT,
+            "Engines that share storage code are one vote. An odd one out is rebuilt; check again. With no majority nothing is repaired: compare the rows under SET engine, and see docs/audit.md.");
+  }
+
+  /** The engines that agree on a shard and span more families than any others, or none. */
+  private List<String> majority(int shard) {
+    return Families.believed(camps(shard), engine -> engine);
+  }
+
+  private Collection<List<String>> camps(int shard) {
+    Map<Totals, List<String>> camps = new LinkedHashMap<>();
+    engines.forEach(
+        (engine, shards) ->
+            camps
+                .computeIfAbsent(shards.getOrDefault(shard, Totals.EMPTY), _ -> new ArrayList<>())
+                .add(engine));
+    return camps.values();
+  }
+}

@@ -1,0 +1,264 @@
+package io.isochron.gateway.session;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Rights;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.User;
+import io.isochron.coordinator.write.TableQueues;
+import io.isochron.coordinator.write.WholeRows;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.MemoryBudget.Account;
+import io.isochron.gateway.settings.SessionSettings;
+import io.isochron.gateway.settings.Settings;
+import io.isochron.pgwire.Client;
+import io.isochron.pgwire.Session;
+import io.isochron.pgwire.Startup;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One connection's state. One thread at a time, as the protocol's session guarantees. */
+public final class SessionState {
+  private final Cluster cluster;
+  private final Startup startup;
+  private final Identity identity;
+  private final Client client;
+  private final Function<Table, WholeRows> rowRules;
+  private final SessionSettings settings;
+  private final Watchdog watchdog;
+  private @Nullable Transaction transaction;
+  private @Nullable Long lastReadDelta;
+  private @Nullable Long lastCommitDelta;
+
+  /** The last statement of the open transaction that took effect on its own, ahead of the rest. */
+  private @Nullable String doneAhead;
+
+  public SessionState(
+      Cluster cluster,
+      Startup startup,
+      User login,
+      Client client,
+      Function<Table, WholeRows> rowRules) {
+    this.rowRules = rowRules;
+    identity = new Identity(login);
+    this.cluster = cluster;
+    this.startup = startup;
+    this.client = client;
+    settings =
+        new SessionSettings(
+            Settings.initial(login.superuser()),
+            startup.settings(),
+            cluster::requireEngine,
+            tag -> cluster.catalog().state().tag(tag).delta());
+    watchdog = new Watchdog(cluster, client);
+  }
+
+  public Cluster cluster() {
+    return cluster;
+  }
+
+  public String user() {
+    return identity.name();
+  }
+
+  public Identity identity() {
+    return identity;
+  }
+
+  /** What the user may do in a state, which must be fresh if a revoke is to count at once. */
+  public Rights rights(CatalogState state) {
+    return identity.rights(state);
+  }
+
+  public Account memory() {
+    return client.memory();
+  }
+
+  public String database() {
+    return startup.database();
+  }
+
+  /** As {@link Client#syncsNext}. */
+  public boolean syncsNext() {
+    return client.syncsNext();
+  }
+
+  /** As {@link Client#warn}. */
+  public void warn(IsochronException warning) {
+    client.warn(warning);
+  }
+
+  public int processId() {
+    return client.processId();
+  }
+
+  public Settings settings() {
+    return settings.current();
+  }
+
+  public SessionSettings settingScopes() {
+    return settings;
+  }
+
+  public Watchdog watchdog() {
+    return watchdog;
+  }
+
+  public Cancellation startStatement() {
+    return watchdog.start(settings().statementTimeout());
+  }
+
+  /** That of the running statement. A fetch from a suspended portal counts as a new one. */
+  public Cancellation cancellation() {
+    Cancellation running = watchdog.running();
+    return running == null ? startStatement() : running;
+  }
+
+  /** Waits for the catalog's latest state. Refuses if the user is no longer in it. */
+  public CatalogState fresh() {
+    CatalogState state = cancellation().await(cluster.fresh(settings()));
+    var _ = rights(state);
+    return state;
+  }
+
+  /** The open transaction, which begins now if there is none. */
+  public Transaction transaction() {
+    if (transaction == null) {
+      transaction = new Transaction(cluster, memory(), user(), this::patience);
+    }
+    return transaction;
+  }
+
+  public Session.Status status() {
+    if (transaction == null || !transaction.isExplicit()) {
+      return Session.Status.IDLE;
+    }
+    return transaction.hasFailed() ? Session.Status.FAILED : Session.Status.IN_TRANSACTION;
+  }
+
+  /** The delta that SET or the transaction has fixed for reads, or null if they get the latest. */
+  public @Nullable Long fixedDelta() {
+    Long named = settings().delta();
+    return named == null ? transaction().snapshot() : named;
+  }
+
+  /** A statement reads at this delta. Unless SET named it, so does the rest of the transaction. */
+  public void noteRead(long delta) {
+    lastReadDelta = delta;
+    if (settings().delta() == null) {
+      transaction().readAt(delta);
+    }
+  }
+
+  /** A statement has looked up some keys. */
+  public void noteLookup(Table table, BytesVector keys) {
+    if (transaction != null) {
+      transaction.hasRead(table, keys);
+    }
+  }
+
+  /** How long the running statement waits for a table that another write holds. */
+  public TableQueues.Patience patience() {
+    return new TableQueues.Patience(
+        settings().lockTimeout(), settings().maxWait(), this::checkCancellation);
+  }
+
+  private void checkCancellation() {
+    Cancellation running = watchdog.running();
+    if (running != null) {
+      running.check();
+    }
+  }
+
+  public @Nullable Long lastReadDelta() {
+    return lastReadDelta;
+  }
+
+  public void noteCommit(long delta) {
+    lastCommitDelta = delta;
+  }
+
+  public void noteDoneAhead(String statement) {
+    doneAhead = statement;
+  }
+
+  /** Tells, once, that a failing transaction leaves something behind. */
+  public Optional<IsochronException> takeNotUndone() {
+    Optional<String> statement = Optional.ofNullable(doneAhead);
+    doneAhead = null;
+    return statement.map(
+        it ->
+            SqlState.ACTIVE_TRANSACTION.error(
+                "the statements up to the last "
+                    + it
+                    + " before this error have taken effect, and are not undone"));
+  }
+
+  public @Nullable Long lastCommitDelta() {
+    return lastCommitDelta;
+  }
+
+  /** Ends the transaction: commits it if asked to, unless it has failed. Does not block. */
+  public CompletableFuture<Done> endTransaction(boolean commit) {
+    Transaction ending = transaction();
+    transaction = null;
+    Runnable end = commit && !ending.hasFailed() ? () -> commit(ending) : () -> rollBack(ending);
+    if (ending.hasCursors()) {
+      return cluster
+          .scheduler()
+          .spawn(
+              Futures.asSupplier(
+                  () -> {
+                    ending.cursors().closeAll();
+                    end.run();
+                  }));
+    }
+    if (ending.holdsWrite()) {
+      return cluster.scheduler().spawn(Futures.asSupplier(end));
+    }
+    end.run();
+    return completedFuture(Done.DONE);
+  }
+
+  /** Commits the write of a transaction whose last statement is running. Blocks. */
+  public void commitAhead() {
+    commitWrite(transaction());
+  }
+
+  private void commitWrite(Transaction ending) {
+    Long delta = ending.commit(settings(), rowRules);
+    lastCommitDelta = delta == null ? lastCommitDelta : delta;
+  }
+
+  private void commit(Transaction ending) {
+    try {
+      commitWrite(ending);
+      settings.commit();
+      doneAhead = null;
+    } catch (IsochronException e) {
+      settings.rollBack();
+      throw e;
+    }
+  }
+
+  private void rollBack(Transaction ending) {
+    ending.release(settings());
+    doneAhead = null;
+    settings.rollBack();
+  }
+
+  /** It is the client's turn. If it holds a transaction or a write open, it must not take long. */
+  public void awaitClient() {
+    if (transaction != null && (transaction.isExplicit() || transaction.holdsWrite())) {
+      transaction.awaitsClient();
+      watchdog.startIdling(settings().idleTimeout(), transaction.streamProgress());
+    }
+  }
+}

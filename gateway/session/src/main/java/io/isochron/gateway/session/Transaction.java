@@ -1,0 +1,370 @@
+package io.isochron.gateway.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Deed;
+import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.write.AutocommitWrite;
+import io.isochron.coordinator.write.ChangeStream;
+import io.isochron.coordinator.write.TableQueues;
+import io.isochron.coordinator.write.WholeRows;
+import io.isochron.coordinator.write.Write;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.MemoryBudget.Account;
+import io.isochron.gateway.settings.Setting;
+import io.isochron.gateway.settings.Settings;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One transaction: the delta that it reads, and the write that it opens with its first change. One
+ * thread at a time. The calls that reach the catalog block.
+ */
+public final class Transaction {
+  private static final Logger LOG = LoggerFactory.getLogger(Transaction.class);
+
+  /** An implicit transaction whose client takes longer than this is no small statement. */
+  private static final Duration BRIEF_SILENCE = Duration.ofMillis(200);
+
+  private final Cluster cluster;
+  private final Account memory;
+  private final String user;
+  private final Supplier<TableQueues.Patience> patience;
+  private final Instant startedAt;
+  private boolean explicit;
+  private boolean failed;
+  private @Nullable Long snapshot;
+  private @Nullable Write write;
+
+  /** In place of that, while its only statement runs without a lock. */
+  private @Nullable AutocommitWrite unlocked;
+
+  private @Nullable Overlay overlay;
+  private @Nullable Cursors cursors;
+  private @Nullable Savepoints savepoints;
+
+  /** Another connection's write, which has to roll back if this transaction does. */
+  private @Nullable Long joined;
+
+  private boolean hasJoined;
+
+  Transaction(
+      Cluster cluster, Account memory, String user, Supplier<TableQueues.Patience> patience) {
+    this.patience = patience;
+    this.cluster = cluster;
+    this.memory = memory;
+    this.user = user;
+    startedAt = cluster.scheduler().now();
+  }
+
+  public Instant startedAt() {
+    return startedAt;
+  }
+
+  /** Whether it lasts until COMMIT or ROLLBACK. */
+  public boolean isExplicit() {
+    return explicit;
+  }
+
+  public void makeExplicit() {
+    explicit = true;
+  }
+
+  public boolean hasFailed() {
+    return failed;
+  }
+
+  /** From now on it can only roll back, and so can the write that the connection has joined. */
+  public void fail(Settings settings) {
+    failed = true;
+    joined = joined == null ? settings.write() : joined;
+  }
+
+  /** The delta that its reads use, or null before the first. */
+  public @Nullable Long snapshot() {
+    return snapshot;
+  }
+
+  /** Fixes the delta of its reads, unless that is fixed. */
+  public void readAt(long delta) {
+    snapshot = snapshot == null ? delta : snapshot;
+  }
+
+  /** Lets the next read see a delta that this transaction has just made. */
+  public void forgetSnapshot() {
+    snapshot = null;
+  }
+
+  /** Whether ending it takes a call to the catalog. */
+  public boolean holdsWrite() {
+    return write != null || unlocked != null || joined != null;
+  }
+
+  public Cursors cursors() {
+    if (cursors == null) {
+      cursors = new Cursors(memory);
+    }
+    return cursors;
+  }
+
+  /** Whether ending it has cursors to close, which may block. */
+  boolean hasCursors() {
+    return cursors != null && !cursors.isEmpty();
+  }
+
+  public Savepoints savepoints() {
+    if (savepoints == null) {
+      savepoints = new Savepoints(this);
+    }
+    return savepoints;
+  }
+
+  /** Rolls back its write, and lets it go on as if it had neither changed anything nor failed. */
+  void startOver(Settings settings) {
+    if (hasJoined) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "ROLLBACK TO after a change to another connection's write is not supported, since that connection decides whether it commits");
+    }
+    release(settings);
+    failed = false;
+  }
+
+  public Overlay overlay() {
+    if (overlay == null) {
+      overlay = new Overlay(memory);
+    }
+    return overlay;
+  }
+
+  /**
+   * Whether its write has staged changes to a table, from this connection or from another.
+   *
+   * @param state fresh, if the changes of other connections are to count at once
+   */
+  public boolean hasChanged(int table, Settings settings, CatalogState state) {
+    if (overlay != null && overlay.hasChanged(table)) {
+      return true;
+    }
+    Long id = write == null ? settings.write() : Long.valueOf(write.id());
+    OpenWrite open = id == null ? null : state.writes().get(id);
+    return open != null && open.staged().stream().anyMatch(it -> it.table() == table);
+  }
+
+  /** Refuses unless the settings allow changes. */
+  public static void requireWritable(Settings settings) {
+    if (settings.isReadOnly()) {
+      throw SqlState.READ_ONLY.error("cannot write in a read-only transaction");
+    }
+    if (settings.delta() != null) {
+      throw SqlState.READ_ONLY.error(
+          "cannot write while delta is set to "
+              + settings.delta()
+              + "; SET delta = 'latest' first");
+    }
+  }
+
+  /** Takes tables for its write, which it opens if need be. */
+  public void lock(List<Integer> tables, Settings settings) {
+    if (joins(settings)) {
+      tables.forEach(table -> stream(table, settings).finish());
+    } else {
+      claim(tables, false, settings);
+    }
+  }
+
+  /** Whether it has neither read nor changed anything, and joins no other write. */
+  public boolean isBlank(Settings settings) {
+    return snapshot == null && !holdsWrite() && settings.write() == null;
+  }
+
+  /**
+   * Lets its only statement change a table without the lock. That must read this state's last delta
+   * or a later one, and commit before it ends.
+   */
+  public AutocommitWrite beginUnlocked(Table table, CatalogState known, Settings settings) {
+    unlocked = cluster.writes().unlocked(user, table.id(), known, settings.maxWait());
+    return unlocked;
+  }
+
+  public boolean isUnlocked() {
+    return unlocked != null;
+  }
+
+  void hasRead(Table table, BytesVector keys) {
+    if (unlocked != null) {
+      unlocked.hasRead(table, keys);
+    }
+  }
+
+  /** Takes the lock that its write has so far done without, if any. */
+  public void takeLock() {
+    if (unlocked != null) {
+      write = unlocked.open();
+      unlocked = null;
+    }
+  }
+
+  /** Its only statement holds the lock, and will commit before it answers. */
+  public void expectByKey() {
+    requireNonNull(write).expectByKey();
+  }
+
+  /** A scan may take long, so it needs the lock, and others should not wait for its end. */
+  public void beginsScan() {
+    takeLock();
+    if (write != null) {
+      write.beginsScan();
+    }
+  }
+
+  /** It is the client's turn, so others should not wait long for its write. */
+  void awaitsClient() {
+    if (write != null) {
+      write.prolongAfter(explicit ? Duration.ZERO : BRIEF_SILENCE);
+    }
+  }
+
+  /** Takes a table, and begins a statement that changes it. */
+  public ChangeStream stream(int table, Settings settings) {
+    if (unlocked != null) {
+      return unlocked.stream();
+    }
+    if (!joins(settings)) {
+      return claim(List.of(table), false, settings).stream(table);
+    }
+    long id = requireNonNull(joined);
+    return inTurn(
+        List.of(), () -> cluster.writes().join(id, user, table, snapshot, settings.maxWait()));
+  }
+
+  private <T> T inTurn(List<Integer> tables, Supplier<T> attempt) {
+    return cluster.writes().queues().inTurn(tables, patience.get(), attempt);
+  }
+
+  /** Has the commit of its write, which it opens if need be, recorded as an event. */
+  public void describe(Deed deed, Settings settings) {
+    long id = joins(settings) ? requireNonNull(joined) : claim(List.of(), false, settings).id();
+    cluster.writes().run(new Command.Describe(id, deed), settings.maxWait());
+  }
+
+  /** The id under which other connections may join its write from now on. */
+  public long share(Settings settings) {
+    if (joins(settings)) {
+      return requireNonNull(joined);
+    }
+    if (!explicit) {
+      throw SqlState.NO_ACTIVE_TRANSACTION.error(
+          "write_id() needs an open transaction; BEGIN first");
+    }
+    overlay().share();
+    return claim(List.of(), true, settings).id();
+  }
+
+  /** Whether changes go into another connection's write. Refuses a mix of two writes. */
+  private boolean joins(Settings settings) {
+    requireWritable(settings);
+    takeLock();
+    Long wanted = settings.write();
+    if (write != null && (wanted == null || wanted == write.id())
+        || wanted == null && joined == null) {
+      return false;
+    }
+    if (write != null || joined != null && !joined.equals(wanted)) {
+      throw SqlState.ACTIVE_TRANSACTION.error(
+          "this transaction already belongs to another write; end it before changing \"write\"");
+    }
+    joined = wanted;
+    hasJoined = true;
+    overlay().share();
+    return true;
+  }
+
+  private Write claim(List<Integer> tables, boolean shared, Settings settings) {
+    Command.Claim claim =
+        new Command.Claim(tables, snapshot, settings.ifSet(Setting.LABEL), shared);
+    if (write == null) {
+      Command.Open open = new Command.Open(user, claim, !explicit && !shared);
+      write = inTurn(tables, () -> cluster.writes().open(open, settings.maxWait()));
+    } else {
+      Write held = write;
+      inTurn(held.lacking(tables), Futures.asSupplier(() -> held.extend(claim)));
+    }
+    return write;
+  }
+
+  /** Changes whenever the streams that other connections have joined to its write move. */
+  public Supplier<Object> streamProgress() {
+    long id = write == null ? 0 : write.id();
+    return () -> {
+      OpenWrite open = cluster.catalog().state().writes().get(id);
+      // A running stream that stalls is timed out by its own connection.
+      return open == null ? List.of() : open.streams().isEmpty() ? open.staged() : new Object();
+    };
+  }
+
+  /** Commits its own write, and returns the delta; or null if it has none. */
+  @Nullable Long commit(Settings settings, Function<Table, WholeRows> rules) {
+    joined = null;
+    if (!holdsWrite()) {
+      return null;
+    }
+    try {
+      if (write != null) {
+        write.settle(rules);
+      }
+      String fingerprint = settings.ifSet(Setting.FINGERPRINT);
+      return unlocked != null
+          ? unlocked.commit(settings.ifSet(Setting.LABEL), fingerprint)
+          : claim(List.of(), false, settings).commit(fingerprint);
+    } finally {
+      release(settings);
+    }
+  }
+
+  /** Rolls back whatever write it has a part in. Never fails. */
+  public void release(Settings settings) {
+    if (write != null) {
+      write.rollBack();
+    }
+    if (unlocked != null) {
+      unlocked.rollBack();
+    }
+    if (joined != null) {
+      abandon(joined, settings);
+    }
+    write = null;
+    unlocked = null;
+    joined = null;
+    dropOverlay();
+  }
+
+  private void dropOverlay() {
+    if (overlay != null) {
+      overlay.close();
+    }
+    overlay = null;
+  }
+
+  private void abandon(long id, Settings settings) {
+    try {
+      OpenWrite open = Futures.join(cluster.fresh(settings)).writes().get(id);
+      if (open != null && open.shared() && open.user().equals(user)) {
+        cluster.writes().cancel(id, settings.maxWait());
+      }
+    } catch (IsochronException e) {
+      LOG.warn("could not roll back the joined write {}: {}", id, e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package io.isochron.gateway.settings;
+
+import io.isochron.core.error.SqlState;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One session's settings. A rollback undoes SET, and either end of a transaction SET LOCAL. */
+public final class SessionSettings {
+  private final Consumer<String> checkEngine;
+  private final ToLongFunction<String> taggedDelta;
+  private Settings atConnect;
+  private Settings afterRollback;
+  private Settings afterCommit;
+  private Settings current;
+
+  /**
+   * Begins with the settings that the client connected with, to which RESET returns.
+   *
+   * @param checkEngine throws unless the cluster has an engine of that name
+   * @param taggedDelta gives a tag's delta, or throws
+   */
+  public SessionSettings(
+      Settings initial,
+      Map<String, String> startup,
+      Consumer<String> checkEngine,
+      ToLongFunction<String> taggedDelta) {
+    this.taggedDelta = taggedDelta;
+    this.checkEngine = checkEngine;
+    atConnect = initial;
+    afterRollback = initial;
+    afterCommit = initial;
+    current = initial;
+    startup.forEach(
+        (name, value) -> {
+          Setting setting = Setting.named(name);
+          // A login does not wait for the catalog, and the tag may just have been made anew
+          // elsewhere.
+          if (setting == Setting.DELTA && Setting.namesTag(value)) {
+            throw SqlState.NOT_SUPPORTED.error(
+                "a tag cannot be a connection option; give its delta's number, or run SET delta");
+          }
+          set(setting, value, false);
+        });
+    commit();
+    atConnect = current;
+  }
+
+  public Settings current() {
+    return current;
+  }
+
+  /** A null value resets the setting. */
+  public void set(Setting setting, @Nullable String value, boolean local) {
+    String given = value == null ? atConnect.get(setting) : value;
+    if (setting == Setting.DELTA && Setting.namesTag(given)) {
+      given = Long.toString(taggedDelta.applyAsLong(given));
+    }
+    Settings next = current.with(setting, given);
+    String engine = next.readOptions().engine();
+    if (setting == Setting.ENGINE && engine != null) {
+      checkEngine.accept(engine);
+    }
+    current = next;
+    if (!local && setting != Setting.READ_ONLY) {
+      afterCommit = afterCommit.with(setting, given);
+    }
+  }
+
+  public void resetAll() {
+    afterCommit = atConnect;
+    current = atConnect.with(Setting.READ_ONLY, current.get(Setting.READ_ONLY));
+  }
+
+  /** What brings the settings back to how they are now, within the same transaction. */
+  public Runnable savepoint() {
+    Settings lasting = afterCommit;
+    Settings now = current;
+    return () -> {
+      afterCommit = lasting;
+      current = now;
+    };
+  }
+
+  public void commit() {
+    afterRollback = afterCommit;
+    current = afterCommit;
+  }
+
+  public void rollBack() {
+    afterCommit = afterRollback;
+    current = afterRollback;
+  }
+}

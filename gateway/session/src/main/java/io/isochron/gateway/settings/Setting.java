@@ -1,0 +1,121 @@
+package io.isochron.gateway.settings;
+
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The settings that a session has. Each knows the values that it takes. */
+@SuppressWarnings("ImmutableEnumChecker") // The checks are pure functions.
+public enum Setting {
+  LABEL("label", "", SettingValues::shortText),
+  FINGERPRINT("fingerprint", "", SettingValues::shortText),
+  DELTA("delta", "latest", SettingValues.numberOr("latest")),
+  ENGINE("engine", "auto", value -> value.toLowerCase(Locale.ROOT)),
+  WRITE("write", "", SettingValues.numberOr("")),
+  MAX_WAIT("max_wait", "30s", SettingValues::span),
+  IDLE_IN_TRANSACTION("idle_in_transaction_session_timeout", "5min", SettingValues::span),
+  STATEMENT_TIMEOUT("statement_timeout", "0", SettingValues::span),
+  LOCK_TIMEOUT("lock_timeout", "0", SettingValues::span),
+  TIME_ZONE("TimeZone", "UTC", SettingValues::zone),
+  DEFAULT_READ_ONLY("default_transaction_read_only", "off", SettingValues::onOrOff),
+  READ_ONLY("transaction_read_only", "off", SettingValues::onOrOff),
+  APPLICATION_NAME("application_name", "", SettingValues::shortText),
+
+  // Drivers and tools set these. They take only the values that describe what we do anyway.
+  DEFAULT_ISOLATION("default_transaction_isolation", "repeatable read", SettingValues::isolation),
+  ISOLATION("transaction_isolation", "repeatable read", SettingValues::isolation),
+  CLIENT_ENCODING(
+      "client_encoding", "UTF8", SettingValues.only("utf-?8|unicode|sql_ascii", "UTF8")),
+  DATE_STYLE("DateStyle", "ISO, MDY", SettingValues.only("iso(, *mdy)?|mdy", "ISO, MDY")),
+  INTERVAL_STYLE("IntervalStyle", "postgres", SettingValues.only("postgres", "postgres")),
+  FLOAT_DIGITS("extra_float_digits", "1", SettingValues.only("[123]", "1")),
+  STANDARD_STRINGS("standard_conforming_strings", "on", SettingValues.only("on|true", "on")),
+  BYTEA_OUTPUT("bytea_output", "hex", SettingValues.only("hex", "hex")),
+  SEARCH_PATH("search_path", "public", SettingValues.only(".*\\bpublic\\b.*", "public")),
+  SYNCHRONOUS_COMMIT("synchronous_commit", "on", _ -> "on"),
+  CLIENT_MIN_MESSAGES("client_min_messages", "notice", SettingValues::shortText),
+  PASSWORD_ENCRYPTION(
+      "password_encryption", "scram-sha-256", SettingValues.only("scram-sha-256", "scram-sha-256")),
+
+  SERVER_VERSION("server_version", "15.0"),
+  SERVER_VERSION_NUM("server_version_num", "150000"),
+  SERVER_ENCODING("server_encoding", "UTF8"),
+  INTEGER_DATETIMES("integer_datetimes", "on"),
+  IN_HOT_STANDBY("in_hot_standby", "off"),
+  IS_SUPERUSER("is_superuser", "on"),
+  MAX_IDENTIFIER_LENGTH("max_identifier_length", "63");
+
+  /** Those that PostgreSQL sends to the client whenever they change. */
+  static final Set<Setting> REPORTED =
+      EnumSet.of(
+          APPLICATION_NAME,
+          CLIENT_ENCODING,
+          DATE_STYLE,
+          DEFAULT_READ_ONLY,
+          IN_HOT_STANDBY,
+          INTEGER_DATETIMES,
+          INTERVAL_STYLE,
+          IS_SUPERUSER,
+          SERVER_ENCODING,
+          SERVER_VERSION,
+          STANDARD_STRINGS,
+          TIME_ZONE);
+
+  private final String sqlName;
+  private final String initial;
+  private final @Nullable UnaryOperator<String> check;
+
+  Setting(String sqlName, String fixed) {
+    this(sqlName, fixed, null);
+  }
+
+  Setting(String sqlName, String initial, @Nullable UnaryOperator<String> check) {
+    this.sqlName = sqlName;
+    this.initial = initial;
+    this.check = check;
+  }
+
+  public static Optional<Setting> find(String name) {
+    return Arrays.stream(values()).filter(it -> it.sqlName.equalsIgnoreCase(name)).findFirst();
+  }
+
+  public static Setting named(String name) {
+    return find(name)
+        .orElseThrow(
+            () ->
+                SqlState.UNDEFINED_OBJECT.error(
+                    "unrecognized configuration parameter \"" + name + "\""));
+  }
+
+  /** Whether a value of {@code delta} is a name, and neither a number nor {@code latest}. */
+  public static boolean namesTag(String value) {
+    return !value.equalsIgnoreCase(DELTA.initial) && !value.matches("[-+.\\d\\s]*");
+  }
+
+  public String sqlName() {
+    return sqlName;
+  }
+
+  String initial() {
+    return initial;
+  }
+
+  /** The value as SHOW gives it, or an error if this setting cannot take it. */
+  String checked(String value) {
+    if (check == null) {
+      throw SqlState.CANNOT_CHANGE_SETTING.error("parameter \"" + sqlName + "\" cannot be changed");
+    }
+    try {
+      return check.apply(value);
+    } catch (IsochronException e) {
+      throw e.state()
+          .error("invalid value for parameter \"%s\": %s".formatted(sqlName, e.getMessage()), e);
+    }
+  }
+}

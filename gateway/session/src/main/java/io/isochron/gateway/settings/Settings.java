@@ -1,0 +1,115 @@
+package io.isochron.gateway.settings;
+
+import io.isochron.coordinator.read.ReadOptions;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A value for every setting. Immutable. What statements ask for often is worked out ahead. */
+public final class Settings {
+
+  private final Map<Setting, String> changed;
+  private final Map<String, String> reported = new TreeMap<>();
+  private final @Nullable Long delta;
+  private final @Nullable Long write;
+  private final ReadOptions readOptions;
+  private final Duration statementTimeout;
+  private final Duration idleTimeout;
+  private final Duration lockTimeout;
+  private final ZoneId zone;
+
+  private Settings(Map<Setting, String> changed) {
+    this.changed = changed;
+    Setting.REPORTED.forEach(setting -> reported.put(setting.sqlName(), get(setting)));
+    delta = number(Setting.DELTA);
+    write = number(Setting.WRITE);
+    readOptions = new ReadOptions(ifSet(Setting.ENGINE), span(Setting.MAX_WAIT));
+    statementTimeout = span(Setting.STATEMENT_TIMEOUT);
+    idleTimeout = span(Setting.IDLE_IN_TRANSACTION);
+    lockTimeout = span(Setting.LOCK_TIMEOUT);
+    zone = SettingValues.parseZone(get(Setting.TIME_ZONE));
+  }
+
+  /** Those of a new connection. */
+  public static Settings initial(boolean superuser) {
+    return new Settings(new EnumMap<>(Map.of(Setting.IS_SUPERUSER, superuser ? "on" : "off")));
+  }
+
+  public Settings with(Setting setting, String value) {
+    Map<Setting, String> next = new EnumMap<>(changed);
+    next.put(setting, setting.checked(value));
+    return new Settings(next);
+  }
+
+  public String get(Setting setting) {
+    String value = changed.get(setting);
+    if (value != null) {
+      return value;
+    }
+    return setting == Setting.READ_ONLY ? get(Setting.DEFAULT_READ_ONLY) : setting.initial();
+  }
+
+  /** The value, or null if it is the one that a new connection has by default. */
+  public @Nullable String ifSet(Setting setting) {
+    String value = get(setting);
+    return value.equals(setting.initial()) ? null : value;
+  }
+
+  private @Nullable Long number(Setting setting) {
+    String value = ifSet(setting);
+    return value == null ? null : Long.valueOf(value);
+  }
+
+  private Duration span(Setting setting) {
+    return SettingValues.parseSpan(get(setting));
+  }
+
+  /** What the client is kept informed of, by name. */
+  public Map<String, String> reported() {
+    return reported;
+  }
+
+  /** The delta that reads use, or null for the latest. */
+  public @Nullable Long delta() {
+    return delta;
+  }
+
+  /** The write that this connection has joined, or null. */
+  public @Nullable Long write() {
+    return write;
+  }
+
+  public ReadOptions readOptions() {
+    return readOptions;
+  }
+
+  /** How long to queue for a table that a longer write holds. */
+  public Duration lockTimeout() {
+    return lockTimeout;
+  }
+
+  public Duration maxWait() {
+    return readOptions.maxWait();
+  }
+
+  /** Zero is no limit. */
+  public Duration statementTimeout() {
+    return statementTimeout;
+  }
+
+  /** Zero is no limit. */
+  public Duration idleTimeout() {
+    return idleTimeout;
+  }
+
+  public ZoneId zone() {
+    return zone;
+  }
+
+  public boolean isReadOnly() {
+    return ifSet(Setting.READ_ONLY) != null;
+  }
+}

@@ -1,0 +1,97 @@
+package io.isochron.gateway;
+
+import io.isochron.catalog.Accepted;
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.EventRecord;
+import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Signal;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A catalog that can show earlier states, as a read that began back then would have seen them. */
+final class LaggingCatalog implements Catalog {
+  private record Past(CatalogState known, CatalogState fresh) {}
+
+  private final Catalog real;
+  private volatile @Nullable Past past;
+
+  LaggingCatalog(Catalog real) {
+    this.real = real;
+  }
+
+  void show(CatalogState known, CatalogState fresh) {
+    past = new Past(known, fresh);
+  }
+
+  void catchUp() {
+    past = null;
+  }
+
+  @Override
+  public void hurry() {}
+
+  @Override
+  public CatalogState state() {
+    Past shown = past;
+    return shown == null ? real.state() : shown.known;
+  }
+
+  @Override
+  public CompletableFuture<CatalogState> fresh(Duration limit) {
+    Past shown = past;
+    return shown == null ? real.fresh(limit) : CompletableFuture.completedFuture(shown.fresh);
+  }
+
+  @Override
+  public CompletableFuture<CatalogState> freshForReads(Duration limit) {
+    return past == null ? real.freshForReads(limit) : fresh(limit);
+  }
+
+  @Override
+  public Boot boot() {
+    return real.boot();
+  }
+
+  @Override
+  public Signal changed() {
+    return real.changed();
+  }
+
+  @Override
+  public Accepted submit(Command command, Deadline deadline) {
+    return real.submit(command, deadline);
+  }
+
+  @Override
+  public List<DeltaRecord> deltas(long after, int limit, Deadline deadline) {
+    return real.deltas(after, limit, deadline);
+  }
+
+  @Override
+  public Optional<DeltaRecord> labelled(String label, Deadline deadline) {
+    return real.labelled(label, deadline);
+  }
+
+  @Override
+  public long deltaAt(Instant time, Deadline deadline) {
+    return real.deltaAt(time, deadline);
+  }
+
+  @Override
+  public Optional<String> leader() {
+    return real.leader();
+  }
+
+  @Override
+  public List<EventRecord> events(long after, Deadline deadline) {
+    return real.events(after, deadline);
+  }
+}

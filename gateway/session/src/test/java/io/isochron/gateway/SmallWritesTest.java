@@ -1,0 +1,206 @@
+package io.isochron.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isochron.core.error.SqlState;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.copy.CopyIn;
+
+/**
+ * A statement on its own passes others of its kind, and waits for a table only as long as it is
+ * told.
+ */
+class SmallWritesTest extends GatewayTest {
+  private static final int CLIENTS = 8;
+  private static final int ROUNDS = 25;
+
+  private interface Step {
+    void run(Sql sql, int client, int round) throws SQLException;
+  }
+
+  /** Any refusal fails the test. */
+  private void race(Step step) throws SQLException {
+    List<Sql> clients = new ArrayList<>();
+    for (int client = 0; client < CLIENTS; client++) {
+      clients.add(open(client % 2, client % 4 < 2 ? "" : "preferQueryMode=simple"));
+    }
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Sql>> running = new ArrayList<>();
+      for (Sql sql : clients) {
+        running.add(
+            threads.submit(
+                () -> {
+                  for (int round = 0; round < ROUNDS; round++) {
+                    step.run(sql, clients.indexOf(sql), round);
+                  }
+                  return sql;
+                }));
+      }
+      assertThat(running).allSatisfy(it -> assertThat(it).succeedsWithin(Duration.ofMinutes(1)));
+    }
+  }
+
+  @Test
+  void racingUpdatesOfOneRowAreNeitherRefusedNorLostAndEachReturnsItsOwnValue()
+      throws SQLException {
+    Set<String> returned = ConcurrentHashMap.newKeySet();
+    race((sql, _, _) -> returned.add(sql.run("UPDATE # SET n = n + 1 WHERE id = 1 RETURNING n")));
+    assertThat(returned).hasSize(CLIENTS * ROUNDS);
+    assertThat(two.rows()).isEqualTo("1,a," + (10 + CLIENTS * ROUNDS) + ";2,b,20");
+  }
+
+  @Test
+  void smallStatementsOfEveryKindPassEachOther() throws SQLException {
+    race(
+        (sql, client, round) -> {
+          int id = 100 + round * CLIENTS + client;
+          assertThat(sql.run("INSERT INTO # VALUES (%d, 'new', 0)".formatted(id))).isEqualTo("1");
+          switch (round % 5) {
+            case 0 -> sql.run("UPDATE # SET n = n + 1 WHERE name = 'b'");
+            case 1 -> sql.run("UPDATE # SET n = n + 1 WHERE id IN (1, 2)");
+            case 2 -> sql.run("UPSERT INTO # (id, name) VALUES (1, 'a')");
+            case 3 ->
+                sql.run(
+                    "INSERT INTO # VALUES (2, 'b', 0) ON CONFLICT (id) DO UPDATE SET n = #.n + 1");
+            default -> {
+              sql.run("SET label = '#-" + id + "'");
+              sql.run("UPDATE # SET n = n + 1 WHERE id = 1");
+              sql.run("RESET label");
+            }
+          }
+          assertThat(sql.run("DELETE FROM # WHERE id = " + id)).isEqualTo("1");
+        });
+    int each = CLIENTS * ROUNDS / 5;
+    assertThat(two.rows()).isEqualTo("1,a,%d;2,b,%d".formatted(10 + 2 * each, 20 + 3 * each));
+  }
+
+  @Test
+  void aStatementThatAChangeOfColumnsOvertakesRunsAgain() throws SQLException {
+    race(
+        (sql, client, round) -> {
+          for (int i = 0; i < 4; i++) {
+            sql.run(
+                client < 4
+                    ? "UPDATE # SET n = n + 1 WHERE id = 1"
+                    : (i % 2 == 0
+                            ? "ALTER TABLE # ADD COLUMN c%d INTEGER"
+                            : "ALTER TABLE # DROP COLUMN c%d")
+                        .formatted(client));
+          }
+        });
+    assertThat(two.rows()).isEqualTo("1,a," + (10 + 16 * ROUNDS) + ";2,b,20");
+  }
+
+  @Test
+  void ofRacingInsertsOfOneKeyExactlyOneSucceeds() throws SQLException {
+    race(
+        (sql, client, round) ->
+            sql.run(
+                "INSERT INTO # VALUES (%d, 'c', %d) ON CONFLICT DO NOTHING"
+                    .formatted(100 + round, client)));
+    assertThat(one.run("SELECT count(*) FROM # FOR SYSTEM_TIME ALL WHERE id >= 100"))
+        .isEqualTo(Integer.toString(ROUNDS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE # SET n = n + 1 WHERE id = 2",
+        "BEGIN; LOCK TABLE #; COMMIT",
+        "ALTER TABLE # ADD COLUMN extra TEXT"
+      })
+  void aCompetingWriteQueuesForLockTimeout(String competing) throws Exception {
+    one.run("BEGIN; UPDATE # SET n = n + 1 WHERE id = 1");
+    two.refuses(SqlState.TABLE_BUSY, competing);
+    two.run("ROLLBACK");
+    two.run("SET lock_timeout = '100ms'");
+    two.refuses(SqlState.TABLE_BUSY, competing);
+    two.run("ROLLBACK");
+    two.run("SET lock_timeout = '1min'; SET statement_timeout = '100ms'");
+    two.refuses(SqlState.CANCELLED, competing);
+    two.run("ROLLBACK");
+    two.run("RESET statement_timeout");
+
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<String> waiting = threads.submit(() -> two.run(competing));
+      assertThatThrownBy(() -> waiting.get(300, TimeUnit.MILLISECONDS))
+          .isInstanceOf(TimeoutException.class);
+      open(1, "").refuses(SqlState.TABLE_BUSY, "DELETE FROM # WHERE id = 2");
+      one.run("COMMIT");
+      assertThat(waiting).succeedsWithin(Duration.ofMinutes(1));
+    }
+    assertThat(one.run("SELECT n FROM # WHERE id = 1")).isEqualTo("11");
+  }
+
+  @Test
+  void aBusyConnectionSeesAtOnceWhatAnotherGatewayHasDoneToItsTable() throws SQLException {
+    for (int round = 0; round < 20; round++) {
+      two.run("UPSERT INTO # VALUES (1, 'a', 1)");
+      one.run("ALTER TABLE # ADD COLUMN extra INTEGER");
+      two.run("INSERT INTO # VALUES (3, 'c', 3, 3)");
+      one.run("DELETE FROM # WHERE id = 3");
+      two.run("INSERT INTO # (id) VALUES (3)");
+      one.run("DROP TABLE # PURGE; CREATE TABLE # (id BIGINT PRIMARY KEY, name TEXT, n INTEGER)");
+    }
+  }
+
+  @Test
+  void aCopyThatWaitsForItsClientIsALongerWrite() throws SQLException {
+    CopyIn copy = one.copies().copyIn(one.copyStatement("id, name, n"));
+    two.refuses(SqlState.TABLE_BUSY, "DELETE FROM # WHERE id = 2");
+    copy.endCopy();
+  }
+
+  @Test
+  void aRepeatedInsertHearsOfItsLabelAndNotOfItsOwnRow() throws SQLException {
+    for (Sql sql : List.of(one, two)) {
+      String insert = "INSERT INTO # VALUES (" + (sql.equals(one) ? 3 : 4) + ", 'c', 3)";
+      sql.run("SET label = '#-" + sql.equals(one) + "'");
+      sql.run(insert);
+      assertThat(sql.refuses(SqlState.UNIQUE_VIOLATION, insert).getConstraint()).isEqualTo("label");
+      assertThat(
+              sql.refuses(SqlState.UNIQUE_VIOLATION, "DELETE FROM # WHERE id = 1").getConstraint())
+          .isEqualTo("label");
+    }
+    assertThat(one.run("SELECT count(*) FROM #")).isEqualTo("4");
+  }
+
+  @Test
+  void aStatementThatBeginFollowsHoldsItsTable() throws SQLException {
+    try (var both =
+        two.connection().prepareStatement("UPSERT INTO " + table + " VALUES (1, 'x', 1); BEGIN")) {
+      both.execute();
+    }
+    one.refuses(SqlState.TABLE_BUSY, "DELETE FROM # WHERE id = 2");
+    two.run("COMMIT");
+    assertThat(one.rows()).isEqualTo("1,x,1;2,b,20");
+  }
+
+  @Test
+  void statementsUpToOneSyncAreOneWriteHoweverTheyOutgrowIt() throws SQLException {
+    try (var upsert =
+        two.connection().prepareStatement("UPSERT INTO " + table + " VALUES (?, 'x', ?)")) {
+      for (int row = 0; row < 100; row++) {
+        upsert.setLong(1, row % 10);
+        upsert.setInt(2, row);
+        upsert.addBatch();
+      }
+      upsert.executeBatch();
+    }
+    assertThat(one.run("SELECT count(*), min(n), count(DISTINCT sys_from) FROM #"))
+        .isEqualTo("10,90,1");
+  }
+}

@@ -1,5 +1,0 @@
-/** What other nodes ask of an engine node, and how they choose which one to ask. */
-@NullMarked
-package io.isochron.protocol;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,15 @@
+package io.isochron.executor;
+
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.run.MemoryBudget.Account.Hold;
+import io.isochron.engine.fragment.Fragments;
+import io.isochron.engine.fragment.PageCursor;
+import io.isochron.executor.fragment.Program;
+
+/** Runs, on an engine node, the programs that queries send with their scans. Thread-safe. */
+public final class ShardFragments implements Fragments {
+  @Override
+  public PageCursor run(byte[] program, BatchCursor rows, Hold memory) {
+    return Program.run(program, rows, memory);
+  }
+}

@@ -1,0 +1,52 @@
+package io.isochron.executor.context;
+
+import io.isochron.core.batch.Vector;
+import io.isochron.core.run.MemoryBudget;
+import io.isochron.core.run.MemoryBudget.Account;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.TableRef;
+import io.isochron.executor.rows.RowCursor;
+import io.isochron.executor.rows.Rows;
+import java.time.ZoneId;
+import java.util.Map;
+
+/** One run of one statement. Called only by the thread that reads the result; calls may block. */
+public interface QueryContext extends Workers {
+  /**
+   * Fixes the deltas at which a table is read, or refuses. Called at least once for each scan that
+   * starts, and must give the same deltas each time.
+   *
+   * @param arguments the values of the reference's arguments: deltas, or microseconds since 1970
+   */
+  OpenTable open(TableRef table, long[] arguments);
+
+  /** The rows of a {@code Plan.SystemView}, in an order that depends only on their content. */
+  RowCursor systemView(String name);
+
+  /**
+   * The same, but it may leave out rows that differ from these values, which are given by column
+   * and are not NULL. The executor still filters what it gets.
+   */
+  default RowCursor systemView(String name, Map<Integer, Vector> wanted) {
+    return systemView(name);
+  }
+
+  /** Answers an {@code Expr.SessionCall} with one value of its type for each row of arguments. */
+  Vector call(Expr.SessionCall function, Rows arguments);
+
+  /** A parameter's value, as a vector of one row in the type that the plan gives it. */
+  Vector parameter(int index);
+
+  ZoneId timeZone();
+
+  /** Throws 57014 if the statement has been cancelled or has timed out. Called for every batch. */
+  void checkCancelled();
+
+  /** The bytes that the query may hold for sorts, groups and joins before it fails with 53200. */
+  long memoryLimit();
+
+  /** Where those bytes count too, together with those of other statements. */
+  default Account memory() {
+    return MemoryBudget.unlimited();
+  }
+}

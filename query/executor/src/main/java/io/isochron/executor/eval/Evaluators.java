@@ -1,0 +1,183 @@
+package io.isochron.executor.eval;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.Vector;
+import io.isochron.core.schema.DataType;
+import io.isochron.executor.function.Arguments;
+import io.isochron.executor.function.Casts;
+import io.isochron.executor.function.Functions;
+import io.isochron.executor.function.Kernel;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.ExprTrees;
+import io.isochron.executor.rows.KeyBits;
+import io.isochron.executor.rows.KeyTable;
+import io.isochron.executor.rows.Rows;
+import io.isochron.executor.rows.Selection;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns expressions into evaluators for one run of a query. */
+public final class Evaluators {
+  private final Scope scope;
+  private final Map<List<DataType>, KeyTable> numberings = new HashMap<>(0);
+
+  public Evaluators(Scope scope) {
+    this.scope = scope;
+  }
+
+  /** Whether an expression has one value for the whole run of a plan. */
+  public static boolean isConstant(Expr expr) {
+    return switch (expr) {
+      case Expr.Input _ -> false;
+      case Expr.Literal _, Expr.Parameter _, Expr.Outer _ -> true;
+      case Expr.SessionCall call -> call.arguments().isEmpty();
+      default -> {
+        for (Expr operand : ExprTrees.operands(expr)) {
+          if (!isConstant(operand)) {
+            yield false;
+          }
+        }
+        yield true;
+      }
+    };
+  }
+
+  /** The value of an expression that reads no column, as a vector of one row. */
+  public Vector value(Expr expr) {
+    return compile(expr).evaluate(Rows.ONE);
+  }
+
+  /** Computes a column for each expression. */
+  public UnaryOperator<Rows> projection(List<Expr> exprs) {
+    List<Branch> branches = branches(exprs);
+    return rows -> Branch.evaluate(branches, rows);
+  }
+
+  /** Finds the rows that meet every condition. Each sees only the rows that met those before it. */
+  public Function<Rows, Selection> matcher(List<Expr> conditions) {
+    List<Branch> branches = branches(conditions);
+    return rows -> {
+      Selection selection = new Selection(rows.count());
+      for (int i = 0; i < branches.size() && selection.size() > 0; i++) {
+        selection.keepTrue((LongVector) branches.get(i).evaluate(rows, selection));
+      }
+      return selection;
+    };
+  }
+
+  /** Computes the columns for the rows that meet every condition, and for no others. */
+  public UnaryOperator<Rows> sieve(List<Expr> conditions, List<Expr> columns) {
+    if (conditions.isEmpty()) {
+      return projection(columns);
+    }
+    Function<Rows, Selection> matcher = matcher(conditions);
+    List<Branch> outputs = branches(columns);
+    return rows -> {
+      Selection selection = matcher.apply(rows);
+      return Branch.evaluate(outputs, rows, selection);
+    };
+  }
+
+  /** See {@link Scope#keep}. */
+  void keep(long bytes) {
+    scope.keep(bytes);
+  }
+
+  /** A table that numbers distinct keys by position. The columns of one small table share it. */
+  KeyTable numbering(List<DataType> types, Rows keys) {
+    KeyTable table = numberings.get(types);
+    if (table == null
+        || table.size() != keys.count()
+        || !Arrays.equals(table.find(keys), IntStream.range(0, keys.count()).toArray())) {
+      table = new KeyTable(types);
+      int[] _ = table.add(keys);
+      keep(table.byteSize());
+      numberings.put(types, table);
+    }
+    return table;
+  }
+
+  Evaluator of(Expr expr) {
+    return isConstant(expr) ? new Constant(expr.type(), () -> value(expr)) : compile(expr);
+  }
+
+  List<Branch> branches(List<Expr> exprs) {
+    List<Branch> branches = new ArrayList<>(exprs.size());
+    for (Expr expr : exprs) {
+      branches.add(new Branch(expr, of(expr)));
+    }
+    return branches;
+  }
+
+  private Evaluator compile(Expr expr) {
+    return switch (expr) {
+      case Expr.Input input -> rows -> rows.column(input.index());
+      case Expr.Literal literal -> _ -> literal.toVector();
+      case Expr.Untyped untyped -> of(untyped.text());
+      case Expr.Cast cast when Casts.changesNothing(cast.operand().type(), cast.type()) ->
+          of(cast.operand());
+      case Expr.Cast cast -> call(Casts.kernel(cast), List.of(cast.operand()), cast.type(), true);
+      case Expr.Call call when ArrayReads.handles(call) -> ArrayReads.of(call, this);
+      case Expr.Call call ->
+          call(Functions.kernel(call), call.arguments(), call.type(), Functions.isStrict(call));
+      case Expr.Compare compare -> Comparisons.compare(compare, this);
+      case Expr.In in -> Comparisons.in(in, this);
+      case Expr.MayBeIn in -> {
+        Evaluator operand = of(in.operand());
+        yield rows -> {
+          Vector values = operand.evaluate(rows);
+          return Logic.unknownWhereNull(KeyBits.test(in.filter(), values), values);
+        };
+      }
+      case Expr.Mapped mapped -> new Mapping(mapped, this);
+      case Expr.IsNull isNull -> Logic.isNull(of(isNull.operand()));
+      case Expr.Fails fails -> Logic.fails(branches(List.of(fails.operand())).getFirst());
+      case Expr.Not not -> Logic.not(of(not.operand()));
+      case Expr.And and -> Logic.connective(branches(and.operands()), 0);
+      case Expr.Or or -> Logic.connective(branches(or.operands()), 1);
+      case Expr.Case when -> Logic.choice(when, this);
+      case Expr.Coalesce coalesce -> Logic.coalesce(coalesce, this);
+      case Expr.Parameter _, Expr.Outer _ -> rows -> scope.resolve(expr, rows);
+      case Expr.SessionCall _, Expr.Subquery _ -> {
+        UnaryOperator<Rows> arguments = projection(ExprTrees.operands(expr));
+        yield rows ->
+            rows.count() == 0
+                ? expr.type().newVector(0)
+                : scope.resolve(expr, arguments.apply(rows));
+      }
+    };
+  }
+
+  private Evaluator call(Kernel kernel, List<Expr> operands, DataType type, boolean strict) {
+    UnaryOperator<Rows> projection = projection(operands);
+    List<DataType> types = ExprTrees.types(operands);
+    return rows -> {
+      Rows arguments = projection.apply(rows);
+      Selection present = strict ? withoutNulls(arguments) : null;
+      Rows given = present == null ? arguments : present.of(arguments);
+      Vector values = kernel.apply(new Arguments(given, types, type, scope.zone()));
+      return given.count() == rows.count() ? values : requireNonNull(present).spread(values);
+    };
+  }
+
+  /** The rows in which no column is NULL, or null if it is plain that they all are such. */
+  private static @Nullable Selection withoutNulls(Rows rows) {
+    Selection present = null;
+    for (Vector column : rows.columns()) {
+      if (column.mayHaveNulls()) {
+        Selection some = present == null ? new Selection(rows.count()) : present;
+        present = some.keep(i -> !column.isNull(some.get(i)));
+      }
+    }
+    return present;
+  }
+}

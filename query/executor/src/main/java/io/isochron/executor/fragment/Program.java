@@ -1,0 +1,57 @@
+package io.isochron.executor.fragment;
+
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.bytes.ByteSink;
+import io.isochron.core.bytes.ByteSource;
+import io.isochron.core.bytes.Codec;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.MemoryBudget.Account.Hold;
+import io.isochron.engine.fragment.PageCursor;
+import io.isochron.executor.plan.Expr;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the gateway sends with the scan of each shard. Its expressions read only columns and
+ * literals. {@code docs/formats/fragments.md} describes the bytes.
+ *
+ * @param changesAfter in {@code changes()}, the delta that the changes come after
+ * @param conditions over the layout's columns, tried in order
+ */
+public record Program(
+    Layout layout, @Nullable Long changesAfter, List<Expr> conditions, Work work, String zone) {
+  private static final Header HEADER = new Header('Q', "program", 1);
+  private static final Codec<Program> CODEC = Codec.of(Program.class);
+
+  /** This program computing its columns in key order, and no more. */
+  public Program rowByRow() {
+    return new Program(
+        layout, changesAfter, conditions, new Work.Pass(work.computed(), Work.ALL), zone);
+  }
+
+  /** The bytes for each shard. */
+  public IntFunction<byte[]> encoder() {
+    ByteSink out = HEADER.begin(0);
+    int placeOfShard = out.extend(1);
+    CODEC.write(this, out);
+    return shard -> {
+      byte[] bytes = out.toArray();
+      bytes[placeOfShard] = (byte) shard;
+      return bytes;
+    };
+  }
+
+  /** Starts the program in these bytes. Closing the result closes the rows and the memory. */
+  public static PageCursor run(byte[] bytes, BatchCursor source, Hold memory) {
+    BatchCursor rows = source.onClose(memory::close);
+    try {
+      ByteSource in = HEADER.open(bytes);
+      int shard = in.readByte();
+      return new ShardRun(CODEC.read(in), shard, rows, memory, bytes.length).pages();
+    } catch (IsochronException e) {
+      rows.close();
+      throw e;
+    }
+  }
+}

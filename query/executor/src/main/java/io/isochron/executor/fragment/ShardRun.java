@@ -1,0 +1,105 @@
+package io.isochron.executor.fragment;
+
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.Vector;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.MemoryBudget.Account.Hold;
+import io.isochron.engine.fragment.Page;
+import io.isochron.engine.fragment.PageCursor;
+import io.isochron.executor.eval.Evaluators;
+import io.isochron.executor.eval.Scope;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.rows.Memory;
+import io.isochron.executor.rows.RowCursor;
+import io.isochron.executor.rows.Rows;
+import java.time.ZoneId;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** One program running over one shard on an engine node. */
+final class ShardRun implements Scope {
+  private static final long MEMORY_BYTES = 256 << 20;
+
+  /** Rows are copied as their buffers grow, and again on their way into a page. */
+  private static final int COPIES = 3;
+
+  private final Program program;
+  private final ZoneId zone;
+  private final BatchCursor batches;
+  private final Memory memory;
+  private final Memory.Share kept;
+  private final Evaluators evaluators = new Evaluators(this);
+  private final Function<Batch, Rows> reader;
+  private final UnaryOperator<Rows> sieve;
+
+  ShardRun(Program program, int shard, BatchCursor batches, Hold hold, int programBytes) {
+    Memory all = new Memory(MEMORY_BYTES, hold);
+    memory = all.timesOver(COPIES);
+    kept = all.share("a shard's copy of a query");
+    kept.set(2L * programBytes); // As it came, and decoded.
+    this.program = program;
+    this.zone = ZoneId.of(program.zone());
+    this.batches = batches;
+    reader = program.layout().reader(shard);
+    sieve = evaluators.sieve(program.conditions(), program.work().columns());
+  }
+
+  PageCursor pages() {
+    if (!(program.work() instanceof Work.Pass pass)) {
+      return atTheEnd();
+    }
+    Long after = program.changesAfter();
+    return new KeyOrderPages(
+        after == null ? batches : NetChanges.withoutPassing(batches, after),
+        after == null ? reader : reader.compose(batch -> NetChanges.of(batch, after)),
+        sieve,
+        pass.limit(),
+        memory);
+  }
+
+  private PageCursor atTheEnd() {
+    RowCursor read =
+        () -> {
+          Batch batch = batches.next();
+          return batch == null ? null : reader.apply(batch);
+        };
+    RowCursor results = program.work().over(read.map(sieve), evaluators, memory);
+    return new PageCursor() {
+      private boolean failed;
+
+      @Override
+      public @Nullable Page next() {
+        try {
+          Rows rows = failed ? null : results.next();
+          return rows == null ? null : new Page(Pages.encode(rows, null), null);
+        } catch (IsochronException e) {
+          failed = true;
+          return new Page(Pages.encode(Failure.of(e, null)), null);
+        }
+      }
+
+      @Override
+      public void close() {
+        results.close();
+        batches.close();
+      }
+    };
+  }
+
+  @Override
+  public ZoneId zone() {
+    return zone;
+  }
+
+  @Override
+  public void keep(long bytes) {
+    kept.add(bytes);
+  }
+
+  @Override
+  public Vector resolve(Expr external, Rows arguments) {
+    throw new IllegalStateException("a program holds the unbound " + external);
+  }
+}

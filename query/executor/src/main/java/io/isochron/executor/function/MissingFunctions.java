@@ -1,0 +1,48 @@
+package io.isochron.executor.function;
+
+import io.isochron.core.error.SqlState;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The better known of PostgreSQL's functions that Isochron lacks, so that they are refused as such.
+ */
+final class MissingFunctions {
+  private static final Set<String> NAMES =
+      Set.of(
+          """
+          acosh any_value array_append array_dims array_fill array_lower array_ndims
+          array_position array_positions array_prepend array_remove array_replace array_to_json
+          asinh atanh bit_and bit_count bit_length bit_or bit_xor clock_timestamp convert
+          convert_from convert_to corr cosd cosh cot covar_pop covar_samp currval date_add
+          date_bin date_subtract decode factorial format gcd gen_random_uuid
+          get_bit get_byte isfinite justify_days justify_hours justify_interval lastval lcm
+          make_interval make_time make_timestamp make_timestamptz min_scale mod mode nextval
+          normalize num_nonnulls num_nulls parse_ident pg_sleep pg_typeof quote_literal
+          quote_nullable random row_to_json scale set_bit set_byte setseed setval sha224 sha384
+          sha512 sind sinh statement_timestamp string_to_array string_to_table tand tanh
+          timeofday to_ascii to_json to_jsonb to_number trim_array trim_scale txid_current
+          unistr uuidv4 uuidv7 width_bucket\
+          """
+              .split("\\s+"));
+
+  private static final List<String> FAMILIES =
+      List.of(
+          "json_",
+          "jsonb_",
+          "pg_advisory_",
+          "pg_try_advisory_",
+          "regexp_",
+          "regr_",
+          "to_ts",
+          "xml");
+
+  private MissingFunctions() {}
+
+  /** Throws if a name that Isochron does not know is among them. */
+  static void refuse(String name) {
+    if (NAMES.contains(name) || FAMILIES.stream().anyMatch(name::startsWith)) {
+      throw SqlState.NOT_SUPPORTED.error("function " + name + " is not supported");
+    }
+  }
+}

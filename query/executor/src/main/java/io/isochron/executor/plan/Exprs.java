@@ -1,0 +1,201 @@
+package io.isochron.executor.plan;
+
+import io.isochron.core.bytes.Bytes;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.DataType.Kind;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the expressions that are syntax rather than functions, with PostgreSQL's types. */
+public final class Exprs {
+  private Exprs() {}
+
+  /** A quoted string, or NULL, whose use decides its type. */
+  public static Expr untyped(@Nullable String text) {
+    return new Expr.Untyped(
+        text == null ? new Expr.Literal(DataType.TEXT, null) : Expr.Literal.text(text));
+  }
+
+  /** CAST, or {@code ::}. */
+  public static Expr cast(Expr operand, DataType type) {
+    boolean arrays = operand.type().isArray() && type.isArray();
+    DataType from = arrays ? operand.type().element() : operand.type();
+    if (!Types.convertsExplicitly(from.kind(), (arrays ? type.element() : type).kind())) {
+      throw SqlState.CANNOT_CAST.error("cannot cast type " + operand.type() + " to " + type);
+    }
+    return convert(operand, type, true);
+  }
+
+  /** The value as it is stored in a column of this type; also for LIMIT and the like. */
+  public static Expr assign(Expr operand, DataType type, String target) {
+    if (!(operand instanceof Expr.Untyped)
+        && !Types.convertsOnAssignment(operand.type().kind(), type.kind())) {
+      throw SqlState.TYPE_MISMATCH.error(
+          "%s is of type %s but expression is of type %s; cast the expression"
+              .formatted(target, type, operand.type()));
+    }
+    return convert(operand, type, false);
+  }
+
+  /** Converts to a type that the rules in {@link Types} have already chosen. */
+  public static Expr coerce(Expr operand, DataType type) {
+    return convert(operand, type, false);
+  }
+
+  private static Expr convert(Expr operand, DataType type, boolean explicit) {
+    if (operand instanceof Expr.Untyped(Expr text)) {
+      Expr typed =
+          text instanceof Expr.Parameter parameter
+              ? new Expr.Parameter(parameter.index(), type.unlimited())
+              : text;
+      return convert(typed, type, explicit);
+    }
+    return operand.type().equals(type) ? operand : new Expr.Cast(operand, type, explicit);
+  }
+
+  /** An integer as the narrowest DECIMAL that holds it; anything else as it is. */
+  public static Expr asDecimal(Expr operand) {
+    if (!Types.isInteger(operand.type().kind())) {
+      return operand;
+    }
+    if (operand instanceof Expr.Literal(_, byte[] value) && value != null) {
+      return Expr.Literal.decimal(BigDecimal.valueOf(Bytes.getLong(value, 0)));
+    }
+    return coerce(operand, Types.decimal(Types.wholeDigits(operand.type()), 0));
+  }
+
+  /** Checks that an expression is BOOLEAN, as the argument of a clause such as WHERE must be. */
+  public static Expr condition(Expr operand, String clause) {
+    if (!(operand instanceof Expr.Untyped) && operand.type().kind() != Kind.BOOLEAN) {
+      throw SqlState.TYPE_MISMATCH.error(
+          "argument of " + clause + " must be type boolean, not type " + operand.type());
+    }
+    return coerce(operand, DataType.BOOLEAN);
+  }
+
+  public static Expr compare(Comparison comparison, Expr left, Expr right) {
+    List<Expr> both = comparable(List.of(left, right), comparison);
+    return new Expr.Compare(comparison, both.getFirst(), both.getLast());
+  }
+
+  public static Expr in(Expr operand, List<Expr> candidates) {
+    List<Expr> all =
+        comparable(
+            Stream.concat(Stream.of(operand), candidates.stream()).toList(), Comparison.EQUAL);
+    return new Expr.In(all.getFirst(), all.subList(1, all.size()));
+  }
+
+  public static Expr not(Expr operand) {
+    return new Expr.Not(condition(operand, "NOT"));
+  }
+
+  /** TRUE if there are no operands. */
+  public static Expr and(List<Expr> operands) {
+    List<Expr> flat =
+        operands.stream().flatMap(it -> conjuncts(condition(it, "AND")).stream()).toList();
+    return flat.isEmpty()
+        ? Expr.Literal.TRUE
+        : flat.size() == 1 ? flat.getFirst() : new Expr.And(flat);
+  }
+
+  public static Expr or(List<Expr> operands) {
+    List<Expr> flat = new ArrayList<>();
+    for (Expr operand : operands) {
+      flat.addAll(
+          operand instanceof Expr.Or or ? or.operands() : List.of(condition(operand, "OR")));
+    }
+    return flat.size() == 1 ? flat.getFirst() : new Expr.Or(flat);
+  }
+
+  /** The conditions that must all be true for this one to be. */
+  public static List<Expr> conjuncts(Expr condition) {
+    if (condition instanceof Expr.And and) {
+      return and.operands().stream().flatMap(it -> conjuncts(it).stream()).toList();
+    }
+    return condition.equals(Expr.Literal.TRUE) ? List.of() : List.of(condition);
+  }
+
+  /** CASE WHEN. Without an ELSE, {@code otherwise} is {@code untyped(null)}. */
+  public static Expr when(List<Expr> conditions, List<Expr> results, Expr otherwise) {
+    // Between TEXT and VARCHAR the first decides, and PostgreSQL looks at the ELSE first.
+    List<Expr> all = unify(Stream.concat(Stream.of(otherwise), results.stream()).toList(), "CASE");
+    return new Expr.Case(
+        conditions.stream().map(it -> condition(it, "CASE/WHEN")).toList(),
+        all.subList(1, all.size()),
+        all.getFirst());
+  }
+
+  public static Expr coalesce(List<Expr> operands) {
+    return new Expr.Coalesce(unify(operands, "COALESCE"));
+  }
+
+  /** Whether a plan has any row; see {@link Expr.Subquery}. */
+  public static Expr exists(Plan plan, List<Expr> arguments) {
+    Plan first = new Plan.Limit(plan, null, Expr.Literal.of(DataType.BIGINT, 1));
+    Expr found = new Expr.Subquery(new Plan.Project(first, List.of(Expr.Literal.TRUE)), arguments);
+    return new Expr.Not(new Expr.IsNull(found));
+  }
+
+  /** The values converted to their common type, as for a column of VALUES or UNION. */
+  public static List<Expr> unify(List<Expr> values, String construct) {
+    return convertAll(
+        values,
+        (one, other) ->
+            Types.common(one, other)
+                .orElseThrow(
+                    () ->
+                        SqlState.TYPE_MISMATCH.error(
+                            "%s types %s and %s cannot be matched"
+                                .formatted(construct, one, other))));
+  }
+
+  private static List<Expr> comparable(List<Expr> values, Comparison comparison) {
+    boolean decimals = values.stream().anyMatch(it -> it.type().kind() == Kind.DECIMAL);
+    boolean unpadded =
+        values.stream().anyMatch(it -> it.type().equals(DataType.UNPADDED))
+            && values.stream()
+                .noneMatch(it -> !(it instanceof Expr.Untyped) && it.type().equals(DataType.TEXT));
+    return convertAll(
+        values.stream()
+            .map(it -> decimals && it instanceof Expr.Literal ? asDecimal(it) : it)
+            .map(it -> unpadded ? withoutPadding(it) : it)
+            .toList(),
+        (one, other) ->
+            Types.comparable(one, other)
+                .orElseThrow(
+                    () ->
+                        SqlState.UNDEFINED_FUNCTION.error(
+                            "operator does not exist: %s %s %s; add an explicit cast"
+                                .formatted(one, comparison.symbol(), other))));
+  }
+
+  /** Beside {@code char(n)}, PostgreSQL compares a VARCHAR or a quoted string as one of those. */
+  private static Expr withoutPadding(Expr value) {
+    return value instanceof Expr.Untyped || value.type().kind() == Kind.VARCHAR
+        ? new Expr.Call("rtrim", List.of(coerce(value, DataType.TEXT)), DataType.TEXT)
+        : value;
+  }
+
+  private static List<Expr> convertAll(List<Expr> values, BinaryOperator<DataType> combine) {
+    DataType known =
+        values.stream()
+            .filter(it -> !(it instanceof Expr.Untyped))
+            .map(Expr::type)
+            .reduce(combine)
+            .orElse(DataType.TEXT);
+    // An untyped value must not be rounded or cut to fit the others.
+    boolean open =
+        values.stream()
+            .anyMatch(
+                it ->
+                    it instanceof Expr.Untyped(Expr text)
+                        && !(text instanceof Expr.Literal literal && literal.value() == null));
+    DataType type = open ? known.unlimited() : known;
+    return values.stream().map(it -> coerce(it, type)).toList();
+  }
+}

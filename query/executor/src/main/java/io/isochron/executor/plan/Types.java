@@ -1,0 +1,110 @@
+package io.isochron.executor.plan;
+
+import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.DataType.Kind;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** PostgreSQL's rules for which types convert to which. */
+public final class Types {
+  private static final List<Kind> NUMBERS =
+      List.of(Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT, Kind.DECIMAL, Kind.DOUBLE);
+  private static final List<Kind> INSTANTS = List.of(Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ);
+
+  private Types() {}
+
+  public static boolean isText(Kind kind) {
+    return kind == Kind.TEXT || kind == Kind.VARCHAR;
+  }
+
+  public static boolean isInteger(Kind kind) {
+    return kind == Kind.SMALLINT || kind == Kind.INTEGER || kind == Kind.BIGINT;
+  }
+
+  /** Whether the kind is an integer or DECIMAL. */
+  public static boolean isExact(Kind kind) {
+    return isInteger(kind) || kind == Kind.DECIMAL;
+  }
+
+  /** The type of a kind with no limit on length or digits. */
+  public static DataType unlimited(Kind kind) {
+    return new DataType(kind, 0, 0);
+  }
+
+  /** The DECIMAL with so many digits before and after the point, or NUMERIC if none is so wide. */
+  public static DataType decimal(int wholeDigits, int scale) {
+    int precision = Math.max(1, wholeDigits + scale);
+    return precision > DataType.MAX_DIGITS ? DataType.NUMERIC : DataType.decimal(precision, scale);
+  }
+
+  /** The most digits that a value of an exact type has before the point. */
+  public static int wholeDigits(DataType type) {
+    return switch (type.kind()) {
+      case SMALLINT -> 5;
+      case INTEGER -> 10;
+      case BIGINT -> 19;
+      default -> type.precision() == 0 ? Short.MAX_VALUE : type.precision() - type.scale();
+    };
+  }
+
+  /** Whether values convert wherever the other kind is needed. */
+  public static boolean convertsImplicitly(Kind from, Kind to) {
+    return from == to
+        || isText(from) && isText(to)
+        || Stream.of(NUMBERS, INSTANTS)
+            .anyMatch(ladder -> ladder.contains(from) && ladder.indexOf(from) < ladder.indexOf(to));
+  }
+
+  /** Whether values convert when they are stored in a column. */
+  public static boolean convertsOnAssignment(Kind from, Kind to) {
+    return isText(to)
+        || convertsImplicitly(from, to)
+        || !isText(from) && convertsImplicitly(to, from);
+  }
+
+  /** Whether CAST converts values. */
+  public static boolean convertsExplicitly(Kind from, Kind to) {
+    return convertsOnAssignment(from, to)
+        || isText(from)
+        || from == Kind.INTEGER && to == Kind.BOOLEAN
+        || from == Kind.BOOLEAN && to == Kind.INTEGER;
+  }
+
+  /**
+   * The type that holds the values of both, for CASE or UNION, if there is one. Decimals of unlike
+   * scales give NUMERIC, since each value keeps its own.
+   */
+  public static Optional<DataType> common(DataType one, DataType other) {
+    if (one.equals(DataType.REAL) && isExact(other.kind())
+        || other.equals(DataType.REAL) && isExact(one.kind())) {
+      return Optional.of(DataType.REAL);
+    }
+    return comparable(one, other)
+        .map(
+            it ->
+                it.kind() == Kind.DECIMAL && one.scale() != other.scale() ? DataType.NUMERIC : it);
+  }
+
+  /** The type in which values of the two are compared, if they can be. */
+  public static Optional<DataType> comparable(DataType one, DataType other) {
+    if (one.equals(other)) {
+      return Optional.of(one);
+    }
+    if (one.isArray() && other.isArray()) {
+      return comparable(one.element(), other.element()).map(DataType::arrayOf);
+    }
+    if (isText(one.kind()) && isText(other.kind())) {
+      return Optional.of(unlimited(one.kind()));
+    }
+    DataType wider = convertsImplicitly(one.kind(), other.kind()) ? other : one;
+    if (!convertsImplicitly(other.kind(), wider.kind())) {
+      return Optional.empty();
+    }
+    if (wider.kind() != Kind.DECIMAL) {
+      return Optional.of(unlimited(wider.kind()));
+    }
+    int whole = Math.max(wholeDigits(one), wholeDigits(other));
+    return Optional.of(decimal(whole, Math.max(one.scale(), other.scale())));
+  }
+}

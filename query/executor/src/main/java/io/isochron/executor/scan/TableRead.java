@@ -1,0 +1,265 @@
+package io.isochron.executor.scan;
+
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.KeyRange;
+import io.isochron.core.batch.KeyedRow;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.Sharding;
+import io.isochron.core.batch.Shards;
+import io.isochron.core.batch.Vector;
+import io.isochron.core.error.SqlState;
+import io.isochron.engine.Scan;
+import io.isochron.executor.context.FewRows;
+import io.isochron.executor.context.OpenTable;
+import io.isochron.executor.context.QueryContext;
+import io.isochron.executor.eval.Evaluators;
+import io.isochron.executor.fragment.Layout;
+import io.isochron.executor.fragment.Program;
+import io.isochron.executor.fragment.Work;
+import io.isochron.executor.plan.Comparison;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.ExprTrees;
+import io.isochron.executor.plan.Narrowing;
+import io.isochron.executor.plan.ScanColumn;
+import io.isochron.executor.plan.TableRef;
+import io.isochron.executor.rows.Memory;
+import io.isochron.executor.rows.RowCursor;
+import io.isochron.executor.rows.Rows;
+import io.isochron.executor.rows.Selection;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The way to the rows of one pipeline, with some work done on them. Thread-safe. */
+public final class TableRead {
+  private static final List<Integer> ALL_SHARDS = IntStream.range(0, Shards.COUNT).boxed().toList();
+
+  private final TableRef table;
+  private final Layout layout;
+  private final List<Expr> conditions;
+  private final Work work;
+  private final List<Restriction> restrictions = new ArrayList<>();
+  private final @Nullable KeyLookup lookup;
+  private final Sharding sharding;
+  private final int shardColumns;
+  private final List<Expr> onShard;
+  private final boolean mayFindFew;
+  private final int[] wholeIds;
+  private final Function<Batch, Rows> reader;
+
+  /** The work's columns are over the scan's. Those that nothing needs are not read. */
+  public TableRead(Pipeline pipeline, Work work) {
+    table = pipeline.scan().table();
+    Narrowing used =
+        new Narrowing(
+            Stream.concat(pipeline.conditions().stream(), work.columns().stream()).toList());
+    layout =
+        new Layout(
+            used.inputs().stream()
+                .map(input -> pipeline.scan().columns().get(input.index()))
+                .toList(),
+            table.schema().keyColumns().stream()
+                .map(column -> new ScanColumn.Stored(column.id(), column.type()))
+                .toList());
+    this.work = work.mapColumns(used::apply);
+
+    // Engines may or may not skip the rows that fail a restriction. Testing those first keeps such
+    // rows from raising an error in another condition on some engines only.
+    conditions = new ArrayList<>();
+    for (Expr condition : ExprTrees.map(pipeline.conditions(), used::apply)) {
+      Restriction restriction = Restriction.of(condition, layout.columns());
+      conditions.add(restriction == null ? conditions.size() : restrictions.size(), condition);
+      Stream.ofNullable(restriction).forEach(restrictions::add);
+    }
+    sharding = table.schema().sharding();
+    shardColumns = table.schema().shardColumns().size();
+    lookup = hasVersions() ? null : KeyLookup.of(conditions, layout, sharding);
+    onShard = conditionsOnShard();
+    mayFindFew =
+        lookup == null
+            && !hasVersions()
+            && restrictions.stream().anyMatch(it -> it.comparison() == Comparison.EQUAL);
+    wholeIds = ColumnIds.union(layout.ids(), ColumnIds.SYS_FROM, ColumnIds.KEY, ColumnIds.SYS_TO);
+    reader = layout.reader(sharding);
+  }
+
+  /** The read of all of a pipeline's rows. */
+  public static TableRead whole(Pipeline pipeline) {
+    return new TableRead(pipeline, new Work.Pass(pipeline.columns(), Work.ALL));
+  }
+
+  public boolean isLookup() {
+    return lookup != null;
+  }
+
+  /** Whether it fixes a column, so that {@link #fewRows} may have an answer. */
+  public boolean mayFindFew() {
+    return mayFindFew;
+  }
+
+  /** This read as a lookup of a few rows, at no delta yet; null if it is for a scan. */
+  public @Nullable FewRows fewRows(Evaluators evaluators) {
+    return fewRows(new Ranges(restrictions, layout, evaluators), evaluators, 0);
+  }
+
+  private @Nullable FewRows fewRows(Ranges ranges, Evaluators evaluators, long delta) {
+    Map<Integer, Vector> points = mayFindFew && !ranges.isEmpty() ? ranges.points() : Map.of();
+    if (points.isEmpty()) {
+      return null;
+    }
+    KeyRange keys = ranges.keys();
+    List<Integer> shards = shards(ranges, keys, evaluators);
+    Scan scan = new Scan(delta, delta, false, wholeIds, keys, ranges.bounds(), true);
+    return shards.isEmpty() ? null : new FewRows(scan, shards, ranges.fixedColumns() > 0, points);
+  }
+
+  private boolean hasVersions() {
+    return table.period() == TableRef.Period.HISTORY || table.period() == TableRef.Period.CHANGES;
+  }
+
+  /**
+   * Starts the read. Gives the results of the work on each part of the table, in a fixed order.
+   *
+   * @param limit replaces the work's own, if it has one
+   * @param byKey whether to merge the parts by their first column, which is then the key
+   */
+  public RowCursor open(
+      QueryContext context, Evaluators evaluators, Memory memory, long limit, boolean byKey) {
+    Work limited = work.limitedTo(limit);
+    OpenTable open = context.open(table, arguments(evaluators));
+    RowCursor rows;
+    if (lookup != null) {
+      rows = lookup.open(open, evaluators, memory, context::checkCancelled);
+    } else {
+      Ranges ranges = new Ranges(restrictions, layout, evaluators);
+      if (ranges.isEmpty()) {
+        return () -> null;
+      }
+      FewRows wanted = fewRows(ranges, evaluators, open.last());
+      Optional<List<KeyedRow>> few = wanted == null ? Optional.empty() : open.fewRows(wanted);
+      if (few.isEmpty()) {
+        ShardScans scans = scans(open, ranges, limited, context, evaluators);
+        return byKey ? scans.inKeyOrder() : scans.inTurn();
+      }
+      List<KeyedRow> found = new ArrayList<>(few.get());
+      if (byKey) {
+        found.sort(Comparator.comparing(KeyedRow::key, Arrays::compareUnsigned));
+      }
+      rows = RowCursor.of(reader.apply(KeyedRow.batch(found, wholeIds)));
+    }
+    return limited.over(
+        rows.map(evaluators.sieve(conditions, limited.columns())), evaluators, memory);
+  }
+
+  /** The values of the table's {@link TableRef#arguments}. */
+  public long[] arguments(Evaluators evaluators) {
+    long[] arguments = new long[table.arguments().size()];
+    for (int i = 0; i < arguments.length; i++) {
+      Vector value = evaluators.value(table.arguments().get(i));
+      if (value.isNull(0)) {
+        throw SqlState.INVALID_PARAMETER.error(
+            "the delta or time at which to read " + table.name() + " must not be NULL");
+      }
+      arguments[i] = ((LongVector) value).get(0);
+    }
+    return arguments;
+  }
+
+  private ShardScans scans(
+      OpenTable open, Ranges ranges, Work limited, QueryContext context, Evaluators evaluators) {
+    boolean changes = table.period() == TableRef.Period.CHANGES;
+    boolean ordered = limited instanceof Work.Pass;
+    int[] ids = ordered ? ColumnIds.union(layout.ids(), ColumnIds.KEY) : layout.ids();
+    // A net change needs every version of its key, whole, since it compares the first and the last.
+    Scan scan =
+        new Scan(
+            open.first(),
+            open.last(),
+            changes,
+            changes
+                ? ColumnIds.union(
+                    table.schema().valueIds(), ColumnIds.SYS_FROM, ColumnIds.KEY, ColumnIds.SYS_TO)
+                : ids,
+            ranges.keys(),
+            changes ? List.of() : ranges.bounds(),
+            ordered);
+    Program program =
+        new Program(
+            layout,
+            changes ? open.first() : null,
+            ExprTrees.map(conditions, it -> bind(it, evaluators)),
+            limited.map(it -> bind(it, evaluators)),
+            context.timeZone().getId());
+
+    return new ShardScans(
+        open, scan, program, shards(ranges, scan.keys(), evaluators), context::checkCancelled);
+  }
+
+  /** Replaces what only the gateway knows with its value. */
+  private static Expr bind(Expr expr, Evaluators evaluators) {
+    return switch (expr) {
+      case Expr.Parameter _, Expr.Outer _, Expr.SessionCall _, Expr.Subquery _ ->
+          Expr.Literal.of(expr.type(), evaluators.value(expr), 0);
+      default -> ExprTrees.mapOperands(expr, operand -> bind(operand, evaluators));
+    };
+  }
+
+  /** The conditions that read no column but {@code sys_shard}, over that one alone. */
+  private List<Expr> conditionsOnShard() {
+    return conditions.stream()
+        .filter(
+            it ->
+                ExprTrees.inputs(it).stream()
+                    .allMatch(i -> layout.columns().get(i) == ScanColumn.Hidden.SYS_SHARD))
+        .map(it -> ExprTrees.mapInputs(it, input -> new Expr.Input(0, input.type())))
+        .toList();
+  }
+
+  /** The shards that may hold a wanted row, ascending. */
+  private List<Integer> shards(Ranges ranges, KeyRange keys, Evaluators evaluators) {
+    List<Integer> shards =
+        ranges.fixedColumns() >= shardColumns ? List.of(sharding.of(keys.from())) : ALL_SHARDS;
+    if (onShard.isEmpty()) {
+      return shards;
+    }
+    long[] numbers = shards.stream().mapToLong(Integer::longValue).toArray();
+    Selection met =
+        evaluators
+            .matcher(onShard)
+            .apply(new Rows(numbers.length, new LongVector(numbers, numbers.length)));
+    return IntStream.range(0, met.size()).mapToObj(i -> shards.get(met.get(i))).toList();
+  }
+
+  /** The line that EXPLAIN shows. */
+  public String describe() {
+    List<String> notes = new ArrayList<>();
+    if (table.period() != TableRef.Period.CURRENT) {
+      notes.add(table.period().name().toLowerCase(Locale.ROOT).replace('_', ' '));
+    }
+    if (lookup == null
+        && restrictions.stream()
+            .anyMatch(it -> it.column().equals(layout.keyColumns().getFirst()))) {
+      notes.add("key range");
+    }
+    if (lookup == null && !conditions.isEmpty()) {
+      notes.add("filter");
+    }
+    switch (work) {
+      case Work.Pass _ -> {}
+      case Work.Top _ -> notes.add("top rows");
+      case Work.Group _ -> notes.add("partial aggregate");
+    }
+    return (lookup == null ? "Scan on " : "Key lookup on ")
+        + table.name()
+        + (notes.isEmpty() ? "" : " (" + String.join(", ", notes) + ")");
+  }
+}

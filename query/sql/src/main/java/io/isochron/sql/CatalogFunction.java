@@ -1,0 +1,78 @@
+package io.isochron.sql;
+
+import static io.isochron.core.schema.DataType.BIGINT;
+import static io.isochron.core.schema.DataType.BOOLEAN;
+import static io.isochron.core.schema.DataType.INTEGER;
+import static io.isochron.core.schema.DataType.TEXT;
+
+import io.isochron.core.schema.DataType;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * The functions that go with {@code pg_catalog}, which a plan leaves to the gateway as {@link
+ * Expr.SessionCall}s. An oid is a BIGINT. Each gives NULL if its first argument is NULL.
+ */
+@SuppressWarnings("ImmutableEnumChecker") // Types and the lists of them are immutable.
+public enum CatalogFunction {
+  /** The casts from a name to an oid, which fail for an unknown name. */
+  REGCLASSIN(BIGINT, 1, TEXT),
+  REGTYPEIN(BIGINT, 1, TEXT),
+  REGNAMESPACEIN(BIGINT, 1, TEXT),
+  /** And from an oid to a name. */
+  REGCLASSOUT(TEXT, 1, BIGINT),
+  REGTYPEOUT(TEXT, 1, BIGINT),
+  REGNAMESPACEOUT(TEXT, 1, BIGINT),
+  TO_REGCLASS(BIGINT, 1, TEXT),
+  TO_REGTYPE(BIGINT, 1, TEXT),
+  QUOTE_IDENT(TEXT, 1, TEXT),
+  FORMAT_TYPE(TEXT, 2, BIGINT, INTEGER),
+  PG_TABLE_IS_VISIBLE(BOOLEAN, 1, BIGINT),
+  PG_TYPE_IS_VISIBLE(BOOLEAN, 1, BIGINT),
+  PG_GET_USERBYID(TEXT, 1, BIGINT),
+  PG_GET_EXPR(TEXT, 2, TEXT, BIGINT, BOOLEAN),
+  PG_GET_INDEXDEF(TEXT, 1, BIGINT, INTEGER, BOOLEAN),
+  PG_GET_CONSTRAINTDEF(TEXT, 1, BIGINT, BOOLEAN),
+  PG_GET_VIEWDEF(TEXT, 1, BIGINT, BOOLEAN),
+  PG_ENCODING_TO_CHAR(TEXT, 1, INTEGER),
+  PG_RELATION_IS_PUBLISHABLE(BOOLEAN, 1, BIGINT),
+  /** These ask about things that Isochron does not have or does not count, and give NULL. */
+  PG_GET_RULEDEF(TEXT, 1, BIGINT, BOOLEAN),
+  PG_GET_STATISTICSOBJDEF_COLUMNS(TEXT, 1, BIGINT),
+  PG_GET_SERIAL_SEQUENCE(TEXT, 2, TEXT, TEXT),
+  OBJ_DESCRIPTION(TEXT, 1, BIGINT, TEXT),
+  COL_DESCRIPTION(TEXT, 2, BIGINT, INTEGER),
+  PG_TABLE_SIZE(BIGINT, 1, BIGINT),
+  PG_SIZE_PRETTY(TEXT, 1, BIGINT),
+  /** Can be planned, and is refused when it runs. */
+  JSON_BUILD_OBJECT(TEXT, 1, TEXT);
+
+  private final DataType type;
+  private final int required;
+  private final List<DataType> arguments;
+
+  CatalogFunction(DataType type, int required, DataType... arguments) {
+    this.type = type;
+    this.required = required;
+    this.arguments = List.of(arguments);
+  }
+
+  public static Optional<CatalogFunction> named(String name) {
+    return Arrays.stream(values()).filter(it -> it.sqlName().equals(name)).findFirst();
+  }
+
+  public String sqlName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public DataType type() {
+    return type;
+  }
+
+  /** The types that it takes when it is given so many arguments, as far as it can take so many. */
+  public List<DataType> arguments(int count) {
+    return arguments.subList(0, Math.clamp(count, required, arguments.size()));
+  }
+}

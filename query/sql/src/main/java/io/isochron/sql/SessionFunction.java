@@ -1,0 +1,67 @@
+package io.isochron.sql;
+
+import static io.isochron.core.schema.DataType.BIGINT;
+import static io.isochron.core.schema.DataType.BOOLEAN;
+import static io.isochron.core.schema.DataType.INTEGER;
+import static io.isochron.core.schema.DataType.TEXT;
+import static io.isochron.core.schema.DataType.TIMESTAMPTZ;
+
+import io.isochron.core.schema.DataType;
+import io.isochron.executor.plan.Expr;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/** The functions that a plan leaves to the gateway, as {@link Expr.SessionCall}s. */
+@SuppressWarnings("ImmutableEnumChecker") // Types and the lists of them are immutable.
+public enum SessionFunction {
+  READ_DELTA(BIGINT),
+  LAST_READ_DELTA(BIGINT),
+  LAST_COMMIT_DELTA(BIGINT),
+  WRITE_ID(BIGINT),
+  TAGGED_DELTA(BIGINT, TEXT),
+  /** Returns its argument. */
+  AWAIT_APPLIED(BIGINT, BIGINT),
+  /** Returns whether the write was open. */
+  CANCEL_WRITE(BOOLEAN, BIGINT),
+  VERSION(TEXT),
+  /** The second argument, false if it was left out, asks for NULL in place of an error. */
+  CURRENT_SETTING(TEXT, TEXT, BOOLEAN),
+  SET_CONFIG(TEXT, TEXT, TEXT, BOOLEAN),
+  /** When the transaction began. */
+  NOW(TIMESTAMPTZ),
+  CURRENT_USER(TEXT),
+  CURRENT_DATABASE(TEXT),
+  CURRENT_SCHEMA(TEXT),
+  PG_BACKEND_PID(INTEGER);
+
+  private final DataType type;
+  private final List<DataType> arguments;
+
+  SessionFunction(DataType type, DataType... arguments) {
+    this.type = type;
+    this.arguments = List.of(arguments);
+  }
+
+  /** The function that a plan calls. */
+  public static SessionFunction of(Expr.SessionCall call) {
+    return valueOf(call.name().toUpperCase(Locale.ROOT));
+  }
+
+  public static Optional<SessionFunction> named(String name) {
+    return Arrays.stream(values()).filter(it -> it.sqlName().equals(name)).findFirst();
+  }
+
+  public String sqlName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public DataType type() {
+    return type;
+  }
+
+  public List<DataType> arguments() {
+    return arguments;
+  }
+}

@@ -1,0 +1,318 @@
+package io.isochron.sql.bind;
+
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.Schema;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.ExprTrees;
+import io.isochron.executor.plan.Plan;
+import io.isochron.executor.plan.TableRef;
+import io.isochron.sql.Planned;
+import io.isochron.sql.Tables;
+import io.isochron.sql.lex.Token;
+import io.isochron.sql.lex.Tokens;
+import io.isochron.sql.logical.Node;
+import io.isochron.sql.logical.Nodes;
+import io.isochron.sql.logical.Relation;
+import io.isochron.sql.statement.Statement;
+import io.isochron.sql.statement.Statements;
+import io.isochron.sql.statement.TableStatements;
+import io.isochron.sql.syntax.Syntax;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlDelete;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlUpdate;
+import org.jspecify.annotations.Nullable;
+
+/** Plans INSERT, UPSERT, UPDATE and DELETE as queries for the rows or keys to write. */
+public final class Changes {
+  private final Statement.Change change;
+  private final Binding binding;
+  private final Tables.Stored table;
+  private final ChangeText text;
+  private String alias;
+  private Planned.Conflict conflict = Planned.Conflict.REFUSE;
+  private List<String> returning = List.of();
+
+  private Changes(Statement.Change change, Binding binding) {
+    this.change = change;
+    this.binding = binding;
+    if (!(binding.resolve(Tables.Reference.written(change.table()))
+        instanceof Tables.Stored stored)) {
+      throw SqlState.WRONG_OBJECT_TYPE.error("cannot change view \"" + change.table() + '"');
+    }
+    table = stored;
+    alias = change.table().name();
+    text = ChangeText.of(change.source());
+    if (text.hasConflict() && change.verb() != Statement.Verb.INSERT) {
+      throw text.conflict().syntaxError();
+    }
+    if (text.hasReturning()) {
+      showsRows();
+    }
+  }
+
+  /** What the statement does depends on values in its table, so it names that as read too. */
+  private void showsRows() {
+    var _ = binding.resolve(Tables.Reference.current(change.table()));
+  }
+
+  public static Planned.Change plan(Statement.Change change, Binding binding) {
+    Changes changes = new Changes(change, binding);
+    return switch (change.verb()) {
+      case INSERT, UPSERT -> changes.insert();
+      case UPDATE -> changes.update();
+      case DELETE -> changes.delete();
+    };
+  }
+
+  private Planned.Change planned(List<Column> columns, Plan plan, @Nullable Plan namedKeys) {
+    return new Planned.Change(
+        change.verb(),
+        table,
+        columns,
+        plan,
+        conflict,
+        returning,
+        namedKeys,
+        binding.reads(),
+        binding.parameterTypes(),
+        binding.resolved());
+  }
+
+  private static Column column(Tables.Stored table, String name) {
+    return table
+        .schema()
+        .column(name)
+        .orElseThrow(
+            () ->
+                SqlState.UNDEFINED_COLUMN.error(
+                    "column \"%s\" of relation \"%s\" does not exist"
+                        .formatted(name, table.name())));
+  }
+
+  /** Reads an INSERT up to its rows, and returns the columns that it names, if any. */
+  private List<Column> readHead(Tokens tokens) {
+    Statements.target(change.verb(), tokens);
+    if (tokens.accept("as")) {
+      alias = tokens.name();
+    }
+    if (!tokens.at("(") || !tokens.peek(1).isName() || tokens.at("(", "values", "(")) {
+      return List.of();
+    }
+    List<String> names = tokens.enclosedList(tokens::name);
+    TableStatements.requireDistinct(names);
+    return names.stream().map(name -> column(table, name)).toList();
+  }
+
+  /** The columns for rows of some width. Without a list, those left over take their defaults. */
+  private List<Column> targets(List<Column> named, int width) {
+    List<Column> all = named.isEmpty() ? table.schema().columns() : named;
+    if (width > all.size()) {
+      throw SqlState.SYNTAX_ERROR.error(
+          change.verb() + " has more expressions than target columns");
+    }
+    if (width < named.size()) {
+      throw SqlState.SYNTAX_ERROR.error(
+          change.verb() + " has more target columns than expressions");
+    }
+    return all.subList(0, width);
+  }
+
+  private Planned.Change insert() {
+    Tokens tokens = text.head();
+    List<Column> named = readHead(tokens);
+    List<Column> all = named.isEmpty() ? table.schema().columns() : named;
+    List<List<Expr>> rows =
+        tokens.accept("default", "values") && tokens.atEnd()
+            ? List.of(all.stream().map(Constants::defaultOf).toList())
+            : new PlainRows(tokens, all, binding).read();
+    if (rows != null) {
+      List<Column> columns = targets(named, rows.getFirst().size());
+      if (text.hasConflict() || text.hasReturning()) {
+        return inserting(columns, QueryBinder.values(binding.workspace(), rows));
+      }
+      if (!binding.typesAreDeclared()) {
+        rows.forEach(row -> row.forEach(binding::inferTypes));
+      }
+      return planned(columns, new Plan.Values(ExprTrees.types(rows.getFirst()), rows), null);
+    }
+    tokens = text.head();
+    readHead(tokens);
+    return insertQuery(new QueryBinder(binding, new Syntax(tokens)), named);
+  }
+
+  private Planned.Change insertQuery(QueryBinder queries, List<Column> named) {
+    SqlNode source = queries.syntax.root();
+    if (source.getKind() == SqlKind.VALUES) {
+      List<List<SqlNode>> cells = queries.cells((SqlCall) source);
+      List<Column> columns = targets(named, cells.getFirst().size());
+      ExprBinder binder = new ExprBinder(queries, Scope.EMPTY, "VALUES");
+      List<List<Expr>> rows =
+          cells.stream()
+              .map(row -> zip(row, columns, (cell, column) -> assign(binder, cell, column)))
+              .toList();
+      return inserting(columns, QueryBinder.values(queries.workspace, rows));
+    }
+    Relation query = queries.bind(source, Scope.EMPTY);
+    List<Column> columns = targets(named, query.values().size());
+    List<Expr> values = zip(query.values(), columns, Constants::assign);
+    return inserting(columns, query.withValues(values));
+  }
+
+  /** ON CONFLICT and RETURNING see whole rows, so for them the plan fills in the defaults. */
+  private Planned.Change inserting(List<Column> named, Relation given) {
+    if (!text.hasConflict() && !text.hasReturning()) {
+      return planned(named, binding.plan(given), null);
+    }
+    List<Column> columns = table.schema().columns();
+    if (change.verb() == Statement.Verb.UPSERT && named.size() < columns.size()) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "RETURNING in an UPSERT of only some columns is not supported; use INSERT with ON CONFLICT");
+    }
+    List<Expr> whole =
+        columns.stream()
+            .map(
+                it ->
+                    named.contains(it)
+                        ? given.values().get(named.indexOf(it))
+                        : Constants.defaultOf(it))
+            .toList();
+    Relation rows = new Relation(given.node(), columns.stream().map(Column::name).toList(), whole);
+    if (text.hasConflict()) {
+      OnConflict clause = new OnConflict(text.conflict(), table);
+      conflict = clause.doesNothing() ? Planned.Conflict.SKIP : Planned.Conflict.UPDATE;
+      if (conflict == Planned.Conflict.UPDATE) {
+        showsRows();
+        rows = clause.update(rows, alias, binding);
+      }
+    }
+    return planned(columns, plan(rows, columns), null);
+  }
+
+  /** The plan of some columns of whole rows, and then of the list of RETURNING. */
+  private Plan plan(Relation whole, List<Column> columns) {
+    Relation rows =
+        binding.workspace().materialize(whole, it -> text.hasReturning() || Nodes.hasSubquery(it));
+    List<Expr> values = new ArrayList<>();
+    columns.forEach(it -> values.add(rows.values().get(table.schema().columns().indexOf(it))));
+    if (text.hasReturning()) {
+      Relation list =
+          SelectBinder.returning(
+              new QueryBinder(binding, new Syntax(text.returning())),
+              named(FromBinder.of(alias, rows)));
+      returning = list.names();
+      values.addAll(list.values());
+    }
+    return binding.plan(rows.withValues(values));
+  }
+
+  private static <T> List<Expr> zip(
+      List<T> values, List<Column> columns, BiFunction<T, Column, Expr> f) {
+    return IntStream.range(0, values.size())
+        .mapToObj(i -> f.apply(values.get(i), columns.get(i)))
+        .toList();
+  }
+
+  private static Expr assign(ExprBinder binder, SqlNode value, Column column) {
+    Syntax syntax = binder.queries.syntax;
+    Token token = syntax.value(value);
+    try {
+      return token != null && token.is("default")
+          ? Constants.defaultOf(column)
+          : Constants.assign(binder.bind(value), column);
+    } catch (IsochronException e) {
+      throw syntax.locate(e, value);
+    }
+  }
+
+  /** The table's rows that pass a WHERE clause, and the scope in which they have names. */
+  private record Target(Relation rows, Scope scope) {}
+
+  private Target target(QueryBinder queries, @Nullable SqlIdentifier as, @Nullable SqlNode where) {
+    alias = as == null ? alias : as.getSimple();
+    FromBinder.From from =
+        named(
+            new TableBinder(queries)
+                .stored(alias, TableRef.current(table.id(), table.name(), table.schema())));
+    Scope scope = Scope.EMPTY.inner(from.ranges(), from.columns());
+    List<Expr> conditions = new ExprBinder(queries, scope, "WHERE").conjuncts(where);
+    if (where != null) {
+      showsRows();
+    }
+    return new Target(from.everything().withNode(Node.filter(from.node(), conditions)), scope);
+  }
+
+  private FromBinder.From named(FromBinder.From rows) {
+    return alias.equals(table.name()) ? rows.inSchema("public") : rows;
+  }
+
+  private Planned.Change update() {
+    QueryBinder queries = new QueryBinder(binding, new Syntax(text.head()));
+    SqlUpdate update = (SqlUpdate) queries.syntax.root();
+    Target target = target(queries, update.getAlias(), update.getCondition());
+    ExprBinder binder = new ExprBinder(queries, target.scope(), "UPDATE");
+    List<Column> columns = table.schema().columns();
+    List<Expr> before = target.rows().values();
+    List<Expr> values = assigned(update, before, table, binder);
+    if (IntStream.range(0, values.size())
+        .anyMatch(
+            i ->
+                !values.get(i).equals(before.get(i))
+                    && !ExprTrees.inputs(values.get(i)).isEmpty())) {
+      showsRows();
+    }
+    return planned(columns, plan(target.rows().withValues(values), columns), null);
+  }
+
+  /** A row after the assignments of a SET. */
+  static List<Expr> assigned(
+      SqlUpdate update, List<Expr> before, Tables.Stored table, ExprBinder binder) {
+    QueryBinder queries = binder.queries;
+    List<Column> columns = table.schema().columns();
+    List<Expr> values = new ArrayList<>(before);
+    Set<Column> assigned = new HashSet<>();
+    for (int i = 0; i < update.getTargetColumnList().size(); i++) {
+      SqlIdentifier name = (SqlIdentifier) update.getTargetColumnList().get(i);
+      Column column = column(table, String.join(".", name.names));
+      if (!assigned.add(column)) {
+        throw queries.syntax.error(
+            SqlState.SYNTAX_ERROR,
+            "multiple assignments to same column \"" + column.name() + '"',
+            name);
+      }
+      int position = columns.indexOf(column);
+      Expr value = assign(binder, update.getSourceExpressionList().get(i), column);
+      if (table.schema().isKey(column) && !value.equals(values.get(position))) {
+        throw queries.syntax.error(
+            SqlState.NOT_SUPPORTED,
+            "UPDATE cannot change a primary key; delete the row and insert it again",
+            name);
+      }
+      values.set(position, value);
+    }
+    return values;
+  }
+
+  private Planned.Change delete() {
+    QueryBinder queries = new QueryBinder(binding, new Syntax(text.head()));
+    SqlDelete delete = (SqlDelete) queries.syntax.root();
+    Relation rows = target(queries, delete.getAlias(), delete.getCondition()).rows();
+    Schema schema = table.schema();
+    Plan plan = plan(rows, schema.keyColumns());
+    List<List<Expr>> named =
+        text.hasReturning()
+            ? null
+            : KeyValues.of(plan instanceof Plan.Project project ? project.input() : plan);
+    return planned(schema.keyColumns(), plan, named == null ? null : KeyValues.plan(named, schema));
+  }
+}

@@ -1,0 +1,227 @@
+package io.isochron.sql.bind;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.DataType;
+import io.isochron.executor.function.ArrayFunctions;
+import io.isochron.executor.function.Functions;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.Exprs;
+import io.isochron.executor.plan.Types;
+import io.isochron.sql.lex.Token;
+import io.isochron.sql.logical.Relation;
+import io.isochron.sql.logical.Workspace;
+import io.isochron.sql.syntax.Syntax;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.calcite.sql.SqlBinaryOperator;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.fun.SqlCase;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the expressions of one clause. */
+final class ExprBinder {
+  final QueryBinder queries;
+  final Scope scope;
+
+  /** The clause's name, for errors. */
+  final String clause;
+
+  /** Null where aggregates are not allowed. */
+  final @Nullable Grouping grouping;
+
+  /** Null where window functions are not allowed. */
+  final @Nullable Windows windows;
+
+  /** Null where functions that give several rows are not allowed. */
+  final @Nullable Expansion expansion;
+
+  private final Syntax syntax;
+
+  ExprBinder(QueryBinder queries, Scope scope, String clause) {
+    this(queries, scope, clause, null, null);
+  }
+
+  ExprBinder(
+      QueryBinder queries,
+      Scope scope,
+      String clause,
+      @Nullable Grouping grouping,
+      @Nullable Windows windows) {
+    this(queries, scope, clause, grouping, windows, null);
+  }
+
+  ExprBinder(
+      QueryBinder queries,
+      Scope scope,
+      String clause,
+      @Nullable Grouping grouping,
+      @Nullable Windows windows,
+      @Nullable Expansion expansion) {
+    this.expansion = expansion;
+    this.queries = queries;
+    this.scope = scope;
+    this.clause = clause;
+    this.grouping = grouping;
+    this.windows = windows;
+    syntax = queries.syntax;
+  }
+
+  Expr bind(SqlNode node) {
+    return finish(node, () -> value(node));
+  }
+
+  List<Expr> bindAll(List<SqlNode> nodes) {
+    return nodes.stream().map(this::bind).toList();
+  }
+
+  /** The conditions of a clause that keeps only the rows for which they are all true. */
+  List<Expr> conjuncts(@Nullable SqlNode condition) {
+    if (condition != null && matchesKeys()) {
+      return Exprs.conjuncts(finish(condition, () -> Exprs.condition(value(condition), clause)));
+    }
+    List<Expr> conjuncts = new ArrayList<>();
+    for (SqlNode node : condition == null ? List.<SqlNode>of() : chain(condition, SqlKind.AND)) {
+      Supplier<Expr> test =
+          () ->
+              Predicates.isQuantified(node)
+                  ? new Predicates(this).holds((SqlCall) node)
+                  : value(node);
+      conjuncts.addAll(Exprs.conjuncts(finish(node, () -> Exprs.condition(test.get(), clause))));
+    }
+    return conjuncts;
+  }
+
+  private Expr finish(SqlNode node, Supplier<Expr> binder) {
+    try {
+      queries.workspace.spend(Workspace.EXPRESSION_STEPS);
+      return asKey(ArrayBinder.comparable(Constants.foldOperands(queries.binding.nested(binder))));
+    } catch (IsochronException e) {
+      throw syntax.locate(e, node);
+    }
+  }
+
+  private boolean matchesKeys() {
+    return grouping != null && grouping.computesKeys();
+  }
+
+  /** See {@link Grouping#asKey}. */
+  Expr asKey(Expr expr) {
+    return grouping == null ? expr : grouping.asKey(expr);
+  }
+
+  /** A node as it is, with nothing folded or matched with a group's keys. */
+  Expr value(SqlNode node) {
+    Syntax.Slot slot = syntax.slot(node);
+    if (slot != null && slot.type() == null) {
+      return Constants.of(slot.token(), queries.binding);
+    }
+    return switch (node) {
+      case SqlIdentifier id when !id.isStar() ->
+          queries.binding.uses().note(scope.column(id.names));
+      case SqlLiteral _ when SqlUtil.isNullLiteral(node, false) -> Exprs.untyped(null);
+      case SqlCase choice ->
+          Exprs.when(
+              bindAll(choice.getWhenOperands()),
+              bindAll(choice.getThenOperands()),
+              bind(requireNonNull(choice.getElseOperand())));
+      case SqlCall call when call.isA(SqlKind.QUERY) -> queries.workspace.scalar(column(call));
+      case SqlCall call when CallBinder.isCall(call) -> new CallBinder(this).bind(call);
+      case SqlCall call -> operator(call);
+      default -> throw syntax.unsupported("this expression", node);
+    };
+  }
+
+  static boolean isCast(SqlNode node) {
+    return node instanceof SqlCall call
+        && call.getOperator() instanceof SqlBinaryOperator operator
+        && operator.getName().equals("::");
+  }
+
+  private Expr operator(SqlCall call) {
+    List<SqlNode> operands = call.getOperandList();
+    String name = call.getOperator().getName();
+    return switch (call.getKind()) {
+      case AND -> Exprs.and(bindAll(chain(call, SqlKind.AND)));
+      case OR -> Exprs.or(bindAll(chain(call, SqlKind.OR)));
+      case NOT -> Exprs.not(bind(operands.getFirst()));
+      case MINUS_PREFIX -> negate(operands.getFirst());
+      case PLUS, MINUS, TIMES, DIVIDE, PLUS_PREFIX -> Functions.call(name, bindAll(operands));
+      case OTHER ->
+          switch (name) {
+            case "::" -> cast(call);
+            case ArrayFunctions.SUBSCRIPT ->
+                ArrayFunctions.subscript(bind(operands.getFirst()), bind(operands.getLast()));
+            case "~~", "~~*", "!~~", "!~~*" -> {
+              Expr like = Functions.call(name.endsWith("*") ? "ilike" : "like", bindAll(operands));
+              yield name.startsWith("!") ? Exprs.not(like) : like;
+            }
+            case "at time zone" -> Functions.call("timezone", bindAll(operands).reversed());
+            case "is distinct from", "is not distinct from" -> new Predicates(this).bind(call);
+            case "from" -> throw syntax.syntaxError(call);
+            default -> Functions.call(name, bindAll(operands));
+          };
+      default -> new Predicates(this).bind(call);
+    };
+  }
+
+  private Expr cast(SqlCall call) {
+    DataType type = syntax.type(call.operand(1));
+    if (type.isArray()) {
+      return new ArrayBinder(this).cast(call);
+    }
+    Expr operand = bind(call.operand(0));
+    String objectId = ObjectIds.castOf(call, syntax);
+    if (objectId != null) {
+      return ObjectIds.cast(operand, objectId);
+    }
+    return Exprs.cast(
+        Types.isText(type.kind()) ? ObjectIds.shown(operand, call.operand(0), syntax) : operand,
+        type);
+  }
+
+  /** A sign is part of a number, so that the least INTEGER is one. */
+  private Expr negate(SqlNode operand) {
+    Token token = syntax.value(operand);
+    return token != null && token.kind() == Token.Kind.NUMBER
+        ? Constants.number("-" + token.text())
+        : Functions.call("-", bind(operand));
+  }
+
+  /**
+   * The operands of a run of one operator, found without recursion since runs can be long. As in
+   * PostgreSQL, a run in parentheses may be a group's key, unless it comes first.
+   */
+  private List<SqlNode> chain(SqlNode root, SqlKind kind) {
+    List<SqlNode> operands = new ArrayList<>();
+    Deque<SqlNode> pending = new ArrayDeque<>(List.of(root));
+    while (!pending.isEmpty()) {
+      SqlNode node = pending.pop();
+      if (node.getKind() == kind && (operands.isEmpty() || !matchesKeys())) {
+        ((SqlCall) node).getOperandList().reversed().forEach(pending::push);
+      } else {
+        operands.add(node);
+      }
+    }
+    return operands;
+  }
+
+  /** A subquery that must have one column. */
+  Relation column(SqlNode query) {
+    Relation relation = queries.bindTyped(query, scope);
+    if (relation.values().size() != 1) {
+      throw SqlState.SYNTAX_ERROR.error("subquery must return only one column");
+    }
+    return relation;
+  }
+}

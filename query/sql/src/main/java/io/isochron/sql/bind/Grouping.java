@@ -1,0 +1,184 @@
+package io.isochron.sql.bind;
+
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.DataType;
+import io.isochron.executor.plan.AggregateCall;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.ExprTrees;
+import io.isochron.executor.plan.Exprs;
+import io.isochron.executor.plan.Plan;
+import io.isochron.sql.logical.Definition;
+import io.isochron.sql.logical.Node;
+import io.isochron.sql.logical.Nodes;
+import io.isochron.sql.logical.Relation;
+import io.isochron.sql.logical.Workspace;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The keys and the aggregates of one SELECT, gathered while its expressions are bound. */
+final class Grouping {
+  private final Workspace workspace;
+  private final FromBinder.From from;
+  private final BitSet inputColumns;
+  private final Map<Expr, Expr.Input> keys = new LinkedHashMap<>();
+
+  /** The keys that are not plain columns, by the columns that hold them. */
+  private final Map<Expr.Input, Expr> computed = new HashMap<>();
+
+  private final Map<AggregateCall, Expr.Input> calls = new LinkedHashMap<>();
+
+  private final List<List<Expr>> sets;
+
+  /** The calls of {@code grouping}, by their arguments. */
+  private final Map<List<Expr>, Expr.Input> flags = new LinkedHashMap<>();
+
+  Grouping(Workspace workspace, FromBinder.From from, List<List<Expr>> sets) {
+    this.sets = sets;
+    this.workspace = workspace;
+    this.from = from;
+    inputColumns = Nodes.columns(from.node());
+    for (Expr key : sets.stream().flatMap(List::stream).toList()) {
+      if (sets.size() > 1 && !Nodes.uses(List.of(key)).intersects(inputColumns)) {
+        throw SqlState.NOT_SUPPORTED.error("a constant among grouping sets is not supported");
+      }
+      if (key instanceof Expr.Input column && inputColumns.get(column.index())) {
+        keys.put(key, column);
+      } else {
+        computed.put(keys.computeIfAbsent(key, it -> workspace.newColumn(it.type())), key);
+      }
+    }
+  }
+
+  /** Whether some key is more than a column, so that the shape of expressions matters. */
+  boolean computesKeys() {
+    return !computed.isEmpty();
+  }
+
+  /** The column of the key that an expression spells out, or else the expression. */
+  Expr asKey(Expr expr) {
+    if (!computesKeys() || Nodes.uses(List.of(expr)).isEmpty()) {
+      return expr;
+    }
+    Expr.Input key = keys.get(spelledOut(expr));
+    return key == null ? expr : key;
+  }
+
+  /** An expression as it would have been bound if no part of it had been taken for a key. */
+  private Expr spelledOut(Expr expr) {
+    return switch (ExprTrees.mapOperands(expr, this::spelledOut)) {
+      case Expr.Input column -> computed.getOrDefault(column, column);
+      case Expr.And and -> Exprs.and(and.operands());
+      case Expr.Or or -> Exprs.or(or.operands());
+      case Expr other -> other;
+    };
+  }
+
+  /** The column that will hold an aggregate. */
+  Expr add(AggregateCall call) {
+    return calls.computeIfAbsent(call, it -> workspace.newColumn(it.type()));
+  }
+
+  /** The column that will have a bit for each of these keys, set where a row's set lacks it. */
+  Expr flags(List<Expr> arguments) {
+    if (arguments.isEmpty()
+        || arguments.size() >= Integer.SIZE
+        || !keys.keySet().containsAll(arguments)) {
+      throw SqlState.GROUPING_ERROR.error(
+          "arguments to GROUPING must be grouping expressions of the associated query level");
+    }
+    return flags.computeIfAbsent(arguments, _ -> workspace.newColumn(DataType.INTEGER));
+  }
+
+  boolean aggregates() {
+    return !calls.isEmpty();
+  }
+
+  /** Groups the input, after checking that each group has one value for everything above. */
+  Node over(Node input, List<Expr> above) {
+    BitSet used = Nodes.uses(above);
+    used.and(inputColumns);
+    keys.values().forEach(key -> used.clear(key.index()));
+    for (Scope.Range range : from.ranges()) {
+      boolean determined =
+          sets.size() == 1 && !range.key().isEmpty() && keys.keySet().containsAll(range.key());
+      for (Scope.Field field : range.all().filter(it -> used.get(it.column().index())).toList()) {
+        if (!determined) {
+          throw ungrouped(
+              range.name().isEmpty() ? field.name() : range.name() + "." + field.name());
+        }
+        keys.put(field.column(), field.column());
+        used.clear(field.column().index());
+      }
+    }
+    for (Scope.Field field : from.columns()) {
+      if (used.get(field.column().index())) {
+        throw ungrouped(field.name());
+      }
+    }
+    if (sets.size() == 1) {
+      return Node.extend(
+          group(input, keys),
+          flags.values().stream()
+              .map(it -> new Definition<Expr>(it, Expr.Literal.of(DataType.INTEGER, 0)))
+              .toList());
+    }
+    List<Expr.Input> columns =
+        Stream.of(keys.values(), calls.values(), flags.values())
+            .flatMap(Collection::stream)
+            .toList();
+    return sets.stream()
+        .map(set -> groupsOf(set, input))
+        .reduce(
+            (left, right) ->
+                new Relation(
+                    new Node.Combine(Plan.SetOperator.UNION, true, left, right, columns),
+                    List.of(),
+                    List.copyOf(columns)))
+        .orElseThrow()
+        .node();
+  }
+
+  private Node group(Node input, Map<Expr, Expr.Input> by) {
+    return by.isEmpty() && calls.isEmpty()
+        ? Node.ONE_ROW
+        : new Node.Group(input, definitions(by), definitions(calls));
+  }
+
+  /** One set's rows, with NULL for the keys that it lacks. */
+  private Relation groupsOf(List<Expr> set, Node input) {
+    Map<Expr, Expr.Input> own = new LinkedHashMap<>(keys);
+    own.keySet().retainAll(set);
+    List<Expr> values = new ArrayList<>();
+    keys.forEach(
+        (key, column) ->
+            values.add(set.contains(key) ? column : new Expr.Literal(column.type(), null)));
+    values.addAll(calls.values());
+    for (List<Expr> arguments : flags.keySet()) {
+      int bits =
+          arguments.stream()
+              .mapToInt(it -> set.contains(it) ? 0 : 1)
+              .reduce(0, (high, low) -> 2 * high + low);
+      values.add(Expr.Literal.of(DataType.INTEGER, bits));
+    }
+    return new Relation(group(input, own), List.of(), values);
+  }
+
+  private static IsochronException ungrouped(String column) {
+    return SqlState.GROUPING_ERROR.error(
+        "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function"
+            .formatted(column));
+  }
+
+  static <T> List<Definition<T>> definitions(Map<T, Expr.Input> columns) {
+    return columns.entrySet().stream()
+        .map(it -> new Definition<>(it.getValue(), it.getKey()))
+        .toList();
+  }
+}

@@ -1,0 +1,236 @@
+package io.isochron.sql.bind;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.DataType;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.Exprs;
+import io.isochron.executor.plan.Plan;
+import io.isochron.executor.plan.ScanColumn;
+import io.isochron.executor.plan.ScanColumn.Hidden;
+import io.isochron.executor.plan.TableRef;
+import io.isochron.executor.plan.TableRef.Period;
+import io.isochron.executor.plan.Types;
+import io.isochron.sql.SessionFunction;
+import io.isochron.sql.Tables;
+import io.isochron.sql.bind.FromBinder.From;
+import io.isochron.sql.bind.Scope.Field;
+import io.isochron.sql.lex.Lexer;
+import io.isochron.sql.lex.Token;
+import io.isochron.sql.lex.Tokens;
+import io.isochron.sql.logical.Node;
+import io.isochron.sql.logical.Relation;
+import io.isochron.sql.statement.Operand;
+import io.isochron.sql.statement.Statements;
+import io.isochron.sql.statement.TableName;
+import io.isochron.sql.syntax.Syntax;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSnapshot;
+
+/** Binds a table, at whatever period it names, or a function that stands for one. */
+final class TableBinder {
+  private final QueryBinder queries;
+  private final Syntax syntax;
+
+  TableBinder(QueryBinder queries) {
+    this.queries = queries;
+    syntax = queries.syntax;
+  }
+
+  From bind(SqlNode source, Scope outer) {
+    if (source instanceof SqlIdentifier name) {
+      return table(name(name), Period.CURRENT, List.of());
+    }
+    if (source instanceof SqlSnapshot snapshot
+        && snapshot.getTableRef() instanceof SqlIdentifier name) {
+      if (name.isSimple() && outer.query(name.getSimple()) != null) {
+        throw syntax.unsupported("FOR SYSTEM_TIME on a WITH query", source);
+      }
+      if (snapshot.getPeriod() instanceof SqlCall delta
+          && delta.getKind() == SqlKind.OTHER
+          && delta.getOperator().getName().equals("DELTA")) {
+        Period period = delta.operandCount() == 0 ? Period.HISTORY : Period.AS_OF_DELTA;
+        return table(name(name), period, delta.getOperandList());
+      }
+      return table(name(name), Period.AS_OF_TIME, List.of(snapshot.getPeriod()));
+    }
+    if (source.getKind() != SqlKind.COLLECTION_TABLE) {
+      throw syntax.unsupported("this item of a FROM clause", source);
+    }
+    SqlCall call = ((SqlCall) source).operand(0);
+    List<SqlNode> arguments = call.getOperandList();
+    String function = CallBinder.name(call);
+    if (function.equals("changes") && arguments.size() == 3) {
+      return table(name(arguments.getFirst()), Period.CHANGES, arguments.subList(1, 3));
+    }
+    if (function.equals("generate_series") && arguments.size() >= 2 && arguments.size() <= 3) {
+      return series(new ExprBinder(queries, outer, "functions in FROM").bindAll(arguments), source);
+    }
+    if (function.equals("unnest") && !arguments.isEmpty()) {
+      Relation rows =
+          new ArrayBinder(new ExprBinder(queries, outer, "functions in FROM")).unnest(arguments);
+      return FromBinder.of(function, queries.workspace.materialize(rows));
+    }
+    if (function.equals("pg_get_keywords") && arguments.isEmpty()) {
+      return table(new TableName("pg_catalog", function), Period.CURRENT, List.of());
+    }
+    throw syntax.unsupported("function " + function + " with these arguments in FROM", source);
+  }
+
+  /** A table's name, written as one or, for {@code changes()}, as a string. */
+  private TableName name(SqlNode node) {
+    if (node instanceof SqlIdentifier id && !id.isStar() && id.names.size() <= 2) {
+      String schema = id.isSimple() ? "public" : id.names.getFirst();
+      return new TableName(schema.equals("public") ? null : schema, id.names.getLast());
+    }
+    Token string = syntax.value(node);
+    if (string != null && string.kind() == Token.Kind.STRING) {
+      Tokens tokens = new Tokens(new Lexer(string.text(), 0));
+      TableName name = Statements.tableName(tokens);
+      tokens.expect(Token.Kind.END);
+      return name;
+    }
+    throw syntax.unsupported("this way of naming a table", node);
+  }
+
+  private From table(TableName name, Period period, List<SqlNode> arguments) {
+    DataType type = period == Period.AS_OF_TIME ? DataType.TIMESTAMPTZ : DataType.BIGINT;
+    ExprBinder binder = new ExprBinder(queries, Scope.EMPTY, "FOR SYSTEM_TIME");
+    List<Operand> operands = arguments.stream().map(it -> operand(it, type)).toList();
+    List<Expr> values = new ArrayList<>();
+    for (int i = 0; i < operands.size(); i++) {
+      // A plan outlives a tag, which may then be made anew for another delta.
+      values.add(
+          operands.get(i) instanceof Operand.Tag(String tag)
+              ? new Expr.SessionCall(
+                  SessionFunction.TAGGED_DELTA.sqlName(),
+                  List.of(Constants.typed(Exprs.untyped(tag))),
+                  type)
+              : Constants.fold(
+                  Exprs.assign(
+                      binder.bind(arguments.get(i)), type, "argument of FOR SYSTEM_TIME")));
+    }
+    Tables.Reference reference =
+        new Tables.Reference(name, period, operands, false, queries.binding.view());
+    Tables.Relation relation = queries.binding.resolve(reference);
+    From from =
+        switch (relation) {
+          case Tables.Stored table ->
+              stored(
+                  name.name(),
+                  new TableRef(table.id(), table.name(), table.schema(), period, values));
+          case Tables.SystemView view when period == Period.CURRENT -> {
+            List<DataType> types = view.columns().stream().map(Column::type).toList();
+            List<String> names = view.columns().stream().map(Column::name).toList();
+            yield leaf(name.name(), new Plan.SystemView(view.name(), types), names);
+          }
+          case Tables.View view when period == Period.CURRENT ->
+              FromBinder.of(
+                  name.name(), queries.workspace.materialize(Views.bind(view, queries.binding)));
+          case Tables.SystemView _, Tables.View _ ->
+              throw SqlState.NOT_SUPPORTED.error(
+                  "view "
+                      + name
+                      + " has no history of its own; SET delta reads a view's tables at an older one");
+        };
+    if (reference.isLatest()
+        && reference.view() == null
+        && relation instanceof Tables.Stored table) {
+      queries.binding.uses().watch(table, from.columns());
+    }
+    if (reference.isLatest()) {
+      from = Views.asSeen(from, relation, queries.seen.get(name.toString()), queries.binding);
+    }
+    return from.inSchema(
+        requireNonNullElse(name.schema(), name.name().startsWith("pg_") ? "pg_catalog" : "public"));
+  }
+
+  /** Columns are resolved at this delta, so it must be known without running anything. */
+  private Operand operand(SqlNode node, DataType type) {
+    Token token = syntax.value(node);
+    if (token == null && node instanceof SqlCall cast && ExprBinder.isCast(cast)) {
+      DataType stated = syntax.type(cast.operand(1));
+      if (stated.equals(type)
+          || stated.equals(type.equals(DataType.BIGINT) ? DataType.INTEGER : type)) {
+        return operand(cast.operand(0), type);
+      }
+    }
+    if (token == null || token.kind() == Token.Kind.WORD) {
+      throw syntax.unsupported(
+          "a delta or a time other than a literal or a parameter of type " + type, node);
+    }
+    return token.kind() == Token.Kind.PARAMETER
+        ? new Operand.Parameter(token.parameterIndex())
+        : type.equals(DataType.BIGINT) ? Operand.delta(token) : new Operand.Literal(token.text());
+  }
+
+  /** A scan of the table's columns, in their order, and then of the hidden ones. */
+  From stored(String alias, TableRef table) {
+    queries.binding.noteRead(table.id());
+    List<ScanColumn> scanned = new ArrayList<>();
+    List<String> names = new ArrayList<>();
+    for (Column column : table.schema().columns()) {
+      scanned.add(ScanColumn.of(column));
+      names.add(column.name());
+    }
+    int visible = names.size() + (table.period() == Period.CHANGES ? 1 : 0);
+    List<Hidden> hidden =
+        switch (table.period()) {
+          case HISTORY -> List.of(Hidden.SYS_FROM, Hidden.SYS_TO, Hidden.SYS_SHARD);
+          case CHANGES -> List.of(Hidden.SYS_OP, Hidden.SYS_FROM, Hidden.SYS_SHARD);
+          default -> List.of(Hidden.SYS_FROM, Hidden.SYS_SHARD);
+        };
+    scanned.addAll(hidden);
+    hidden.forEach(it -> names.add(it.name().toLowerCase(Locale.ROOT)));
+    Plan scan = new Plan.TableScan(table, scanned);
+    List<Expr.Input> columns = queries.newColumns(scan.types());
+    List<Field> fields = FromBinder.fields(names, columns);
+    List<Expr.Input> key =
+        table.period() == Period.HISTORY
+            ? List.of()
+            : table.schema().keyColumns().stream()
+                .map(it -> columns.get(names.indexOf(it.name())))
+                .toList();
+    return From.of(
+        new Node.Leaf(scan, columns),
+        new Scope.Range(
+            alias, fields.subList(0, visible), fields.subList(visible, fields.size()), key));
+  }
+
+  private From series(List<Expr> arguments, SqlNode source) {
+    List<Expr> ends = Exprs.unify(arguments.subList(0, 2), "generate_series");
+    DataType.Kind kind = ends.getFirst().type().kind();
+    List<Expr> all = new ArrayList<>(arguments);
+    if (arguments.size() == 3
+        && (Set.of(DataType.Kind.DATE, DataType.Kind.TIMESTAMP, DataType.Kind.TIMESTAMPTZ)
+                .contains(kind)
+            || arguments.getLast().type().equals(DataType.INTERVAL))) {
+      DataType type = kind == DataType.Kind.TIMESTAMP ? DataType.TIMESTAMP : DataType.TIMESTAMPTZ;
+      all =
+          CallBinder.coerced("generate_series", arguments, List.of(type, type, DataType.INTERVAL));
+    } else {
+      all.add(Expr.Literal.of(DataType.INTEGER, 1));
+      all = Exprs.unify(all, "generate_series");
+      if (!Types.isInteger(all.getFirst().type().kind())) {
+        throw syntax.unsupported("generate_series over anything but integers and times", source);
+      }
+    }
+    Plan plan = new Plan.Series(all.get(0), all.get(1), all.get(2));
+    return leaf("generate_series", plan, List.of("generate_series"));
+  }
+
+  private From leaf(String alias, Plan plan, List<String> names) {
+    List<Expr.Input> columns = queries.newColumns(plan.types());
+    return FromBinder.of(
+        alias, new Relation(new Node.Leaf(plan, columns), names, List.copyOf(columns)));
+  }
+}

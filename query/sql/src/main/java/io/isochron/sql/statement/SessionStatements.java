@@ -1,0 +1,155 @@
+package io.isochron.sql.statement;
+
+import io.isochron.core.error.SqlState;
+import io.isochron.sql.lex.Tokens;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the statements about transactions and settings. */
+final class SessionStatements {
+  private SessionStatements() {}
+
+  /** Returns null, having taken nothing, if the statement is of another kind. */
+  static @Nullable Statement read(Tokens tokens) {
+    if (tokens.accept("start", "transaction")) {
+      return new Statement.Begin(modes(tokens));
+    }
+    if (tokens.accept("begin")) {
+      tokens.acceptAny("work", "transaction");
+      return new Statement.Begin(modes(tokens));
+    }
+    if (tokens.acceptAny("commit", "end")) {
+      ending(tokens);
+      return new Statement.Commit();
+    }
+    if (tokens.accept("savepoint")) {
+      return new Statement.Savepoint(tokens.name());
+    }
+    if (tokens.accept("release")) {
+      return new Statement.Release(savepoint(tokens));
+    }
+    if (tokens.acceptAny("rollback", "abort")) {
+      tokens.acceptAny("work", "transaction");
+      if (tokens.accept("to")) {
+        return new Statement.RollbackTo(savepoint(tokens));
+      }
+      ending(tokens);
+      return new Statement.Rollback();
+    }
+    if (tokens.accept("set")) {
+      return set(tokens);
+    }
+    if (tokens.accept("reset")) {
+      return new Statement.Reset(tokens.accept("all") ? null : setting(tokens));
+    }
+    if (tokens.accept("show")) {
+      return new Statement.Show(tokens.accept("all") ? null : setting(tokens));
+    }
+    if (tokens.accept("deallocate")) {
+      tokens.accept("prepare");
+      return new Statement.Deallocate(tokens.accept("all") ? null : tokens.name());
+    }
+    if (tokens.accept("discard")) {
+      boolean all = tokens.accept("all");
+      if (!all && !tokens.acceptAny("plans", "sequences", "temp", "temporary")) {
+        throw tokens.syntaxError();
+      }
+      return new Statement.Discard(all);
+    }
+    return null;
+  }
+
+  private static String savepoint(Tokens tokens) {
+    if (tokens.peek(1).isName()) {
+      tokens.expect("savepoint");
+    }
+    return tokens.name();
+  }
+
+  private static void ending(Tokens tokens) {
+    tokens.acceptAny("work", "transaction");
+    tokens.accept("and", "no", "chain");
+
+    if (tokens.at("prepared")) {
+      throw tokens.unsupported("two-phase commit");
+    }
+    if (tokens.at("and", "chain")) {
+      throw tokens.unsupported("AND CHAIN");
+    }
+  }
+
+  /** Reads a transaction's modes, and tells whether they make it read-only. */
+  private static @Nullable Boolean modes(Tokens tokens) {
+    Boolean readOnly = null;
+    while (!tokens.atEnd()) {
+      if (tokens.accept("isolation", "level")) {
+        isolationLevel(tokens);
+      } else if (tokens.accept("read", "only")) {
+        readOnly = true;
+      } else if (tokens.accept("read", "write")) {
+        readOnly = false;
+      } else if (!tokens.accept("not", "deferrable")) {
+        tokens.expect("deferrable");
+      }
+      tokens.accept(",");
+    }
+    return readOnly;
+  }
+
+  private static void isolationLevel(Tokens tokens) {
+    if (tokens.at("serializable")) {
+      throw tokens.error(
+          SqlState.NOT_SUPPORTED,
+          "SERIALIZABLE is not supported; every transaction has snapshot isolation");
+    }
+    if (!tokens.accept("read", "committed") && !tokens.accept("read", "uncommitted")) {
+      tokens.expect("repeatable", "read");
+    }
+  }
+
+  private static Statement set(Tokens tokens) {
+    if (tokens.accept("session", "characteristics", "as", "transaction")) {
+      return new Statement.SetTransaction(true, modes(tokens));
+    }
+    boolean local = !tokens.accept("session") && tokens.accept("local");
+    if (tokens.at("role")
+        || tokens.at("authorization")
+        || tokens.at("constraints")
+        || tokens.at("transaction", "snapshot")) {
+      throw tokens.unsupported("this form of SET");
+    }
+    if (tokens.accept("transaction")) {
+      return new Statement.SetTransaction(false, modes(tokens));
+    }
+    if (tokens.accept("time", "zone")) {
+      String zone = tokens.acceptAny("local", "default") ? null : tokens.value();
+      return new Statement.SetSetting("timezone", zone, local);
+    }
+    if (tokens.accept("names")) {
+      return new Statement.SetSetting("client_encoding", tokens.value(), local);
+    }
+    String name = setting(tokens);
+    if (!tokens.accept("to")) {
+      tokens.expect("=");
+    }
+    String value = tokens.accept("default") ? null : String.join(", ", tokens.list(tokens::value));
+    return new Statement.SetSetting(name, value, local);
+  }
+
+  private static String setting(Tokens tokens) {
+    if (tokens.accept("time", "zone")) {
+      return "timezone";
+    }
+    if (tokens.accept("transaction", "isolation", "level")) {
+      return "transaction_isolation";
+    }
+    if (tokens.accept("session", "authorization")) {
+      return "session_authorization";
+    }
+    StringBuilder name = new StringBuilder(tokens.name());
+    while (tokens.accept(".")) {
+      name.append('.').append(tokens.name());
+    }
+    return name.toString().toLowerCase(Locale.ROOT);
+  }
+}

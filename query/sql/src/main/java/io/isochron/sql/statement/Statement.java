@@ -1,0 +1,210 @@
+package io.isochron.sql.statement;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One statement. {@link Statements#parse} makes them; nothing in them has met the catalog yet. */
+public sealed interface Statement {
+  /** A statement that the planner takes. Its syntax is checked only then. */
+  sealed interface Plannable extends Statement {
+    Source source();
+  }
+
+  /** SELECT, VALUES, TABLE or WITH. */
+  record Query(Source source) implements Plannable {}
+
+  /** The statements that change rows. */
+  enum Verb {
+    INSERT,
+    UPSERT,
+    UPDATE,
+    DELETE
+  }
+
+  record Change(Verb verb, TableName table, Source source) implements Plannable {}
+
+  record Explain(Plannable statement, boolean analyze) implements Statement {}
+
+  record Truncate(List<TableName> tables) implements Statement {
+    /** The DELETE that empties one of the tables. */
+    public static Change delete(TableName table) {
+      return new Change(Verb.DELETE, table, new Source("DELETE FROM " + table.quoted(), 0));
+    }
+  }
+
+  /**
+   * COPY FROM STDIN.
+   *
+   * @param columns empty if none were named; may hold {@code sys_op}
+   * @param options by their lower-case names in today's syntax, whichever syntax was used. An
+   *     option without a value has {@code ["true"]}; {@code *} is {@code ["*"]}.
+   */
+  record CopyIn(
+      TableName table,
+      List<String> columns,
+      Map<String, List<String>> options,
+      @Nullable Source where)
+      implements Statement {}
+
+  /** COPY TO STDOUT. A table and its columns come as the query that selects them. */
+  record CopyOut(Query query, Map<String, List<String>> options) implements Statement {}
+
+  /**
+   * CREATE TABLE. The column names are distinct, and the key names one or more of them, which are
+   * NOT NULL and of types that a key can have.
+   *
+   * @param options those of {@code WITH (...)}, not checked
+   */
+  record CreateTable(
+      TableName table,
+      boolean ifNotExists,
+      List<ColumnDefinition> columns,
+      List<String> key,
+      Map<String, String> options)
+      implements Statement {}
+
+  record DropTable(List<TableName> tables, boolean ifExists, boolean cascade, boolean purge)
+      implements Statement {}
+
+  record AlterTable(TableName table, boolean ifExists, Alteration alteration)
+      implements Statement {}
+
+  /** CREATE VIEW. The columns name the query's first few. */
+  record CreateView(TableName view, boolean replace, List<String> columns, Query query)
+      implements Statement {}
+
+  record DropView(List<TableName> views, boolean ifExists, boolean cascade) implements Statement {}
+
+  record LockTables(List<TableName> tables) implements Statement {}
+
+  /** CHECK TABLE, at the session's delta if none is named. */
+  record CheckTable(TableName table, @Nullable Operand delta) implements Statement {}
+
+  /** CREATE TAG, at the latest delta if none is named, and for all tables if none is. */
+  record CreateTag(String name, @Nullable Long delta, List<TableName> tables)
+      implements Statement {}
+
+  record DropTag(String name, boolean ifExists) implements Statement {}
+
+  record CreateIndex(
+      @Nullable String name, boolean ifNotExists, TableName table, List<String> columns)
+      implements Statement {}
+
+  record DropIndexes(List<TableName> names, boolean ifExists) implements Statement {}
+
+  record Restore(TableName table, Operand delta) implements Statement {}
+
+  record Revert(long delta) implements Statement {}
+
+  /**
+   * What CREATE USER or ALTER USER says of a user.
+   *
+   * @param superuser null if it does not say
+   * @param password null for PASSWORD NULL, or unless {@code setsPassword}
+   */
+  record UserOptions(@Nullable Boolean superuser, boolean setsPassword, @Nullable String password) {
+    @Override
+    public String toString() {
+      return "UserOptions[superuser=" + superuser + "]";
+    }
+  }
+
+  record CreateUser(String name, UserOptions options) implements Statement {}
+
+  record AlterUser(String name, UserOptions options) implements Statement {}
+
+  record DropUser(List<String> names, boolean ifExists) implements Statement {}
+
+  /** The words for rights. */
+  enum Privilege {
+    SELECT,
+    WRITE,
+    INSERT,
+    UPDATE,
+    DELETE,
+    TRUNCATE,
+    OWNER,
+    CREATE,
+    USAGE,
+    ALL
+  }
+
+  /** What a grant is on. The schema is always {@code public}. */
+  sealed interface Granted {
+    record Named(List<TableName> names) implements Granted {}
+
+    record AllTables() implements Granted {}
+
+    record Schema() implements Granted {}
+  }
+
+  /** GRANT or REVOKE. */
+  record Grant(boolean revoke, List<Privilege> privileges, Granted on, List<String> users)
+      implements Statement {}
+
+  /** ALTER TABLE or ALTER VIEW with OWNER TO. */
+  record SetOwner(TableName name, boolean ifExists, String owner) implements Statement {}
+
+  /**
+   * BEGIN or START TRANSACTION. SERIALIZABLE has been refused.
+   *
+   * @param readOnly null if the statement does not say
+   */
+  record Begin(@Nullable Boolean readOnly) implements Statement {}
+
+  /** COMMIT or END. */
+  record Commit() implements Statement {}
+
+  /** ROLLBACK or ABORT. */
+  record Rollback() implements Statement {}
+
+  record Savepoint(String name) implements Statement {}
+
+  /** RELEASE SAVEPOINT. */
+  record Release(String name) implements Statement {}
+
+  /** ROLLBACK TO SAVEPOINT. */
+  record RollbackTo(String name) implements Statement {}
+
+  /** DECLARE, of a cursor that only goes forward and ends with its transaction. */
+  record Declare(String cursor, Query query) implements Statement {}
+
+  /** FETCH, or MOVE if it does not give the rows. */
+  record Fetch(String cursor, long rows, boolean gives) implements Statement {}
+
+  /** CLOSE, of all cursors if the name is null. */
+  record Close(@Nullable String cursor) implements Statement {}
+
+  /**
+   * SET TRANSACTION, or SET SESSION CHARACTERISTICS if {@code forSession}.
+   *
+   * @param readOnly null if the statement does not say
+   */
+  record SetTransaction(boolean forSession, @Nullable Boolean readOnly) implements Statement {}
+
+  /**
+   * SET. {@code SET TIME ZONE} sets {@code timezone}, and so on.
+   *
+   * @param name in lower case
+   * @param value null for DEFAULT; the items of a list are joined by a comma and a space
+   */
+  record SetSetting(String name, @Nullable String value, boolean local) implements Statement {}
+
+  /** RESET, of all settings if the name is null. */
+  record Reset(@Nullable String name) implements Statement {}
+
+  /** SHOW, of all settings if the name is null. */
+  record Show(@Nullable String name) implements Statement {}
+
+  /** DEALLOCATE, of all prepared statements if the name is null. */
+  record Deallocate(@Nullable String name) implements Statement {}
+
+  /** DISCARD. Unless it is of ALL, there is nothing to discard. */
+  record Discard(boolean all) implements Statement {}
+
+  /** A name as SQL text that means exactly that name. */
+  static String quoted(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+}

@@ -1,0 +1,186 @@
+package io.isochron.sql.statement;
+
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.sql.lex.Keywords;
+import io.isochron.sql.lex.Lexer;
+import io.isochron.sql.lex.Token;
+import io.isochron.sql.lex.Tokens;
+import io.isochron.sql.statement.Statement.Verb;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts what a client sent into statements, and recognises each. */
+public final class Statements {
+  /** The most characters that one message may hold. */
+  public static final int MAX_CHARACTERS = 64 << 20;
+
+  /** The first words of PostgreSQL's other statements. */
+  private static final Set<String> UNSUPPORTED =
+      Keywords.of(
+          """
+          alter analyse analyze call checkpoint cluster comment create do drop execute import listen
+          load merge notify prepare reassign refresh reindex security unlisten vacuum\
+          """);
+
+  private static final Set<String> QUERY = Set.of("select", "values", "with", "table", "(");
+
+  private final Tokens tokens;
+
+  /** An index into the text, and the characters before it, so that counting them stays linear. */
+  private int counted;
+
+  private int characters;
+
+  private Statements(String sql) {
+    tokens = new Tokens(new Lexer(sql, 0));
+  }
+
+  /** The statements of a text, less the empty ones. Throws if any is bad or unsupported. */
+  public static List<Statement> parse(String sql) {
+    if (sql.length() > MAX_CHARACTERS) {
+      throw SqlState.LIMIT_EXCEEDED.error(
+          "a statement can have at most " + MAX_CHARACTERS + " characters; use COPY for more rows");
+    }
+    return new Statements(sql).all();
+  }
+
+  /** Reads the name of a table. */
+  public static TableName tableName(Tokens tokens) {
+    String first = tokens.name();
+    if (!tokens.accept(".")) {
+      return new TableName(null, first);
+    }
+    return new TableName(first.equals("public") ? null : first, tokens.label());
+  }
+
+  /** Reads a statement that changes rows up to the end of its table's name. */
+  public static TableName target(Verb verb, Tokens tokens) {
+    switch (verb) {
+      case INSERT -> tokens.expect("insert", "into");
+      case UPSERT -> tokens.expect("upsert", "into");
+      case UPDATE -> tokens.expect("update");
+      case DELETE -> tokens.expect("delete", "from");
+    }
+    tokens.accept("only");
+    return tableName(tokens);
+  }
+
+  private List<Statement> all() {
+    List<Statement> statements = new ArrayList<>();
+    while (tokens.peek().kind() != Token.Kind.END) {
+      if (!tokens.accept(";")) {
+        statements.add(statement());
+        if (!tokens.atEnd()) {
+          throw tokens.syntaxError();
+        }
+      }
+    }
+    return statements;
+  }
+
+  private Statement statement() {
+    Statement statement = plannable();
+    if (statement == null) {
+      statement = SessionStatements.read(tokens);
+    }
+    if (statement == null) {
+      statement = TableStatements.read(tokens);
+    }
+    if (statement == null) {
+      statement = UserStatements.read(tokens);
+    }
+    if (statement == null) {
+      statement = IndexStatements.read(tokens);
+    }
+    if (statement == null) {
+      statement = ViewStatements.read(tokens, this::query);
+    }
+    if (statement == null) {
+      statement = CursorStatements.read(tokens, this::query);
+    }
+    if (statement != null) {
+      return statement;
+    }
+    if (tokens.accept("copy")) {
+      return tokens.accept("(")
+          ? CopyStatements.ofQuery(query(), tokens)
+          : CopyStatements.ofTable(tokens, () -> rest(tokens.peek().start()));
+    }
+    if (tokens.accept("explain")) {
+      return explain();
+    }
+    throw unknown();
+  }
+
+  private IsochronException unknown() {
+    if (!tokens.peek().isAny(UNSUPPORTED)) {
+      return tokens.syntaxError();
+    }
+    String what = tokens.peek().text();
+    if (tokens.peek().isAny(Set.of("create", "alter", "drop"))) {
+      what += " " + tokens.peek(1).text();
+    }
+    return tokens.unsupported(what.toUpperCase(Locale.ROOT));
+  }
+
+  private Statement.@Nullable Plannable plannable() {
+    Token first = tokens.peek();
+    if (first.isAny(QUERY)) {
+      return query();
+    }
+    for (Verb verb : Verb.values()) {
+      if (first.is(verb.name().toLowerCase(Locale.ROOT))) {
+        return new Statement.Change(verb, target(verb, tokens), rest(first.start()));
+      }
+    }
+    return null;
+  }
+
+  private Statement.Query query() {
+    if (!tokens.peek().isAny(QUERY)) {
+      throw tokens.syntaxError();
+    }
+    return new Statement.Query(rest(tokens.peek().start()));
+  }
+
+  /** The text up to the statement's end, or to a parenthesis that it did not open. */
+  private Source rest(int start) {
+    for (int depth = 0; !tokens.atEnd() && (depth > 0 || !tokens.peek().is(")")); ) {
+      Token token = tokens.next();
+      depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
+    }
+    String sql = tokens.lexer().text();
+    characters += sql.codePointCount(counted, start);
+    counted = start;
+    return new Source(sql.substring(start, tokens.peek().start()), characters);
+  }
+
+  private Statement explain() {
+    boolean analyze = false;
+    if (tokens.at("(") && !tokens.peek(1).isAny(QUERY)) {
+      analyze = tokens.enclosedList(this::explainOption).contains(true);
+    } else {
+      analyze = tokens.acceptAny("analyze", "analyse");
+      tokens.accept("verbose");
+    }
+    Statement.Plannable statement = plannable();
+    if (statement == null) {
+      throw tokens.syntaxError();
+    }
+    return new Statement.Explain(statement, analyze);
+  }
+
+  /** Reads one option, and tells whether it turns ANALYZE on. */
+  private boolean explainOption() {
+    if (tokens.at("format") && !tokens.peek(1).is("text")) {
+      throw tokens.unsupported("an EXPLAIN format other than text");
+    }
+    String name = tokens.label();
+    String value = tokens.at(",") || tokens.at(")") ? "on" : tokens.value();
+    return name.matches("analy[sz]e") && !Set.of("off", "false", "0").contains(value);
+  }
+}

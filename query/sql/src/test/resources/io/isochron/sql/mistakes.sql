@@ -1,0 +1,103 @@
+selec 1
+select 1 +
+select (1
+select 1)
+select 'open
+select "open
+select 1 /* open
+select ""
+select 1 from
+select * from t where
+select id from t order id
+select a b c from t
+select *
+select E'\xff'
+select E'\u12'
+select default
+select nothing from t
+select t.nothing from t
+select x.a from t
+select t.a from t x
+select * from nothing
+select a from t, u
+select * from t, t
+select * from t join u
+select * from t join u using (b)
+select * from t, u join v on v.a = t.a
+select * from t x (a, b, c, d, e, f, g)
+select c from (select a as c, b as c from t) x
+select a as c, b as c from t order by c
+select a from t order by 2
+select a from t order by 'a'
+select a from t group by 0
+select distinct a from t order by b
+select a, count(*) from t
+select a from t group by b
+select a + 1 from t group by a + 2
+select (select t.a) from t group by b
+select b from t group by b order by a
+select 1 from t where count(*) > 1
+select count(*) from t group by 1
+select sum(count(*)) from t
+select 1 from t where row_number() over () = 1
+select sum(a) over w from t
+select sum(a) over (rows between 1 following and current row) from t
+select abs(a) filter (where true) from t
+select 1 from t where a
+select 1 from t where status = 1
+select 1 from t where id = 'x'
+select 1 from t where false and id = '99999999999999999999'
+select case when true then 1 else status end from t
+select day::int from u
+select 1::nothing
+select nothing(1)
+select 1 / 0
+select 1e999999
+select 1 union select 1, 2
+select 1 union select true
+values (1), (1, 2)
+select (select 1, 2)
+select (select a from t)
+select 1 in (select 1, 2)
+select (1, 2) = (1, 2, 3)
+select 1 limit -1
+with x as (select 1), x as (select 2) select 1
+with x as (select nothing) select 1
+insert into nothing values (1)
+insert into stock (nothing) values (1)
+insert into stock (item, item) values ('a', 'b')
+insert into stock (item) values ('a', 1)
+insert into stock (item, count) values ('a')
+insert into stock values ('a'), ('b', 1)
+insert into stock values ('much too long')
+insert into stock values ('a', 'x')
+insert into stock values ('a', true)
+insert into stock values ('a', 3000000000)
+insert into stock values ('a', 1, 10000)
+insert into stock values ('a', count)
+update stock set nothing = 1
+update stock set count = 1, count = 2
+update stock set count = note
+update stock set count = max(count)
+delete from stock where nothing
+create table x (a int primary key, a int)
+create table x (a int primary key, b int primary key)
+create table x (a int, primary key (b))
+create table x (a nothing primary key)
+create table x (a varchar(0) primary key)
+(select a from t order by id) order by a
+select distinct on (a) id from t order by b, a
+select distinct on (a) b from t group by b
+select nowhere.t.* from t
+select nowhere.t.id from t
+select public.x.id from t x
+select * from generate_series(1, 2, interval '1 day')
+select to_date('2027-02-30', 'YYYY-MM-DD')
+select to_date('soon', 'YYYY-MM-DD')
+select grouping(a) from t group by b
+select a from t group by rollup (id)
+select string_agg(distinct label, ',' order by id) from t
+select percentile_cont(2) within group (order by a) from t
+select (a > 5 and b > 1) and count(*) > 0 from t group by a > 5 and b > 1
+select id, (select sum(100 / (t.a - 20)) from t where t.id = u.id) from u
+select id, (select count(*) from t where t.id = u.id and 100 / (t.a - 20) < 0) from u

@@ -1,0 +1,184 @@
+-- Lexing
+SELECT ID, "a", T.Status FROM T /* a /* nested */ comment */ WHERE id != 2 -- to the end
+select E'a\tb\x41\101\u00e9\'\\', 'a\b', $$it's$$, $x$a$$b$x$, e'\ud83d\ude00'
+select 1 as "Mixed ""Case""", 2 as select, 3 as from, 4 value, 5 as "*"
+select value, status, label, reference, delta, day, at, zone, line, data from t, u, v where t.id = 1 and u.id = 1
+select id from t where a=-7 or a>=+20
+select 2147483647, 2147483648, -2147483648, -9223372036854775808, 9223372036854775808, 1.50, .5, 5., 1e3, 1.5e-3
+select null, true, false, 'text'
+-- Precedence
+select 1 + 2 * 3, 7 % 4 * 2, 2 * 7 % 4, -2 ^ 2, 2 ^ 3 ^ 2, 2 * 3 ^ 2, 1 + 2 || '3', 'a' || 1 + 2, 1 << 2 + 1, 6 & 3 | 8
+select -a::text::int, - -a, a + 1 is null, a = 10 is not true, not a = 10 or b = 1 and a = 20 from t
+select a is distinct from b + 17, a is not distinct from null, a isnull, a notnull, (a > 5) is unknown from t
+select id from t where status like 'o%' and a > 10 or label ilike 'IT%' or label not like '_' and id = 6
+select id from t where status || 'x' like '%dx' and not a between 1 and 10
+select id, a between symmetric 15 and 5, a not between b and 10 from t
+select label ~ '^[a-z]', label !~* 'IT', 'a%' like 'a!%' escape '!', status operator(pg_catalog.~) 'p' from t
+-- Names and types of columns
+select id::int, cast(a as bigint), '1'::int, 1::numeric(5,2), (a + 1)::text, 'abc'::varchar(2), null::double precision from t
+select date '2027-01-05', timestamp '2027-01-05 12:00', timestamp with time zone '2027-01-05 12:00+01', interval '1 day 2 hours'
+select case when a > 5 then 1 end, case a when 10 then 'x' else status end, (select max(a) from u), exists (select 1) from t
+select coalesce(a, b, 0), nullif(a, 20), greatest(a, value), least(a, b), abs(a), pg_catalog.upper(status) from t
+select extract(year from day), day + interval '3' month, day - 1, at at time zone 'Europe/Paris', date_trunc('day', at) from u
+select substring(status from 2 for 2), substring(status for 2), substring(status from 3), substring(status, 2, 1), position('p' in status) from t
+select trim(' a '), trim(both 'x' from 'xax'), trim(leading from ' a '), trim(trailing 'x' || 'y' from 'xaxy'), left(status, 2), right(status, 1) from t
+select value * 2, value / 3, value + a, a / 3, round(value, 1), -value from t
+select current_date = now()::date, current_timestamp = now(), label collate "C" from t
+-- Keys
+select * from t where id = 4
+select label, id, id from public.t where 4 = id limit 1
+select id from t where id in (1, 3, 3, 99, null)
+select id from t where id = '2' or id = 5.0 or id = 6.5
+select * from u where id = 4294967297
+select line from v where zone = '00000000-0000-0000-0000-000000000001'
+select a from v where (zone, line) in (('00000000-0000-0000-0000-000000000001', 2), ('ffffffff-0000-0000-0000-000000000002', 1))
+select line from v where (zone, line) > ('00000000-0000-0000-0000-000000000001', 1) order by zone, line
+select id, (a, b) < (20, 2), (a, b) >= (20, 1), (a, b) <> (20, 1), (a, b) is distinct from (20, null) from t
+-- Groups
+select count(*), count(a), count(distinct a), sum(a), sum(id), avg(a), sum(value), min(label), max(status) from t
+select count(*), sum(a) from t where false
+select status, count(*) filter (where a > 5), sum(value) from t group by status having count(*) > 1
+select a + 1, (a + 1) * 2, sum(b) from t group by a + 1
+select (a + 1) * b from t group by a + 1, (a + 1) * b
+select a % 2 as odd, count(*) from t group by odd
+select upper(status), count(*) from t group by 1 order by 2 desc, 1
+select min(a) as b from t group by b
+select * from t group by id
+select t.*, count(u.id) from t left join u on u.reference = t.id group by t.id
+select 1 from t having count(*) > 2
+select 'x' from t having true
+select 'x' as c, count(*) from t group by c
+select a, b from t group by (a, b)
+select count(*) from t group by ()
+select distinct status from t order by status desc nulls last
+select distinct a % 2, 'k' from t order by a % 2
+select distinct on (status) status, id from t order by status desc, value desc nulls last
+select distinct on (1, b % 2) a > 9 as big, * from t order by b % 2, big, id
+select distinct on (a) (a) from t
+select distinct on (count(*)) count(*), status from t group by status order by 1, 2
+select (select distinct on (a) id from u where a = 10)
+-- Order and limits
+select a as b from t order by b + 1, id
+select a as b from t order by b, id
+select id from t order by a desc, b nulls first, id
+select status from t group by status order by sum(a) desc, status
+select id from t order by id limit 2 offset 1
+select id from t order by id offset 4 rows fetch first row only
+select id from t order by id desc offset 1 limit all
+select id from t order by id fetch next 2 rows only
+select id from t order by id limit null
+select id from t order by id limit '2'
+select id from t order by id limit 1 + 1 offset 2::bigint
+(select id, a from t limit 3) order by a desc, id
+select * from (select id from t order by id limit (select count(*) from u) - 1) x
+select * from (select id from t order by id desc limit 3) x where id < 6
+-- Joins
+select * from t join u on u.reference = t.id
+select * from t left join u on u.a = t.a and t.b = 1 and u.id > 1 where u.id is null
+select * from t right outer join u on u.a = t.a and u.id < 3
+select * from t full join u using (a) full join v using (a)
+select * from t natural join u
+select id, t.id, u.id from t left join u using (id)
+select t.id, u.id, v.line from t, u right join v on v.a = u.a where t.id < 3
+select t.id, u.id, v.line from t left join (u join v on v.a = u.a) on u.a = t.a
+select count(*) from t cross join u cross join v
+select x.id, y.id from t x, t as y where x.a < y.a and (x.b = y.b and x.id = 5 or x.b = y.b and x.id = 6)
+select * from (select a as c, b as c from t) x
+select p, q, b from t as x (p, q)
+select u.id, x.one from u left join (select id, 1 as one from t) x on x.id = u.id
+-- Subqueries
+select id from t where a in (select a from u)
+select id from t where a not in (select a from u)
+select id from t where a not in (select a from u where a is not null)
+select id, a in (select a from u), a not in (select a from u where false), a > all (select a from u where id = 1) from t
+select id from t where (id, a) in (select reference, a from u)
+select id from t where exists (select * from u where u.reference = t.id and u.id <> t.b)
+select id from t where not exists (select 1 from u where u.a = t.a) or b = 1
+select id, (select count(*) from u where u.reference = t.id), (select sum(u.a) + t.b from u where u.reference = t.id) from t
+select id, (select day from u where u.id = t.id) from t
+select id, (select u.id from u where u.a >= t.a order by u.id limit 1) from t
+select id, case when id = 4 then (select u.id from u where u.reference = t.id) end from t
+select id from t where value > (select avg(value) from t)
+select b from t group by b having count(*) > (select count(*) from u where u.id = t.b)
+select b from t group by b having sum(a) in (select a from u)
+select id from t order by (select max(u.id) from u where u.a = t.a), id
+select t.id, u.id from t left join u on u.a = (select max(v.a) from v where v.line = t.b)
+select id from t where exists (select 1 from u where exists (select 1 from v where v.a = t.a and v.a = u.a))
+select sum((select max(u.a) from u where u.id = t.b)) from t
+-- WITH, set operations and VALUES
+with x as (select id, a from t where a > 5), y (n) as materialized (select count(*) from x) select * from x, y
+with t as (select id + 1 as id from t) select x.id from t x join t y on y.id = x.id + 1 order by 1 limit 3
+select a from t union select a from u order by a desc
+select a, 'x' from t union all select null, label from t
+select 1 union select '2' union select 2.5
+select a from t except select a from u intersect select 10
+select a from t intersect all select 20 from u
+select * from (select id, a from t union all select id, a from u) x where a = 20
+select count(*) from (select id from t union all select id from u) x
+values (1, 'a'), (2.5, null) order by 1 desc
+select * from (values (1), (2)) x (n) where n > 1
+table u
+select n * 2 from generate_series(1, 7, 3) n
+select * from generate_series(1::bigint, 2), generate_series(3, 4) as g (i)
+-- Windows
+select id, row_number() over (order by id desc), rank() over (partition by status order by a) from t
+select id, sum(a) over (), sum(a) over (order by b), lag(a, 1, 0) over (order by id) from t
+select id, sum(a) over (order by id rows between 1 preceding and 1 following), count(*) over (order by id rows 2 preceding) from t
+select id, max(a) over w, min(a) over (w order by id range between current row and unbounded following) from t window w as (partition by b)
+select status, sum(sum(a)) over (order by status), count(*) filter (where status > 'p') over () from t group by status
+select * from (select id, row_number() over (partition by b order by id) as n from t) x where n = 1 and id > 1
+select 1 as one where not exists (select 1 from t where a > 100)
+select count(*) where false having true
+select substring(data from 2), substring(data from 0 for 2) from v
+select date_part('second', timestamp '2027-01-05 12:00:01.448244'), date_part('epoch', timestamptz '9999-06-30 11:30:00.25+00')
+select case when a > 5 then label else status end, nullif(status, 'open') from t
+select count(*) from generate_series(abs(-1), 3)
+with page as (select 2 as size) select g from generate_series(1, 10) g order by g limit (select size from page)
+with policy as (select 2 as keep, 'x' as why) select id from t order by id desc offset (select keep * 2 from policy where why <> 'y')
+with page as (select 2 as size) select id from t order by id fetch first (select size + 1 from page) rows only
+select id, array(select s.id from t s where s.b = t.b order by s.value desc) from t
+select id, (select string_agg(label, ',') from (select * from t s where s.b = t.b order by s.id desc) x) from t
+select sum(g) over (order by g nulls first rows between 1 preceding and current row) from generate_series(1, 2) g
+select 'MÜLLER' ~* 'müller', 'MÜLLER' ~* 'mÜller', 'K' ~* 'k', 'b' ~* '[^A-C]', 'B' ~* '[]a-c]', 'a' ~* '[[:upper:]]', '-' ~* '[-a]', chr(11) ~ '\s', chr(11) ~ '[^\S]'
+select substring('order 12345' from '3'), substring('order 12345', 'r (\d\d)'), substring('abc' from 'a|ab'), substring('abc' from 'x'), substring('abc' from '2' for 1)
+select regexp_replace(label, '[aeiou]', '<\&>', 'gi'), regexp_replace(label, 'b*', 'X', 'g'), regexp_replace(status, '(.)(.)', '\2\\\1\3') from t
+select * from generate_series(timestamp '2027-01-31', timestamp '2027-05-03', interval '1 month')
+select * from generate_series(date '2027-01-03', '2027-01-01', '-12 hours')
+select public.t.id, public.t.* from t
+select numeric(5,1) '1.25', timestamp(6) '2027-01-05'
+select timestamptz '2012-06-01 12:00 MSK', timestamptz '2015-06-01 12:00 MSK', timestamptz '2005-06-01 12:00 msk', timestamptz '1975-06-01 12:00 SGT', timestamptz '2027-07-01 12:00 CET', timestamptz '2027-07-01 12:00 UTC+2'
+select at at time zone 'CET', at at time zone 'MSK', at at time zone 'utc-3', at at time zone '+02:30' from u
+select string_agg(label, ',' order by id) from t
+select percentile_cont(0.5) within group (order by a) from t
+select a from t group by rollup (a)
+select a from t group by grouping sets ((a), ())
+select status, b, sum(value), grouping(status, b), count(*) from t group by cube (status, b) having grouping(b) = 1 or b > 1
+select status, a + 1, max(id) from t group by grouping sets ((status, a + 1), rollup (status), ()), b order by 1, 2, 3
+select * from (select a, grouping(a) g, sum(a) from t group by rollup (1)) x where a is null
+select count(*), grouping(a) from t where false group by rollup (a)
+select b, string_agg(distinct status, ',' order by status desc), array_agg(id order by value nulls first), array_agg(distinct a), sum(a order by id) from t group by b
+select percentile_disc(0.5) within group (order by value desc), percentile_cont(0.3) within group (order by value) filter (where id > 1), percentile_disc(null::float8) within group (order by label) from t
+select to_char(value, 'FM999,990.00'), to_char(value, '9G999D99'), to_char(value, '00009'), to_char(a, '9.9'), to_char(value, 'FM99.99') from t
+select to_date('5/1/2027', 'DD/MM/YYYY'), to_date('20270105', 'YYYYMMDD'), to_date('jan 2027', 'Mon YYYY'), to_timestamp('2027-01-05T12:30', 'YYYY-MM-DD"T"HH24:MI')
+select id, unnest(array[a, b]) + 1 as x, unnest(array[label]), generate_subscripts(array[1], 1), count(*) over () from t where id < 4 order by id, x
+select unnest(null::int[]) from t
+select count(*) > 1 and (a > 5 and b > 1), count(*) > 1 or (a > 5 and b > 1) from t group by a > 5 and b > 1
+select count(*) > 1 or (a > 5 or b > 1) or false from t group by a > 5 or b > 1
+select count(*) from t group by a > 5 and b > 1 having a > 5 and b > 1
+select count(*) from t group by a > 5 and b > 1 having count(*) > 0 and (a > 5 and b > 1)
+select id > 2 and (a > 5 and b > 1) from t group by a > 5 and b > 1, id > 2 and (a > 5 and b > 1)
+select id > 2 and a between 5 and 10 from t group by a between 5 and 10, id > 2 and a between 5 and 10
+select true and (a > 5 and b > 1), (a > 5 and b > 1) and true from t group by rollup (a, b, a > 5 and b > 1)
+select a between 5 and 10, (a, b) = (20, 1) from t group by a >= 5, a <= 10, a = 20, b = 1
+select 2 = any(array[a, b]) from t group by array[a, b]
+select count(*) from t group by a in (select a from u) having a in (select a from u)
+select b from (select b, sum(1 / (a - 20)) as bad from t group by b) s
+select 1 from (select sum(1 / (a - 20)) as bad from t) s
+select n from (select count(*) as n, max(label::int) as bad from t) s
+select id from (select id, sum(1 / (a - 20)) over () from t) s
+select id, r from (select id, sum(1 / (a - 20)) over (order by id), rank() over (order by id) as r from t) s
+select id from (select id, (select sum(1 / (t.a - 20)) from t where t.id = u.id) from u) s
+select id, (select sum(100 / (t.a - 20)) from t where t.id = u.id) from u where id + 0 <> 2
+select id, case when id <> 2 then (select sum(100 / (t.a - 20)) from t where t.id = u.id) end from u
+select id, case when id <> 2 then (select count(*) filter (where 100 / (t.a - 20) < 0) from t where t.id = u.id) end from u
+select id, case when id <> 2 then (select count(*) from t where t.id = u.id and 100 / (t.a - 20) < 0) end from u

@@ -1,0 +1,65 @@
+with recursive x as (select 1) select * from x
+with x as (delete from stock returning *) select 1
+with x as (select 'a' as item) insert into stock select * from x
+select * from t, lateral (select t.a) x
+select * from t for update
+select * into copied from t
+select * from t tablesample system (10)
+select array[1.5]
+select '{{1}}'::int[]
+select (1, 2)
+select t from t
+select 'a' similar to 'a'
+select '{}'::jsonb
+select 1::real
+select 'a'::char(2)
+select time '12:00'
+select x'ff'
+select @ -1
+select (select sum(t.a)) from t
+select sum(a) over (order by a range 1 preceding) from t
+select sum(a) over (order by a groups 1 preceding) from t
+select sum(a) over (rows 1 preceding exclude current row) from t
+select id from t order by a fetch first 1 row with ties
+select id from t order by id using <
+select generate_series(1, 2)
+select from t
+select * from (t join u using (id)) x
+select * from t, generate_series(1, t.b)
+select (array[1])[1:2]
+select array[array[1]]
+update stock set item = item || 'x'
+update stock set count = t.a from t
+update stock set (count, note) = (1, 'x')
+delete from stock using t
+declare c scroll cursor for select 1
+set transaction isolation level serializable
+create unique index on t (id, a)
+create materialized view w as select 1
+create table x (a int primary key, b int unique)
+create table x (a int primary key, b int check (b > 0))
+create table x (a int primary key, b timestamptz default now())
+create table x (a int primary key, b int default 1 + 1)
+create table x (a int primary key, b numeric)
+create table x (a double precision primary key)
+alter table t alter column a type bigint
+alter table t rename to other
+select date '2027-01-01' + '3'::interval day
+select cast('3' as interval hour to minute)
+select 'HAM-RTM' like any (array['HAM%', 'ANR%'])
+select 'a' !~ all (array['b'])
+select g from generate_series(1, 2) g group by g having exists (select 1 from generate_series(2, 2) h where h = max(g))
+select substring('abc' from '%#"b#"%' for '#')
+select substring('abc' for 1 from 2)
+select substring('abcd' from '(a|ab)(c|bcd)')
+select regexp_replace('aa', 'a+?', '')
+select 'a' is normalized
+select sum(a) over (order by a rows (1 + 1) preceding) from t
+select sum(a) over (order by day range interval '1 day' preceding) from u
+select mode() within group (order by a) from t
+select percentile_cont(array[0.5]::float8[]) within group (order by a) from t
+select to_char(1.5, 'RN')
+select to_date('2027 5', 'YYYY DDD')
+select format('%s', 1)
+select corr(a, b) over () from t
+select unnest(array_agg(a)) from t

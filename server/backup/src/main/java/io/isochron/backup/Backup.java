@@ -1,0 +1,339 @@
+package io.isochron.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.backup.BackupMethods.Encoded;
+import io.isochron.backup.BackupMethods.Parquet;
+import io.isochron.backup.BackupMethods.Span;
+import io.isochron.backup.BackupMethods.Wanted;
+import io.isochron.backup.Receipts.Receipt;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.ColdRange;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.EventRecord;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.TableHistory;
+import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.client.Operator;
+import io.isochron.config.ConfigFile;
+import io.isochron.core.batch.Shards;
+import io.isochron.core.bytes.Bytes;
+import io.isochron.core.bytes.Codec;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
+import io.isochron.engine.CopyId;
+import io.isochron.nodeapi.Peers;
+import io.isochron.nodeapi.Route;
+import io.isochron.rpc.Method;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies a running cluster as of one state of its catalog. Reads at that state's delta give the
+ * same versions whatever is written or archived later. Only a rising floor takes any away, so each
+ * table's floor in the backup is the highest that its reads met.
+ */
+public final class Backup {
+  private static final Logger LOG = LoggerFactory.getLogger(Backup.class);
+  private static final int DELTAS_A_FILE = 4 * CatalogMethods.MOST_DELTAS;
+  private static final int EVENTS_A_FILE = 4 * CatalogMethods.MOST_EVENTS;
+  private static final int TRIES_TO_PIN = 10;
+
+  private final RetryingCalls calls;
+  private final BackupLocation place;
+  private final CatalogState state;
+  private final Map<Integer, Long> floors = new ConcurrentHashMap<>();
+  private final Map<Span, List<ColdFile>> files = new ConcurrentHashMap<>();
+  private final Map<Long, Contents.Blob> deltas = new ConcurrentSkipListMap<>();
+  private final Map<Long, Contents.Blob> events = new ConcurrentSkipListMap<>();
+
+  /** The catalog's state when this run began, which says where the nodes and the copies are. */
+  private final CatalogState now;
+
+  /** Ends the names of this run's files, so that it overwrites none of another run's. */
+  private final String suffix;
+
+  private final Receipts receipts;
+
+  private Backup(
+      RetryingCalls calls,
+      BackupLocation place,
+      CatalogState state,
+      CatalogState now,
+      String suffix) {
+    this.calls = calls;
+    this.place = place;
+    this.state = state;
+    this.now = now;
+    this.suffix = suffix;
+    receipts = new Receipts(place, calls.operator().scheduler());
+  }
+
+  public static Contents take(ConfigFile cluster, BackupLocation place) {
+    try (Operator operator = new Operator(cluster)) {
+      RetryingCalls calls = new RetryingCalls(operator);
+      for (int tries = 1; ; tries++) {
+        CatalogState state = latest(calls);
+        Pin pin;
+        try {
+          pin = new Pin(operator, state);
+        } catch (IsochronException e) {
+          if (tries == TRIES_TO_PIN) {
+            throw e;
+          }
+          continue; // A truncation, a purge or an election came between.
+        }
+        try (pin) {
+          place.claim();
+          Backup backup = new Backup(calls, place, state, state, "");
+          place.putStart(new Receipts.Start(state, backup.lastDelta()));
+          return backup.run();
+        }
+      }
+    }
+  }
+
+  /** Finishes the backup that was begun in a place, as of its own delta. If none was, takes one. */
+  public static Contents resume(ConfigFile cluster, BackupLocation place) {
+    boolean isSealed = place.isSealed();
+    Receipts.Start start = isSealed ? null : place.start().orElse(null);
+    if (!isSealed && start == null) {
+      return take(cluster, place);
+    }
+    try (Operator operator = new Operator(cluster)) {
+      RetryingCalls calls = new RetryingCalls(operator);
+      CatalogState now = latest(calls);
+      if (start == null) {
+        Contents finished = place.contents();
+        requireSameCluster(finished.state(), now);
+        place.tidy(finished);
+        return finished;
+      }
+      CatalogState state = start.state();
+      requireSameCluster(state, now);
+      String suffix = "_%08x".formatted(operator.scheduler().random().nextInt());
+      Backup backup = new Backup(calls, place, state, now, suffix);
+      // A recovery, or a copy of the cluster, may have given the same number to another delta.
+      if (!now.recoveries().equals(state.recoveries())
+          || now.lastDelta() < state.lastDelta()
+          || !backup.lastDelta().equals(start.lastDelta())) {
+        throw cannotResume("this cluster's history is no longer the one that it began with");
+      }
+      state.tables().values().forEach(backup::requireRetained);
+      try (var _ = new Pin(operator, state)) {
+        return backup.run();
+      }
+    }
+  }
+
+  private static void requireSameCluster(CatalogState state, CatalogState now) {
+    if (!now.clusterId().equals(state.clusterId())) {
+      throw cannotResume("it is of another cluster");
+    }
+  }
+
+  private void requireRetained(Table then) {
+    Table table = now.tables().get(then.id());
+    if (table == null || table.floor() > state.lastDelta()) {
+      throw cannotResume(
+          "\"%s\" has since been purged, or truncated past its delta".formatted(then.name()));
+    }
+  }
+
+  private static IsochronException cannotResume(String reason) {
+    return SqlState.BAD_CONFIGURATION.error(
+        "the backup cannot resume, since %s; take a new one, in an empty place".formatted(reason));
+  }
+
+  private List<DeltaRecord> lastDelta() {
+    return state.lastDelta() == 0
+        ? List.of()
+        : gather(state.lastDelta() - 1, 1, BackupMethods.DELTAS, CatalogMethods.Deltas::deltas);
+  }
+
+  private static CatalogState latest(RetryingCalls calls) {
+    return calls.persist(
+        members(calls.operator().members()),
+        member ->
+            Codec.of(CatalogState.class)
+                .read(
+                    calls
+                        .call(member, BackupMethods.STATE, Done.DONE)
+                        .withTheRest(
+                            wanted -> calls.call(member, BackupMethods.MORE_STATE, wanted))));
+  }
+
+  private static List<Node> members(Map<String, Node> nodes) {
+    return nodes.values().stream().filter(node -> node.role().equals(Node.CATALOG)).toList();
+  }
+
+  private Contents run() {
+    List<Runnable> tasks = new ArrayList<>();
+    for (long after = 0; after < state.lastDelta(); after += DELTAS_A_FILE) {
+      long from = after;
+      tasks.add(() -> copyDeltas(from));
+    }
+    for (long after = 0; after < state.audit().lastEvent(); after += EVENTS_A_FILE) {
+      long from = after;
+      tasks.add(() -> copyEvents(from));
+    }
+    for (Table table : state.tables().values()) {
+      floors.put(table.id(), table.floor());
+      for (int number = 0; number < Shards.COUNT; number++) {
+        CopyId shard = new CopyId(table.id(), number);
+        if (table.shards().get(number).lastChange() > 0) {
+          tasks.add(() -> encode(hot(table, shard), 0));
+        }
+        table.history().cold().forEach(range -> tasks.add(() -> copyCold(shard, range)));
+      }
+    }
+    calls.runAll(tasks);
+    Map<Integer, Contents.Versions> tables = new TreeMap<>();
+    state.tables().forEach((id, table) -> tables.put(id, versions(table)));
+    Contents contents =
+        new Contents(state, List.copyOf(deltas.values()), tables, List.copyOf(events.values()));
+    place.seal(contents);
+    place.tidy(contents);
+    return contents;
+  }
+
+  private void copyDeltas(long after) {
+    int count = (int) Math.min(DELTAS_A_FILE, state.lastDelta() - after);
+    List<DeltaRecord> got =
+        gather(after, count, BackupMethods.DELTAS, CatalogMethods.Deltas::deltas);
+    deltas.put(after, place.putDeltas("deltas-" + (after + 1), got));
+  }
+
+  private void copyEvents(long after) {
+    int count = (int) Math.min(EVENTS_A_FILE, state.audit().lastEvent() - after);
+    List<EventRecord> got =
+        gather(after, count, BackupMethods.EVENTS, CatalogMethods.Events::events);
+    events.put(after, place.putEvents("events-" + (after + 1), got));
+  }
+
+  /** So many records of the catalog's history, from the pages that a method gives. */
+  private <P, T> List<T> gather(
+      long after, int count, Method<Long, P> method, Function<P, List<T>> records) {
+    List<T> got = new ArrayList<>();
+    while (got.size() < count) {
+      List<T> more = records.apply(calls.ask(members(now.nodes()), method, after + got.size()));
+      if (more.isEmpty()) {
+        throw SqlState.ROLLED_BACK.error("the catalog lost deltas during the backup; run it again");
+      }
+      got.addAll(more);
+    }
+    return got.subList(0, count);
+  }
+
+  private Span hot(Table table, CopyId shard) {
+    return new Span(shard, table.history().oldestHot(), state.lastDelta(), false);
+  }
+
+  private static Span cold(CopyId shard, ColdRange range) {
+    return new Span(shard, range.after(), range.through(), true);
+  }
+
+  private void copyCold(CopyId shard, ColdRange range) {
+    Span span = cold(shard, range);
+    List<ColdFile> saved = new ArrayList<>();
+    try {
+      for (ColdFile file : range.files()) {
+        if (file.shard() == shard.shard()) {
+          Supplier<Receipt> copy =
+              () -> {
+                Parquet fetched = calls.ask(helpers(shard), BackupMethods.FETCH_COLD, file);
+                return new Receipt(save(span, saved.size(), fetched), 0, null);
+              };
+          saved.add(requireNonNull(receipts.of(file, copy).file()));
+        }
+      }
+      files.put(span, saved);
+    } catch (IsochronException e) {
+      if (e.state() != SqlState.DAMAGED) {
+        throw e;
+      }
+      // If the file is damaged, and was not rewritten or truncated, this fails too.
+      LOG.debug("Reading {} afresh: {}", span, e.getMessage());
+      encode(span, saved.size());
+    }
+  }
+
+  private void encode(Span span, int firstNumber) {
+    List<ColdFile> saved = new ArrayList<>();
+    for (Wanted rest = new Wanted(span, Bytes.EMPTY, 0); rest != null; ) {
+      Wanted wanted = rest;
+      Receipt next = receipts.of(wanted, () -> saveNext(wanted, firstNumber + saved.size()));
+      floors.merge(span.shard().table(), next.floor(), Math::max);
+      if (next.file() != null) {
+        saved.add(next.file());
+      }
+      rest = next.rest();
+    }
+    files.put(span, saved);
+  }
+
+  private Receipt saveNext(Wanted wanted, int number) {
+    Encoded next = calls.ask(helpers(wanted.span().shard()), BackupMethods.ENCODE, wanted);
+    ColdFile file = next.file() == null ? null : save(wanted.span(), number, next.file());
+    return new Receipt(file, next.floor(), next.rest());
+  }
+
+  private ColdFile save(Span span, int number, Parquet parquet) {
+    String part = span.endedOnly() ? "cold" + span.through() : "hot";
+    String name =
+        "t%d_%s_s%d_%d%s.parquet"
+            .formatted(span.shard().table(), part, span.shard().shard(), number, suffix);
+    place.put(name, parquet.bytes());
+    return parquet.file().copiedTo(name);
+  }
+
+  /** The engine nodes: first the shard's holders in turn, sparing the one that answers lookups. */
+  private List<Node> helpers(CopyId shard) {
+    List<Node> nodes = Peers.holders(now, shard);
+    Collections.rotate(nodes, shard.shard());
+    nodes.sort(
+        Comparator.comparing(node -> !node.up() || node.role().equals(Route.FOR_KEYS.getFirst())));
+    nodes.addAll(Peers.standIns(now, shard));
+    return nodes;
+  }
+
+  private Contents.Versions versions(Table table) {
+    long floor = requireNonNull(floors.get(table.id()));
+    if (floor > state.lastDelta()) {
+      throw SqlState.ROLLED_BACK.error(
+          "\"%s\" was truncated past the backup's delta, because the backup's tag was dropped; run it again"
+              .formatted(table.name()));
+    }
+    TableHistory old = table.history();
+    List<ColdRange> cold = new ArrayList<>();
+    for (ColdRange range : old.cold()) {
+      List<ColdFile> saved =
+          byShard(table, shard -> cold(shard, range)).stream().flatMap(List::stream).toList();
+      if (range.through() > floor && !saved.isEmpty()) {
+        cold.add(new ColdRange(range.after(), range.through(), saved));
+      }
+    }
+    return new Contents.Versions(
+        old.withFiles(floor, cold), byShard(table, shard -> hot(table, shard)));
+  }
+
+  private List<List<ColdFile>> byShard(Table table, Function<CopyId, Span> span) {
+    return IntStream.range(0, Shards.COUNT)
+        .mapToObj(shard -> files.getOrDefault(span.apply(new CopyId(table.id(), shard)), List.of()))
+        .toList();
+  }
+}

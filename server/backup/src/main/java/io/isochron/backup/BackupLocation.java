@@ -1,0 +1,318 @@
+package io.isochron.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.backup.Contents.Blob;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.EventRecord;
+import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.cold.store.ColdStore;
+import io.isochron.cold.store.FolderStore;
+import io.isochron.cold.store.S3Store;
+import io.isochron.config.ColdConfig;
+import io.isochron.config.TextFiles;
+import io.isochron.core.bytes.ByteSink;
+import io.isochron.core.bytes.ByteSource;
+import io.isochron.core.bytes.Codec;
+import io.isochron.core.bytes.Format;
+import io.isochron.core.bytes.Hash;
+import io.isochron.core.disk.LocalDisk;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The folder, or the part of a bucket, that holds one backup. Thread-safe.
+ *
+ * <p>Its seal is written last and has the digest of its contents, which have that of every other
+ * file. So nothing is read from here that differs from what a finished backup wrote.
+ */
+public final class BackupLocation {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupLocation.class);
+  private static final String S3 = "s3://";
+  private static final String SEAL = "seal";
+  private static final String CONTENTS = "contents";
+
+  /** Notes for resuming. Nothing else lists them, so each name ends with its size and digest. */
+  private static final Pattern NOTE = Pattern.compile("(\\w+)-(\\d{1,9})-(\\p{XDigit}{16})");
+
+  private static final String START = "start";
+  private static final String RECEIPTS = "receipts";
+
+  /** How long a bucket may be away. */
+  private static final Duration OUTAGE = Duration.ofMinutes(5);
+
+  private static final int HEADER_BYTES = 12;
+  private static final int SEAL_BYTES = HEADER_BYTES + Integer.BYTES + 2 * Long.BYTES;
+
+  private final String description;
+  private final ColdStore store;
+  private final String prefix;
+  private final @Nullable Path folder;
+
+  private BackupLocation(
+      String description, ColdStore store, String prefix, @Nullable Path folder) {
+    this.description = description;
+    this.store = store;
+    this.prefix = prefix;
+    this.folder = folder;
+  }
+
+  /** The whole of a store. */
+  public BackupLocation(String description, ColdStore store) {
+    this(description, store, "", null);
+  }
+
+  /** A folder, or {@code s3://BUCKET[/PATH]} with the usual AWS variables. */
+  public static BackupLocation of(String name, Map<String, String> environment) {
+    if (!name.contains("://")) {
+      Path folder = Path.of(name);
+      return new BackupLocation(
+          name, FolderStore.at(folder, CatalogState.UNFORMED.clusterId()), "", folder);
+    }
+    if (!name.matches(S3 + "[^/]+(/\\w[\\w.-]*)*/?")) {
+      throw SqlState.BAD_CONFIGURATION.error(
+          "a place is a folder or s3://BUCKET/PATH, with letters, digits, dots and hyphens in the path");
+    }
+    UnaryOperator<String> required =
+        variable ->
+            Optional.ofNullable(environment.get(variable))
+                .orElseThrow(
+                    () ->
+                        SqlState.BAD_CONFIGURATION.error(
+                            name + " needs " + variable + " to be set"));
+    String[] parts = (name.endsWith("/") ? name : name + "/").substring(S3.length()).split("/", 2);
+    S3Store.Bucket bucket =
+        ColdConfig.S3.bucket(
+            required.apply("AWS_ENDPOINT_URL"), required.apply("AWS_REGION"), parts[0]);
+    String token = environment.getOrDefault("AWS_SESSION_TOKEN", "");
+    String authority = environment.getOrDefault("AWS_CA_BUNDLE", "");
+    S3Store.Access access =
+        new S3Store.Access(
+            required.apply("AWS_ACCESS_KEY_ID"),
+            required.apply("AWS_SECRET_ACCESS_KEY"),
+            token.isEmpty() ? null : token,
+            authority.isEmpty() ? null : Path.of(authority));
+    ColdStore store = new S3Store(bucket, access, OUTAGE);
+    return new BackupLocation(name, store, parts[1], null);
+  }
+
+  /** Refuses a place that holds anything. A new folder is for its owner alone. */
+  void claim() {
+    if (folder != null && !Files.isDirectory(folder)) {
+      try {
+        var _ = new LocalDisk(folder, CatalogState.UNFORMED.clusterId()); // Creates it durably.
+        Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+      } catch (IOException e) {
+        throw TextFiles.failure("protect", folder, e);
+      } catch (UncheckedIOException e) {
+        throw TextFiles.failure("create", folder, requireNonNull(e.getCause()));
+      }
+    }
+    if (!names().isEmpty()) {
+      throw SqlState.BAD_CONFIGURATION.error(
+          description
+              + (isSealed() || notes(START).isEmpty()
+                  ? " is not empty; each backup needs a place of its own"
+                  : " holds an unfinished backup; add --resume to finish it, or name an empty place"));
+    }
+  }
+
+  private List<String> names() {
+    return folder != null && !Files.isDirectory(folder)
+        ? List.of()
+        : use(() -> store.list(prefix)).stream().map(it -> it.substring(prefix.length())).toList();
+  }
+
+  boolean isSealed() {
+    return names().contains(SEAL);
+  }
+
+  void putStart(Receipts.Start start) {
+    putNote(START, "BSTA", Codec.of(Receipts.Start.class).encode(start));
+  }
+
+  /** What the unfinished backup here is of, if there is one. */
+  Optional<Receipts.Start> start() {
+    List<Blob> starts = notes(START);
+    if (starts.size() > 1) {
+      throw damaged(starts.getLast().name(), "two backups began here at once");
+    }
+    return starts.stream()
+        .map(note -> Codec.of(Receipts.Start.class).read(payload(read(note))))
+        .findFirst();
+  }
+
+  void putPage(Receipts.Page page) {
+    putNote(RECEIPTS, "BREC", Codec.of(Receipts.Page.class).encode(page));
+  }
+
+  List<Receipts.Page> pages() {
+    return notes(RECEIPTS).stream()
+        .map(note -> Codec.of(Receipts.Page.class).read(payload(read(note))))
+        .toList();
+  }
+
+  private void putNote(String what, String kind, byte[] value) {
+    byte[] bytes = framed(kind, value);
+    put("%s-%d-%016x".formatted(what, bytes.length, Hash.of(bytes)), bytes);
+  }
+
+  private List<Blob> notes(String what) {
+    return names().stream()
+        .map(NOTE::matcher)
+        .filter(name -> name.matches() && name.group(1).equals(what))
+        .map(
+            name ->
+                new Blob(
+                    name.group(),
+                    Integer.parseInt(name.group(2)),
+                    Long.parseUnsignedLong(name.group(3), 16)))
+        .toList();
+  }
+
+  /** Deletes a finished backup's notes, and the files that were saved but never used. */
+  void tidy(Contents contents) {
+    Set<String> used = contents.parquetFiles().map(ColdFile::name).collect(Collectors.toSet());
+    try {
+      names().stream()
+          .filter(name -> NOTE.matcher(name).matches() || name.matches("t\\d+_\\w+\\.parquet.*"))
+          .filter(name -> !used.contains(name))
+          .forEach(name -> use(Futures.asSupplier(() -> store.delete(prefix + name))));
+    } catch (IsochronException e) {
+      LOG.warn("The backup is whole, but files that it does not need remain: {}", e.getMessage());
+    }
+  }
+
+  void put(String name, byte[] bytes) {
+    use(Futures.asSupplier(() -> store.put(prefix + name, bytes, bytes.length)));
+  }
+
+  Blob putDeltas(String name, List<DeltaRecord> deltas) {
+    return putValue(
+        name,
+        "BDEL",
+        Codec.of(CatalogMethods.Deltas.class).encode(new CatalogMethods.Deltas(deltas)));
+  }
+
+  Blob putEvents(String name, List<EventRecord> events) {
+    return putValue(
+        name,
+        "BEVT",
+        Codec.of(CatalogMethods.Events.class).encode(new CatalogMethods.Events(events)));
+  }
+
+  /** Finishes the backup. */
+  void seal(Contents contents) {
+    if (isSealed()) {
+      throw SqlState.OBJECT_IN_USE.error("another run has finished the backup in " + description);
+    }
+    Blob blob = putValue(CONTENTS, "BCON", Codec.of(Contents.class).encode(contents));
+    ByteSink seal = header("BSEA");
+    seal.writeInt(blob.bytes());
+    seal.writeLong(blob.digest());
+    seal.writeLong(Hash.of(seal.toArray()));
+    put(SEAL, seal.toArray());
+  }
+
+  private Blob putValue(String name, String kind, byte[] value) {
+    byte[] bytes = framed(kind, value);
+    put(name, bytes);
+    return new Blob(name, bytes.length, Hash.of(bytes));
+  }
+
+  private static byte[] framed(String kind, byte[] value) {
+    ByteSink out = header(kind);
+    out.write(value);
+    return out.toArray();
+  }
+
+  private static ByteSink header(String kind) {
+    ByteSink out = new ByteSink();
+    out.write(("ISOC" + kind).getBytes(UTF_8));
+    out.writeInt(Format.CURRENT);
+    return out;
+  }
+
+  Contents contents() {
+    if (!use(() -> store.list(prefix + SEAL)).contains(prefix + SEAL)) {
+      throw SqlState.DAMAGED.error(
+          description + " holds no finished backup: it was interrupted, or is elsewhere");
+    }
+    byte[] seal = read(SEAL, SEAL_BYTES);
+    int checked = SEAL_BYTES - Long.BYTES;
+    if (new ByteSource(seal, checked, SEAL_BYTES).readLong() != Hash.of(seal, 0, checked)) {
+      throw damaged(SEAL, "it fails its checksum");
+    }
+    ByteSource in = payload(seal);
+    return Codec.of(Contents.class)
+        .read(payload(read(new Blob(CONTENTS, in.readInt(), in.readLong()))));
+  }
+
+  List<DeltaRecord> deltas(Blob blob) {
+    return Codec.of(CatalogMethods.Deltas.class).read(payload(read(blob))).deltas();
+  }
+
+  List<EventRecord> events(Blob blob) {
+    return Codec.of(CatalogMethods.Events.class).read(payload(read(blob))).events();
+  }
+
+  private ByteSource payload(byte[] bytes) {
+    ByteSource in = new ByteSource(bytes, HEADER_BYTES - Integer.BYTES, bytes.length);
+    return in.inFormat(Format.requireKnown(in.readInt(), description));
+  }
+
+  byte[] read(ColdFile file) {
+    return read(new Blob(file.name(), file.bytes(), file.digest()));
+  }
+
+  private byte[] read(Blob blob) {
+    byte[] bytes = read(blob.name(), blob.bytes());
+    if (Hash.of(bytes) != blob.digest()) {
+      throw damaged(blob.name(), "it differs from what was written");
+    }
+    return bytes;
+  }
+
+  private byte[] read(String name, int length) {
+    try {
+      return use(() -> store.read(prefix + name, 0, length));
+    } catch (IsochronException e) {
+      throw e.state() == SqlState.DAMAGED ? damaged(name, e.getMessage()) : e;
+    }
+  }
+
+  private IsochronException damaged(String name, String reason) {
+    return SqlState.DAMAGED.error(
+        "the backup in %s is damaged, at its file %s: %s".formatted(description, name, reason));
+  }
+
+  /** A store takes itself for the cold one. */
+  private <T> T use(Supplier<T> action) {
+    try {
+      return action.get();
+    } catch (IsochronException e) {
+      throw e.state().error(e.getMessage().replace("the cold store", description), e);
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package io.isochron.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.TableHistory;
+import io.isochron.core.bytes.Since;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * All that a backup holds, as its file {@code contents} says.
+ *
+ * @param state the catalog's at the backup's delta
+ * @param deltas the files of {@code sys.deltas}, in order
+ * @param events those of {@code sys.events}
+ */
+public record Contents(
+    CatalogState state,
+    List<Blob> deltas,
+    Map<Integer, Versions> tables,
+    @Since(2) List<Blob> events) {
+  /** A file that holds one value. */
+  record Blob(String name, int bytes, long digest) {}
+
+  /**
+   * One table's files, under the backup's names for them.
+   *
+   * @param hot every version that is not cold, by shard
+   */
+  record Versions(TableHistory history, List<List<ColdFile>> hot) {}
+
+  Versions table(int id) {
+    return requireNonNull(tables.get(id));
+  }
+
+  Stream<ColdFile> parquetFiles() {
+    return tables.values().stream()
+        .flatMap(
+            it -> Stream.concat(it.history().files(), it.hot().stream().flatMap(List::stream)));
+  }
+
+  public String describe() {
+    return "%d tables as of delta %d, in %,d bytes"
+        .formatted(
+            tables.size(),
+            state.lastDelta(),
+            parquetFiles().mapToLong(ColdFile::bytes).sum()
+                + Stream.concat(deltas.stream(), events.stream()).mapToLong(Blob::bytes).sum());
+  }
+}

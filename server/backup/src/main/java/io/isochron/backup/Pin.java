@@ -1,0 +1,82 @@
+package io.isochron.backup;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Tag;
+import io.isochron.client.Operator;
+import io.isochron.client.OperatorMethods;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a backup's delta readable by a tag. The tag is replaced often, and catalog members drop one
+ * that is not, so a backup that dies holds nothing back for long.
+ */
+final class Pin implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Pin.class);
+
+  /** A tag lasts at least this long, and at most twice that. */
+  static final Duration LIFE = Duration.ofMinutes(2);
+
+  /** No user has this name. */
+  private static final String OWNER = "";
+
+  private final Operator operator;
+  private final CatalogState state;
+  private final CompletableFuture<Done> closing = new CompletableFuture<>();
+  private final CompletableFuture<Done> keeping;
+
+  Pin(Operator operator, CatalogState state) {
+    this.operator = operator;
+    this.state = state;
+    String first = create();
+    keeping = operator.scheduler().spawn(Futures.asSupplier(() -> keep(first)));
+  }
+
+  static boolean owns(Tag tag) {
+    return tag.user().equals(OWNER);
+  }
+
+  private String create() {
+    String name = "backup-" + UUID.randomUUID();
+    List<Integer> tables = List.copyOf(state.tables().keySet());
+    operator.ask(
+        OperatorMethods.SUBMIT, new Command.CreateTag(name, state.lastDelta(), tables, OWNER));
+    return name;
+  }
+
+  private void keep(String first) {
+    String tag = first;
+    while (!operator.scheduler().awaitDone(closing, LIFE.dividedBy(6))) {
+      try {
+        String next = create();
+        drop(tag);
+        tag = next;
+      } catch (IsochronException e) {
+        LOG.warn("The backup's tag was not renewed: {}", e.getMessage());
+      }
+    }
+    drop(tag);
+  }
+
+  private void drop(String tag) {
+    try {
+      operator.ask(OperatorMethods.SUBMIT, new Command.DropTag(tag));
+    } catch (IsochronException e) {
+      LOG.warn("The tag {} is left to expire: {}", tag, e.getMessage());
+    }
+  }
+
+  @Override
+  public void close() {
+    closing.complete(Done.DONE);
+    Futures.join(keeping);
+  }
+}

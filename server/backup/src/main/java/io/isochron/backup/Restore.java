@@ -1,0 +1,198 @@
+package io.isochron.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.backup.BackupMethods.Begin;
+import io.isochron.backup.BackupMethods.Delivery;
+import io.isochron.backup.BackupMethods.Sealed;
+import io.isochron.catalog.machine.RestoredState;
+import io.isochron.catalog.raft.CatalogAdmin;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.ColdRange;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.TableHistory;
+import io.isochron.client.Operator;
+import io.isochron.cold.ColdName;
+import io.isochron.config.ClusterConfig;
+import io.isochron.config.NodeConfig;
+import io.isochron.core.batch.Shards;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Scheduler;
+import io.isochron.engine.CopyId;
+import io.isochron.host.copy.RestoreFiles;
+import io.isochron.nodeapi.HealthCalls;
+import io.isochron.nodeapi.Peers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Makes a new cluster from a backup. Every file is verified and put on the disks of the nodes that
+ * are to hold it, and only then is the cluster formed. So there is either no cluster or a whole
+ * one, which needs the backup no more.
+ */
+public final class Restore {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private final BackupLocation place;
+  private final Contents contents;
+  private final CatalogState state;
+
+  /** Works out the new cluster's first state, and changes nothing. */
+  public Restore(BackupLocation place, ClusterConfig config) {
+    this.place = place;
+    contents = place.contents();
+    if (config.cold() == null
+        && contents.tables().values().stream().anyMatch(it -> !it.history().cold().isEmpty())) {
+      throw SqlState.BAD_CONFIGURATION.error(
+          "the backup has cold history; name a store under \"cold\" in every machine's cluster.yaml");
+    }
+    UUID cluster = UUID.randomUUID();
+    state =
+        RestoredState.of(
+            contents.state(),
+            cluster,
+            config.nodes().stream().map(NodeConfig::toNode).toList(),
+            table -> renamed(contents.table(table).history(), new ColdName(cluster, table, 0)),
+            tag -> !Pin.owns(tag));
+  }
+
+  private static TableHistory renamed(TableHistory history, ColdName names) {
+    RandomGenerator random = new SplittableRandom();
+    UnaryOperator<ColdFile> rename = file -> file.copiedTo(names.next(file.shard(), random));
+    return history.withFiles(
+        history.floor(),
+        history.cold().stream()
+            .map(
+                it ->
+                    new ColdRange(
+                        it.after(), it.through(), it.files().stream().map(rename).toList()))
+            .toList());
+  }
+
+  /** Reads a whole backup back, and fails if any of it is missing or damaged. */
+  public static Contents verify(BackupLocation place) {
+    Contents contents = place.contents();
+    contents.deltas().parallelStream().forEach(place::deltas);
+    contents.events().parallelStream().forEach(place::events);
+    contents.parquetFiles().toList().parallelStream().forEach(place::read);
+    return contents;
+  }
+
+  /** What will be restored, and a line for each table that cannot have the engines that it had. */
+  public String describe() {
+    StringBuilder text =
+        new StringBuilder(contents.describe() + ", as cluster " + state.clusterId());
+    for (Table old : contents.state().tables().values()) {
+      List<String> copies = table(old.id()).copies();
+      if (!copies.equals(old.copies())) {
+        text.append(
+            "\ntable %s gets the engines %s in place of %s"
+                .formatted(old.name(), copies, old.copies()));
+      }
+    }
+    return text.toString();
+  }
+
+  private Table table(int id) {
+    return requireNonNull(state.tables().get(id));
+  }
+
+  private List<Node> engines() {
+    return state.nodes().values().stream().filter(Node::isEngine).toList();
+  }
+
+  /** Fills the nodes, which must all be running with empty folders, and forms the cluster. */
+  public void form(Operator operator) {
+    RetryingCalls calls = new RetryingCalls(operator);
+    CatalogAdmin admin = operator.admin();
+    admin.inherit(state, List.of(), List.of(), operator.scheduler().deadline(PATIENCE));
+    for (Node node : engines()) {
+      calls.ask(List.of(node), BackupMethods.BEGIN, new Begin(state.clusterId(), node.name()));
+    }
+    List<Runnable> tasks = new ArrayList<>();
+    tasks.add(() -> handOverHistory(admin, operator.scheduler()));
+    for (Table table : state.tables().values()) {
+      Iterator<ColdFile> renamed = table.history().files().iterator();
+      for (ColdFile file : contents.table(table.id()).history().files().toList()) {
+        String name = renamed.next().name();
+        tasks.add(() -> storeCold(calls, file, name));
+      }
+      IntStream.range(0, Shards.COUNT)
+          .filter(shard -> table.shards().get(shard).released() > 0)
+          .forEach(shard -> tasks.add(() -> seed(calls, new CopyId(table.id(), shard))));
+    }
+    calls.runAll(tasks);
+    admin.restore(state, operator.scheduler().deadline(PATIENCE));
+  }
+
+  private void handOverHistory(CatalogAdmin admin, Scheduler scheduler) {
+    for (Contents.Blob blob : contents.deltas()) {
+      admin.inherit(state, place.deltas(blob), List.of(), scheduler.deadline(PATIENCE));
+    }
+    for (Contents.Blob blob : contents.events()) {
+      admin.inherit(state, List.of(), place.events(blob), scheduler.deadline(PATIENCE));
+    }
+  }
+
+  private void storeCold(RetryingCalls calls, ColdFile file, String name) {
+    List<Node> nodes = new ArrayList<>(engines());
+    Collections.rotate(nodes, file.shard());
+    calls.ask(
+        nodes,
+        BackupMethods.DELIVER,
+        new Delivery(state.clusterId(), null, name, place.read(file)));
+  }
+
+  private void seed(RetryingCalls calls, CopyId id) {
+    List<ColdFile> files = contents.table(id.table()).hot().get(id.shard());
+    List<Node> holders = Peers.holders(state, id);
+    for (ColdFile file : files) {
+      Delivery delivery = new Delivery(state.clusterId(), id, file.name(), place.read(file));
+      holders.forEach(node -> calls.ask(List.of(node), BackupMethods.DELIVER, delivery));
+    }
+    RestoreFiles.Seed seed =
+        new RestoreFiles.Seed(table(id.table()).shards().get(id.shard()).released(), files);
+    Sealed sealed = new Sealed(state.clusterId(), id, seed);
+    holders.forEach(node -> calls.ask(List.of(node), BackupMethods.SEAL, sealed));
+  }
+
+  /** Waits until every engine node has built its copies. */
+  public void awaitCopies(Operator operator, Duration patience) {
+    Deadline deadline = operator.scheduler().deadline(patience);
+    var built = new HealthCalls.AwaitApplied(state.index(), state.lastDelta());
+    for (Node node : engines()) {
+      for (boolean done = false; !done; ) {
+        try {
+          operator.call(node.address(), HealthCalls.AWAIT_APPLIED, built, PATIENCE);
+          done = true;
+        } catch (IsochronException e) {
+          if (deadline.hasPassed()) {
+            throw SqlState.UNAVAILABLE.error(
+                "the cluster is restored, but %s has yet to build its copies (%s); see sys.shards and its log"
+                    .formatted(node.name(), e.getMessage()),
+                e);
+          }
+          operator
+              .progress()
+              .offer(
+                  () ->
+                      "waiting for %s to build its copies (node %d of %d)"
+                          .formatted(node.name(), engines().indexOf(node) + 1, engines().size()));
+          operator.scheduler().sleep(Duration.ofMillis(100));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,70 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+    xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.isochron</groupId>
+    <artifactId>isochron</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+    <relativePath>../..</relativePath>
+  </parent>
+
+  <artifactId>isochron-node</artifactId>
+  <description>The wiring of each kind of node.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-backup</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-supervisor</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-gateway</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-console</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-host</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-memory-catalog</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-catalog-raft</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-engine-row</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-engine-column</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-engine-memory</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-engine-analytic</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-engine-postgres</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-engine-valkey</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,299 @@
+package io.isochron.node;
+
+import io.isochron.backup.BackupCatalogServer;
+import io.isochron.backup.Encoder;
+import io.isochron.backup.Receiver;
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.client.CatalogClient;
+import io.isochron.catalog.raft.CatalogMember;
+import io.isochron.catalog.raft.MemberSettings;
+import io.isochron.catalog.state.Node;
+import io.isochron.client.OperatorMethods;
+import io.isochron.cold.store.ColdStore;
+import io.isochron.config.ClusterConfig;
+import io.isochron.config.ConfigFile;
+import io.isochron.config.NodeConfig;
+import io.isochron.config.Roles;
+import io.isochron.config.Secrets;
+import io.isochron.config.Servers;
+import io.isochron.console.Site;
+import io.isochron.console.health.EngineVitals;
+import io.isochron.console.health.GatewayVitals;
+import io.isochron.console.health.Health;
+import io.isochron.console.health.MemberVitals;
+import io.isochron.console.health.Vitals;
+import io.isochron.console.http.HttpServer;
+import io.isochron.console.web.Console;
+import io.isochron.core.disk.Disk;
+import io.isochron.core.disk.WriteBackDisk;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Cores;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
+import io.isochron.core.run.SystemScheduler;
+import io.isochron.engine.Engine;
+import io.isochron.executor.ShardFragments;
+import io.isochron.gateway.Gateway;
+import io.isochron.gateway.GatewaySettings;
+import io.isochron.host.Host;
+import io.isochron.host.HostSettings;
+import io.isochron.nodeapi.HealthCalls;
+import io.isochron.pgwire.Seats;
+import io.isochron.rpc.NettyNetwork;
+import io.isochron.supervisor.Supervisor;
+import io.isochron.supervisor.SupervisorSettings;
+import io.netty.handler.ssl.SslContext;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Puts one node together, by hand. Only a gateway has an orderly stop, for its clients' sake. */
+public final class Wiring {
+  private static final Logger LOG = LoggerFactory.getLogger(Wiring.class);
+
+  /** An earlier run that was just killed may still be giving back its memory. */
+  private static final Duration LOCK_PATIENCE = Duration.ofSeconds(5);
+
+  /** An apply in a server waits for a socket, and so takes none of this machine's cores. */
+  private static final int SERVER_WRITE_THREADS = 32;
+
+  private static final String HOST = "host";
+
+  private final ConfigFile file;
+  private final ClusterConfig config;
+  private final NodeConfig node;
+  private final Sizing size;
+  private final Cores cores;
+  private final SystemScheduler scheduler;
+  private final NettyNetwork network;
+
+  public Wiring(ConfigFile file, String name) {
+    this.file = file;
+    config = file.read();
+    node = config.node(name);
+    size = Sizing.of(config, node);
+    cores = Cores.sparing(size.sparedCores(), Sizing.answersFirst(node));
+    cores.placeProcess(node.role().equals(Node.CATALOG) ? Cores.Duty.LOOKUP : Cores.Duty.ORDINARY);
+    SystemScheduler.startCarriers();
+    scheduler =
+        new SystemScheduler(
+            size.bulkCores(),
+            writeThreads(),
+            Servers.areBehind(node.role()) ? cores.unranked() : cores,
+            Wiring::halt,
+            Wiring::report);
+
+    network =
+        new NettyNetwork(
+            file.secrets().credentials(name, config.tls()),
+            size.lookupThreads(node.role()),
+            size.networkThreads(),
+            cores,
+            Wiring::halt);
+  }
+
+  private int writeThreads() {
+    return Servers.areBehind(node.role()) ? SERVER_WRITE_THREADS : size.writeCores();
+  }
+
+  /** Serves until the process ends. */
+  public void run(Path data) {
+    Thread.setDefaultUncaughtExceptionHandler((_, cause) -> halt(cause));
+    try (DataFolder folder = new DataFolder(data, node.name(), LOCK_PATIENCE)) {
+      start(folder);
+      new CompletableFuture<Done>().join();
+    }
+  }
+
+  private void start(DataFolder folder) {
+    LOG.info("Starting {} on {} with {} and {}", node.name(), node.rpc().listen(), size, cores);
+    Optional<UUID> known = folder.cluster();
+    known.ifPresent(network::belongTo);
+    bind(node.rpc(), () -> network.listen(node.rpc().listen()));
+    Health health = new Health(scheduler, folder.path());
+    health.serve(network);
+    serveHttp(health);
+    List<String> members = config.catalogAddresses();
+    CatalogMember member = null;
+    if (node.role().equals(Node.CATALOG)) {
+      member =
+          CatalogMember.start(
+              new MemberSettings(node.name(), members, folder.path().resolve("catalog")),
+              network,
+              scheduler);
+      health.consult(member::trouble);
+    }
+    if (node.toNode().isEngine()) {
+      new Receiver(
+              node.name(),
+              () -> folder.cluster().isEmpty(),
+              id -> folder.disk(id).folder(HOST),
+              this::coldStore)
+          .serve(network, scheduler);
+    }
+    Catalog catalog = join(members, known.orElse(null));
+    UUID cluster = catalog.state().clusterId();
+    network.belongTo(cluster);
+    health.joined();
+    Disk disk = folder.claim(cluster);
+    Vitals vitals;
+    if (member != null) {
+      Supervisor.start(
+          supervision(), catalog, network, scheduler, member.clock(), member::isLeader);
+      BackupCatalogServer.serve(network, catalog, scheduler);
+      vitals = new MemberVitals(catalog, scheduler, member::isLeader);
+    } else if (node.role().equals(Node.GATEWAY)) {
+      vitals = startGateway(catalog);
+    } else {
+      vitals = startHost(catalog, disk);
+    }
+    health.serving(catalog, network, vitals);
+    OperatorMethods.serve(network, catalog, scheduler);
+    LOG.info("{} serves in cluster {}", node.name(), cluster);
+    if (WarmUp.pays(size) && Sizing.servesLookups(node)) {
+      rehearse(disk, catalog);
+    }
+  }
+
+  private void rehearse(Disk disk, Catalog catalog) {
+    BooleanSupplier hasRealWork =
+        () ->
+            scheduler.hasBulkWork()
+                || catalog.state().writes().values().stream().anyMatch(write -> !write.brief());
+    LOG.info("Rehearsing point reads on a scratch cluster inside this process");
+    Futures.when(
+        scheduler.forRequests().spawn(() -> Rehearsal.run(disk, Rehearsal.WRITES, hasRealWork)),
+        found -> LOG.info("The rehearsal is over, after {} rows", found),
+        failure -> LOG.info("The rehearsal ended early: {}", failure.getMessage()));
+  }
+
+  private void serveHttp(Health health) {
+    NodeConfig.Port http = node.http();
+    if (http != null) {
+      Secrets secrets = file.secrets();
+      Console console =
+          node.role().equals(Node.GATEWAY)
+              ? new Console(
+                  new LoopbackSql(node.sqlPort(), config.tls() ? secrets.authorityFile() : null),
+                  scheduler)
+              : null;
+      Site site = new Site(secrets.monitorToken(), health, console);
+      SslContext tls = config.tls() ? secrets.tlsForClients() : null;
+      bind(http, () -> HttpServer.start(http.listen().resolve(), tls, scheduler, site));
+    }
+  }
+
+  /** Opens a port, or says which key to change. */
+  private <T> T bind(NodeConfig.Port port, Supplier<T> listen) {
+    try {
+      return listen.get();
+    } catch (IsochronException e) {
+      throw e.state().error(file.path() + ": " + node.listenKey(port) + ": " + e.getMessage(), e);
+    }
+  }
+
+  private SupervisorSettings supervision() {
+    return config.moveMbPerSecond() == 0
+        ? SupervisorSettings.STANDARD
+        : SupervisorSettings.STANDARD.withMoveBytesPerSecond(config.moveMbPerSecond() * 1_000_000);
+  }
+
+  /** A new catalog member is admitted only once it runs and has caught up, so it waits for that. */
+  private Catalog join(List<String> members, @Nullable UUID cluster) {
+    for (boolean told = false; ; told = true) {
+      try {
+        return CatalogClient.join(network, scheduler, members, node.name(), cluster);
+      } catch (IsochronException e) {
+        if (e.state() != SqlState.UNDEFINED_OBJECT || !node.role().equals(Node.CATALOG)) {
+          throw e;
+        }
+        if (!told) {
+          LOG.info("Waiting: {}", e.getMessage());
+        }
+        scheduler.sleep(Duration.ofSeconds(1));
+      }
+    }
+  }
+
+  private Vitals startGateway(Catalog catalog) {
+    Secrets secrets = file.secrets();
+    GatewaySettings settings =
+        GatewaySettings.of(
+            node.sqlPort().listen().resolve(),
+            config.tls() ? secrets.tlsForClients() : null,
+            secrets.password(),
+            Secrets.ADMIN);
+    Gateway gateway =
+        bind(
+            node.sqlPort(),
+            () ->
+                Gateway.start(
+                    settings,
+                    catalog,
+                    network,
+                    scheduler,
+                    new Seats(network.bulkLoops(), network.lookupLoops())));
+    Runtime.getRuntime().addShutdownHook(new Thread(gateway::drain));
+    return new GatewayVitals(gateway.traffic());
+  }
+
+  private Vitals startHost(Catalog catalog, Disk disk) {
+    Engine engine =
+        Servers.areBehind(node.role())
+            ? new Servers(file.secrets())
+                .open(node, WriteBackDisk.over(disk.folder("engine"), size.writeBackBytes()))
+            : Roles.engine(node.role())
+                .open(
+                    WriteBackDisk.over(disk.folder("engine"), size.writeBackBytes()),
+                    size.engineBytes());
+    HostSettings settings =
+        HostSettings.standard(node.applyRowsPerSecond(), writeThreads(), size.heapBytes());
+    ColdStore cold = coldStore(disk.clusterId());
+    Encoder.serve(network, catalog, scheduler, cold, node.role());
+    Supplier<HealthCalls.Report> reports =
+        Host.start(
+            settings,
+            catalog,
+            network,
+            scheduler,
+            disk.folder(HOST),
+            engine,
+            cold,
+            new ShardFragments());
+    if (WarmUp.pays(size) && !Servers.areBehind(node.role())) {
+      Futures.bestEffort(
+          scheduler.compute(
+              Scheduler.Pool.BACKGROUND,
+              () -> WarmUp.run(Roles.engine(node.role()), disk, WarmUp.ROUNDS)),
+          "warming up");
+    }
+    return new EngineVitals(catalog, scheduler, reports);
+  }
+
+  private ColdStore coldStore(UUID cluster) {
+    return config.cold() == null ? ColdStore.NONE : config.cold().open(file, cluster);
+  }
+
+  private static void report(Throwable bug) {
+    LOG.error("A request failed with an internal error", bug);
+  }
+
+  /** Skips shutdown hooks, since nothing more should be written by a node that has gone wrong. */
+  private static void halt(Throwable cause) {
+    try {
+      LOG.error("Stopping: {}", cause.getMessage(), cause);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.isochron.cold;
+
+import io.isochron.cold.store.ColdStore;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * A store as one cluster's nodes read it. Where it holds nothing at all of that cluster, a missing
+ * file is no sign of damage: the node is looking at an empty mount point, or at another bucket.
+ */
+public record ClusterStore(ColdStore store, UUID cluster) implements ColdStore {
+  /** Throws unless the store has some file or mark of the cluster's. */
+  public static void requirePresent(ColdStore store, UUID cluster) {
+    if (store.list(ColdName.markPrefix(cluster)).isEmpty()
+        && store.list(ColdName.prefix(cluster)).isEmpty()) {
+      throw SqlState.IO_ERROR.error(
+          "the cold store cannot be reached: it shows none of this cluster's files here; mount it, correct cluster.yaml, or put the files back");
+    }
+  }
+
+  @Override
+  public byte[] read(String name, int offset, int length) {
+    try {
+      return store.read(name, offset, length);
+    } catch (IsochronException e) {
+      if (e.state() == SqlState.DAMAGED) {
+        requirePresent(store, cluster);
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public void put(String name, byte[] bytes, int length) {
+    store.put(name, bytes, length);
+  }
+
+  @Override
+  public List<String> list(String prefix) {
+    return store.list(prefix);
+  }
+
+  @Override
+  public long identity() {
+    return store.identity();
+  }
+
+  @Override
+  public void delete(String name) {
+    store.delete(name);
+  }
+}

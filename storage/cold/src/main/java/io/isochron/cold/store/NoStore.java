@@ -1,0 +1,36 @@
+package io.isochron.cold.store;
+
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import java.util.List;
+
+/** See {@link ColdStore#NONE}. */
+final class NoStore implements ColdStore {
+  @Override
+  public void put(String name, byte[] bytes, int length) {
+    throw unnamed();
+  }
+
+  @Override
+  public byte[] read(String name, int offset, int length) {
+    throw unnamed();
+  }
+
+  @Override
+  public List<String> list(String prefix) {
+    return List.of();
+  }
+
+  @Override
+  public long identity() {
+    return 0;
+  }
+
+  @Override
+  public void delete(String name) {}
+
+  private static IsochronException unnamed() {
+    return SqlState.BAD_CONFIGURATION.error(
+        "no cold store is named; add the key \"cold\" to cluster.yaml and restart the engine nodes");
+  }
+}

@@ -1,0 +1,122 @@
+package io.isochron.engine;
+
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.schema.IndexKey;
+import io.isochron.core.schema.Schema;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard of one table in one engine: its current rows and their history.
+ *
+ * <p>Three kinds of call may run at once: one {@link #apply}; one upkeep call ({@link #checkpoint},
+ * {@link #maintain}, {@link #dropHistory} or {@link #verify}); and any number of reads. A read is
+ * never held up for long by the others, and sees nothing of an apply that has not returned.
+ *
+ * <p>The host reads at a delta past {@link #applied} only when it knows that the shard did not
+ * change in between.
+ *
+ * <p>Any call may throw {@code DAMAGED}, and one that writes may throw {@code DISK_FULL} or {@code
+ * OUT_OF_MEMORY}. After a failed upkeep call the copy is as it was. After a failed apply it still
+ * answers reads up to {@link #applied}, but is opened afresh before anything else is written.
+ */
+public interface Copy extends AutoCloseable {
+  /** The last delta that changed this copy, or 0. */
+  long applied();
+
+  /** The applied delta that this copy is sure to come back with after a power loss. */
+  long durable();
+
+  /**
+   * Versions with {@code sys_to} up to this delta may be gone. It rises before any of them goes.
+   */
+  long historyFloor();
+
+  /**
+   * Applies one delta. An upsert ends the key's current version, if any, and begins a new one, even
+   * with equal values. A delete ends the current version, if any. Need not be durable on return.
+   *
+   * @param delta greater than {@link #applied}
+   * @param schema the table's columns at that delta, for an engine that stores typed rows
+   * @param changes whole rows in key order, no key twice, possibly more than fit in memory; the
+   *     caller closes it, and it may block or throw
+   */
+  void apply(long delta, Schema schema, BatchCursor changes);
+
+  /** The changes of a small delta, as {@link #apply} takes them. */
+  record Delta(long delta, Batch changes) {}
+
+  /**
+   * Applies small deltas under one schema, oldest first, with the result of applying each in turn.
+   * An engine can do that for much less than their sum. They may take effect one by one.
+   */
+  default void applyAll(Schema schema, List<Delta> deltas) {
+    deltas.forEach(it -> apply(it.delta, schema, BatchCursor.of(List.of(it.changes))));
+  }
+
+  /** For each key, its version valid at {@code delta}, or {@link StoredRow#ABSENT}. */
+  List<StoredRow> lookup(long delta, BytesVector keys);
+
+  /**
+   * The same for a reader of only some value columns, so that the others may be left out.
+   *
+   * @param columns their ids, ascending
+   */
+  default List<StoredRow> lookup(long delta, BytesVector keys, int[] columns) {
+    return lookup(delta, keys);
+  }
+
+  /**
+   * Whether a lookup at this delta is answered from memory, so that a network thread may run it.
+   */
+  default boolean looksUpInMemory(long delta) {
+    return false;
+  }
+
+  /**
+   * The versions that a scan asks for. The cursor gives its whole answer whatever is applied,
+   * merged or dropped after this call returns. The caller closes it.
+   */
+  BatchCursor scan(Scan scan);
+
+  /**
+   * Names the indexes to keep from now on, which {@link #maintain} builds. It is an upkeep call. An
+   * engine may keep none.
+   */
+  default void keepIndexes(Schema schema, List<IndexKey> wanted) {}
+
+  /** Whether an index is built. */
+  default boolean hasIndex(IndexKey key) {
+    return false;
+  }
+
+  /**
+   * Every key that has a version with this hash at a delta from the floor to {@link #applied}, and
+   * perhaps others, ascending. Null if the index is not built, or lists more than {@code most}.
+   */
+  default @Nullable BytesVector keysByIndex(IndexKey key, int hash, int most) {
+    return null;
+  }
+
+  /** Makes everything durable that was applied before the call. */
+  void checkpoint();
+
+  /**
+   * Does one step of background work, such as a merge. Returns false if there was none to do. A
+   * busy host calls it only once for each checkpoint, and files must not pile up even then.
+   */
+  boolean maintain();
+
+  /** Raises the history floor. The space comes back through {@link #maintain} and a checkpoint. */
+  void dropHistory(long floor);
+
+  /** Reads back everything that is stored, and checks it against its checksums. */
+  void verify();
+
+  /** Frees memory and handles, and writes nothing. No call is running and no cursor is open. */
+  @Override
+  void close();
+}

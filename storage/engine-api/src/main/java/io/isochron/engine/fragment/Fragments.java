@@ -1,0 +1,15 @@
+package io.isochron.engine.fragment;
+
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.run.MemoryBudget.Account.Hold;
+
+/** Runs the programs that the executor sends along with a scan. Hosts only carry their bytes. */
+@FunctionalInterface
+public interface Fragments {
+  /**
+   * Starts a program over one shard's rows. Closing the result closes the rows and the memory.
+   *
+   * @param memory counts what the program keeps beyond a batch
+   */
+  PageCursor run(byte[] program, BatchCursor rows, Hold memory);
+}

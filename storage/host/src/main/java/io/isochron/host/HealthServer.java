@@ -1,0 +1,77 @@
+package io.isochron.host;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
+import io.isochron.engine.Engine;
+import io.isochron.host.copy.Copies;
+import io.isochron.host.stage.Stages;
+import io.isochron.nodeapi.HealthCalls;
+import io.isochron.rpc.Network;
+import java.time.Duration;
+
+/** Tells others how far this node's copies have got. */
+final class HealthServer {
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  private static final Duration MOMENT = Duration.ofMillis(300);
+
+  private final Catalog catalog;
+  private final Scheduler scheduler;
+  private final Copies copies;
+  private final Stages stages;
+  private final Engine engine;
+
+  HealthServer(Catalog catalog, Scheduler scheduler, Copies copies, Stages stages, Engine engine) {
+    this.engine = engine;
+    this.catalog = catalog;
+    this.scheduler = scheduler;
+    this.copies = copies;
+    this.stages = stages;
+  }
+
+  void serve(Network network) {
+    HealthCalls.answerPings(network, catalog);
+    network.serve(HealthCalls.REPORT, _ -> scheduler.spawn(this::report));
+    network.serve(HealthCalls.STATUS, request -> scheduler.spawn(() -> status(request)));
+    network.serve(
+        HealthCalls.SIZES, _ -> scheduler.spawn(() -> new HealthCalls.Sizes(copies.sizes())));
+    network.serve(HealthCalls.AWAIT_APPLIED, request -> scheduler.spawn(() -> await(request)));
+    network.serve(
+        HealthCalls.FENCE,
+        request ->
+            scheduler.spawn(
+                Futures.asSupplier(() -> copies.dispute(request.copy(), request.reason()))));
+  }
+
+  HealthCalls.Report report() {
+    return new HealthCalls.Report(
+        catalog.boot(),
+        catalog.state().index(),
+        stages.isCrowded(),
+        copies.report(),
+        copies.holdUp().orElse(null),
+        engine.shortage().orElse(null));
+  }
+
+  private HealthCalls.Report status(HealthCalls.AwaitApplied request) {
+    Deadline deadline = scheduler.deadline(MOMENT);
+    catalog.changed().await(() -> catalog.state().index() >= request.index(), deadline);
+    copies.applySmallChanges(request.delta(), deadline);
+    return report();
+  }
+
+  private Done await(HealthCalls.AwaitApplied request) {
+    Deadline deadline = scheduler.deadline(PATIENCE);
+    if (!catalog.changed().await(() -> catalog.state().index() >= request.index(), deadline)) {
+      throw SqlState.UNAVAILABLE.error("it has not heard of the delta from the catalog");
+    }
+    if (!copies.awaitApplied(request.delta(), deadline)) {
+      throw SqlState.UNAVAILABLE.error("some of its copies are still behind");
+    }
+    return Done.DONE;
+  }
+}

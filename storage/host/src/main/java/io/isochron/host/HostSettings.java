@@ -1,0 +1,60 @@
+package io.isochron.host;
+
+import io.isochron.host.stage.StageLimits;
+import java.time.Duration;
+
+/**
+ * An engine node's limits.
+ *
+ * @param applyRowsPerSecond caps how fast changes are applied; 0 is no cap
+ * @param rebuildsAtOnce how many large copies may be rebuilt at the same time
+ * @param checkpointDelay how long applied changes may rest on the stage alone
+ * @param verifyPause the least time between reading back one copy's files and the next's
+ */
+public record HostSettings(
+    long applyRowsPerSecond,
+    int rebuildsAtOnce,
+    Duration checkpointDelay,
+    Duration verifyPause,
+    StageLimits stage) {
+  private static final long LEAST_SCAN_BYTES = 16 << 20;
+
+  /** The memory for small changes that are applied and not yet checkpointed. */
+  long redoBytes() {
+    return stage.cacheBytes() / 8;
+  }
+
+  /** The memory that all scans share. A node that caches no stage must still be able to scan. */
+  long scanBytes() {
+    return Math.max(LEAST_SCAN_BYTES, stage.cacheBytes());
+  }
+
+  /**
+   * What stages, scans and cold indexes may hold together. The rest of the heap is the engine's.
+   */
+  long memoryBytes() {
+    return 2 * scanBytes();
+  }
+
+  /** How many copies with few versions may be rebuilt beside the large ones. Each holds batches. */
+  public int smallRebuildsAtOnce() {
+    return Math.clamp(scanBytes() / LEAST_SCAN_BYTES, 2, 8);
+  }
+
+  /** How long small changes gather before they are synced together. */
+  Duration redoDelay() {
+    return checkpointDelay.dividedBy(8);
+  }
+
+  /** The usual limits for a node with these cores and this heap. */
+  public static HostSettings standard(long applyRowsPerSecond, int cores, long heapBytes) {
+    long mergeBytes = Math.min(64 << 20, heapBytes / 4 / Math.max(2, cores));
+    StageLimits stage = new StageLimits(heapBytes / 4, mergeBytes, 4L << 30, 256 << 20);
+    return new HostSettings(
+        applyRowsPerSecond,
+        Math.max(1, cores / 2),
+        Duration.ofSeconds(2),
+        Duration.ofSeconds(10),
+        stage);
+  }
+}

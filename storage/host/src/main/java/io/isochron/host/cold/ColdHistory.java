@@ -1,0 +1,233 @@
+package io.isochron.host.cold;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.Table;
+import io.isochron.cold.ColdReader;
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.KeyMerge;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
+import io.isochron.engine.CopyId;
+import io.isochron.engine.Scan;
+import io.isochron.engine.ValidityBounds;
+import io.isochron.host.copy.CopyHandle;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/**
+ * Reads a copy as if it had never dropped any history. Thread-safe.
+ *
+ * <p>The cut is the copy's own floor, which it has applied and which is never past the catalog's
+ * horizon or floor. Versions with {@code sys_to} up to there come from cold files, and the rest
+ * from the engine. A read at or after the cut does not touch the cold store.
+ */
+public final class ColdHistory {
+  private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(1);
+  private static final int READ_AHEAD_BYTES = 1 << 20;
+
+  private final Catalog catalog;
+  private final ColdReader reader;
+
+  public ColdHistory(Catalog catalog, ColdReader reader) {
+    this.catalog = catalog;
+    this.reader = reader;
+  }
+
+  /** For each key, its version valid at a delta, or {@link StoredRow#ABSENT}. */
+  public List<StoredRow> lookUp(CopyHandle handle, CopyId id, long delta, List<byte[]> keys) {
+    long cut = handle.copy().historyFloor();
+    if (delta >= cut) {
+      return lookUpHot(handle, delta, vector(keys));
+    }
+    List<List<ColdFile>> ranges = ranges(id, delta, cut);
+    List<byte[]> sorted = keys.stream().sorted(Arrays::compareUnsigned).toList();
+    BytesVector wanted = vector(sorted);
+    StoredRow[] rows =
+        lookUpHot(handle, cut, wanted).stream()
+            .map(row -> row.sysFrom() <= delta ? row : StoredRow.ABSENT)
+            .toArray(StoredRow[]::new);
+    for (List<ColdFile> files : ranges) {
+      try {
+        reader.lookUp(files, delta, wanted, rows);
+      } catch (IsochronException e) {
+        throw explain(e, id, delta, files);
+      }
+    }
+    return keys.stream().map(key -> rows[wanted.lowerBound(key)]).toList();
+  }
+
+  /**
+   * The versions that a scan asks for. The caller closes the cursor.
+   *
+   * @param memory is told how many more bytes the open cold files hold, or fewer, and may refuse
+   */
+  public BatchCursor scan(CopyHandle handle, CopyId id, Scan scan, LongConsumer memory) {
+    long cut = handle.copy().historyFloor();
+    if (scan.first() >= cut) {
+      return scanHot(handle, scan);
+    }
+    int[] columns = ColumnIds.union(scan.columns(), ColumnIds.SYS_FROM, ColumnIds.SYS_TO);
+    if (scan.ordered() || !scan.keys().isAll()) {
+      columns = ColumnIds.union(columns, ColumnIds.KEY);
+    }
+    Scan cold = scan.withColumns(columns);
+    List<Supplier<BatchCursor>> parts = new ArrayList<>();
+    for (Scan hot : hotScans(cold, cut)) {
+      ValidityBounds lives = ValidityBounds.of(hot);
+      parts.add(() -> scanHot(handle, hot).map(batch -> pick(batch, scan, lives)));
+    }
+    ValidityBounds ended =
+        new ValidityBounds(1, scan.last(), Math.min(cut, ValidityBounds.of(scan).lastTo()));
+    List<List<ColdFile>> ranges = ranges(id, scan.first(), ended.lastTo());
+    for (List<ColdFile> files : ranges) {
+      int ahead = READ_AHEAD_BYTES / (scan.ordered() ? ranges.size() : 1);
+      parts.add(
+          () ->
+              translating(
+                  reader.scan(files, cold, ahead, batch -> pick(batch, scan, ended), memory),
+                  e -> explain(e, id, scan.first(), files)));
+    }
+    BatchCursor all =
+        scan.ordered()
+            ? KeyMerge.versions(parts.stream().map(Supplier::get).toList())
+            : BatchCursor.chain(parts);
+    return all.map(batch -> clip(batch, scan).project(scan.columns()));
+  }
+
+  /** Scans from the cut on, which between them have each wanted version that outlives it once. */
+  private static List<Scan> hotScans(Scan scan, long cut) {
+    long last = Math.max(cut, scan.last());
+    List<Scan> scans = new ArrayList<>();
+    if (!scan.changedOnly()) {
+      scans.add(begunWithin(scan.over(cut, last, false), 1, scan.last()));
+    } else {
+      if (!ValidityBounds.of(scan).endedOnly()) {
+        long begunBy = Math.min(cut, scan.last());
+        scans.add(begunWithin(scan.over(last, last, false), scan.first() + 1, begunBy));
+      }
+      if (last > cut) {
+        scans.add(scan.over(cut, last, true));
+      }
+    }
+    return scans;
+  }
+
+  private static Scan begunWithin(Scan scan, long first, long last) {
+    List<Scan.Bound> bounds = new ArrayList<>(scan.bounds());
+    bounds.add(new Scan.LongBound(ColumnIds.SYS_FROM, first, last));
+    return scan.withBounds(bounds);
+  }
+
+  private static List<StoredRow> lookUpHot(CopyHandle handle, long delta, BytesVector keys) {
+    try {
+      List<StoredRow> rows = handle.copy().lookup(delta, keys);
+      handle.requireHistory(delta);
+      return rows;
+    } catch (IsochronException e) {
+      throw handle.screen(e);
+    }
+  }
+
+  /** A scan of the engine alone, which is refused if that has dropped any of the versions. */
+  public static BatchCursor scanHot(CopyHandle handle, Scan scan) {
+    BatchCursor rows = () -> null;
+    try {
+      rows = handle.copy().scan(scan);
+      handle.requireHistory(scan.first());
+      return translating(rows, handle::screen);
+    } catch (IsochronException e) {
+      rows.close();
+      throw handle.screen(e);
+    }
+  }
+
+  /**
+   * The shard's files in each range that may hold a version which ended after first, by the cut.
+   */
+  private List<List<ColdFile>> ranges(CopyId id, long first, long cut) {
+    Table table = retained(catalog.state(), id, first);
+    if (table.history().oldestHot() < cut) {
+      throw SqlState.UNAVAILABLE.error("it has not heard where the history of its copy went");
+    }
+    return table.history().cold().stream()
+        .filter(range -> range.through() > first && range.after() < cut)
+        .map(range -> range.files().stream().filter(file -> file.shard() == id.shard()).toList())
+        .toList();
+  }
+
+  /** A file that is gone may have been truncated, purged or rewritten since the read began. */
+  private IsochronException explain(
+      IsochronException error, CopyId id, long first, List<ColdFile> files) {
+    if (error.state() != SqlState.DAMAGED) {
+      return error;
+    }
+    Table table = retained(Futures.join(catalog.fresh(CATALOG_PATIENCE)), id, first);
+    String name = files.getFirst().name();
+    return table.history().files().anyMatch(file -> file.name().equals(name))
+        ? error
+        : SqlState.UNAVAILABLE.error("its cold files have just been rewritten", error);
+  }
+
+  private static Table retained(CatalogState state, CopyId id, long delta) {
+    Table table = state.tables().get(id.table());
+    if (table == null) {
+      throw SqlState.UNDEFINED_TABLE.error("the table was purged while it was being read");
+    }
+    table.requireRetained(delta);
+    return table;
+  }
+
+  /** The versions that a scan wants, of those that are one source's to give. */
+  private static Batch pick(Batch batch, Scan scan, ValidityBounds lives) {
+    LongVector from = batch.longs(ColumnIds.SYS_FROM);
+    LongVector to = batch.longs(ColumnIds.SYS_TO);
+    BytesVector keys = scan.keys().isAll() ? null : batch.keys();
+    return batch.filter(
+        row ->
+            lives.admits(from.get(row), to.get(row))
+                && scan.wants(from.get(row), to.get(row))
+                && (keys == null || scan.keys().contains(keys, row)));
+  }
+
+  private static Batch clip(Batch batch, Scan scan) {
+    if (!scan.returns(ColumnIds.SYS_TO)) {
+      return batch;
+    }
+    LongVector stored = batch.longs(ColumnIds.SYS_TO);
+    long[] clipped = new long[batch.rows()];
+    Arrays.setAll(clipped, row -> scan.clip(stored.get(row)));
+    return batch.with(ColumnIds.SYS_TO, new LongVector(clipped, clipped.length));
+  }
+
+  private static BatchCursor translating(
+      BatchCursor rows, UnaryOperator<IsochronException> translation) {
+    BatchCursor translated =
+        () -> {
+          try {
+            return rows.next();
+          } catch (IsochronException e) {
+            throw translation.apply(e);
+          }
+        };
+    return translated.onClose(rows::close);
+  }
+
+  private static BytesVector vector(List<byte[]> keys) {
+    BytesVector vector = new BytesVector(keys.size());
+    keys.forEach(vector::append);
+    return vector;
+  }
+}

@@ -1,0 +1,215 @@
+package io.isochron.host.copy;
+
+import static io.isochron.core.error.Invariants.invariant;
+
+import io.isochron.catalog.state.Change;
+import io.isochron.catalog.state.Shard;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.RetryingTask;
+import io.isochron.core.run.Scheduler;
+import io.isochron.core.run.Signal;
+import io.isochron.engine.Copy;
+import io.isochron.engine.CopyId;
+import io.isochron.host.stage.ShardStage;
+import io.isochron.host.stage.StageKeeper;
+import io.isochron.nodeapi.HealthCalls;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One copy's apply loop. Each turn compares what the copy holds with what the catalog says, and
+ * takes one step toward it, so no lost message or crash can leave it stuck.
+ */
+final class ApplyLoop {
+  private static final Logger LOG = LoggerFactory.getLogger(ApplyLoop.class);
+
+  final CopySlot slot;
+  final Upkeep upkeep;
+  private final HostServices context;
+  private final CopyId id;
+  private final Signal advanced;
+  private final Runnable onPurged;
+  private final RetryingTask applying;
+  private final StageKeeper keeper;
+  private final SmallChanges small;
+
+  ApplyLoop(HostServices context, CopyId id, Signal advanced, Runnable onPurged) {
+    this.context = context;
+    this.id = id;
+    this.advanced = advanced;
+    this.onPurged = onPurged;
+    applying = new RetryingTask(context.scheduler(), "copy " + id, this::follow);
+    keeper =
+        new StageKeeper(
+            context.scheduler(), context.fetcher(), id, this::pendingAfter, this::needsStage);
+    slot = new CopySlot(id, applying::wake);
+    upkeep = new Upkeep(context, id, slot);
+    small = new SmallChanges(context, id, slot, upkeep);
+  }
+
+  void wake() {
+    applying.wake();
+    keeper.wake();
+  }
+
+  /** As its slot reports, but counting what the redo log would bring back as durable too. */
+  HealthCalls.CopyReport report() {
+    HealthCalls.CopyReport own = slot.report();
+    long durable = Math.min(own.applied(), context.redo().reachFrom(id, own.durable()));
+    return new HealthCalls.CopyReport(own.condition(), own.applied(), durable);
+  }
+
+  /** The error that keeps this copy from moving, if any. */
+  Optional<String> holdUp() {
+    return applying.failure().map(why -> "copy %s is stuck: %s".formatted(id, why));
+  }
+
+  private void follow() {
+    boolean moved = true;
+    while (moved) {
+      Table table = context.tableIfPlacedHere(id);
+      moved = table == null ? drop() : step(table, table.shards().get(id.shard()));
+      advanced.raise();
+    }
+  }
+
+  /** Returns false if there was nothing to do. */
+  private boolean step(Table table, Shard shard) {
+    HealthCalls.CopyReport now = slot.report();
+    switch (now.condition()) {
+      case OPENING -> open(table, shard);
+      case FENCED, REBUILDING -> {
+        upkeep.excluding(
+            () ->
+                slot.serve(
+                    context
+                        .rebuilds()
+                        .rebuild(id, now.condition(), () -> context.tableIfPlacedHere(id))));
+        upkeep.soon();
+      }
+      case SERVING -> {
+        if (now.applied() < shard.released() && small.redo(table, now.applied())) {
+          return true;
+        } else if (now.applied() < shard.released()) {
+          catchUp(now.applied());
+        } else if (now.applied() < shard.lastChange()) {
+          apply(table, now.applied(), shard.between(now.applied(), Long.MAX_VALUE));
+        } else {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** The stages that follow the applied delta are gone. */
+  private void catchUp(long applied) {
+    if (!new CatchUp(context, id, slot, upkeep).from(applied)) {
+      LOG.info("copy {} is at delta {}, and has to be rebuilt", id, applied);
+      slot.withdraw(HealthCalls.Condition.REBUILDING);
+    }
+  }
+
+  private void open(Table table, Shard shard) {
+    if (context.rebuilds().wasFenced(id)) {
+      slot.withdraw(HealthCalls.Condition.FENCED);
+      return;
+    }
+    upkeep.excluding(
+        () -> {
+          try {
+            Copy copy =
+                context.scheduler().call(Scheduler.Pool.WRITE, () -> openWithIndexes(table));
+            long held = copy.applied();
+            invariant(
+                held <= shard.released() || shard.neededFor(held) == held,
+                "copy %s holds delta %d, which the catalog does not know; empty this node's data folder"
+                    .formatted(id, held));
+            slot.serve(copy);
+          } catch (IsochronException e) {
+            if (e.state() != SqlState.DAMAGED) {
+              throw e;
+            }
+            LOG.error("copy {} is fenced: {}", id, e.getMessage());
+            slot.withdraw(HealthCalls.Condition.FENCED);
+          }
+        });
+    if (shard.lastChange() > 0) {
+      upkeep.soon();
+    }
+  }
+
+  /** An index that missed an apply would have to catch up by a scan. */
+  private Copy openWithIndexes(Table table) {
+    Copy copy = context.engine().open(id);
+    try {
+      if (!table.indexes().isEmpty()) {
+        copy.keepIndexes(table.schema(), table.indexKeys());
+      }
+      return copy;
+    } catch (IsochronException e) {
+      copy.close();
+      throw e;
+    }
+  }
+
+  private void apply(Table table, long applied, List<Change> pending) {
+    Change change = pending.getFirst();
+    invariant(change.previous() == applied, "a copy applies each change of its shard, in order");
+    if (change.isSmall() && small.applyFirstOf(table, pending)) {
+      return;
+    }
+    context.throttle().pass(change.manifest().rows());
+    ShardStage stage = context.fetcher().complete(id, change);
+    upkeep.owe(change.manifest().bytes());
+    context.merge().whenThereIsRoom(change.manifest(), () -> applyStage(table, change, stage));
+    stage.uncache();
+    upkeep.soon();
+  }
+
+  private void applyStage(Table table, Change change, ShardStage stage) {
+    context
+        .scheduler()
+        .run(
+            Scheduler.Pool.WRITE,
+            () -> {
+              try (BatchCursor rows = context.merge().open(stage, change.manifest())) {
+                slot.change(
+                    copy -> copy.apply(change.delta(), table.schemaAt(change.delta()), rows));
+              }
+            });
+  }
+
+  private List<Change> pendingAfter(long delta) {
+    Table table = context.tableIfPlacedHere(id);
+    return table == null
+        ? List.of()
+        : table.shards().get(id.shard()).between(delta, Long.MAX_VALUE);
+  }
+
+  /** The redo log has a small change once it is applied, and its stage may be gone by then. */
+  private boolean needsStage(Change change) {
+    Table table = context.tableIfPlacedHere(id);
+    HealthCalls.CopyReport now = slot.report();
+    return table != null
+        && change.rows() == null
+        && change.delta() > table.shards().get(id.shard()).released()
+        && change.delta() > (change.isSmall() ? now.applied() : now.durable());
+  }
+
+  private boolean drop() {
+    slot.withdraw(HealthCalls.Condition.OPENING);
+    upkeep.excluding(
+        () ->
+            context.scheduler().run(Scheduler.Pool.BACKGROUND, () -> context.rebuilds().drop(id)));
+    if (!context.catalog().state().tables().containsKey(id.table())) {
+      onPurged.run();
+    }
+    return false;
+  }
+}

@@ -1,0 +1,60 @@
+package io.isochron.host.copy;
+
+import io.isochron.core.run.RetryingTask;
+import io.isochron.core.run.Scheduler;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Wakes the copies that have small changes to apply, in rounds. Thread-safe.
+ *
+ * <p>Most of a small apply's cost does not depend on its rows. So after a costly round the node
+ * rests, and each copy then takes many changes at once, while lookups see through them. On a quiet
+ * node no change waits.
+ */
+public final class ApplyRounds {
+  private static final int REST_A_UNIT_OF_WORK = 8;
+  private static final Duration SHORTEST_REST = Duration.ofMillis(2);
+  private static final Duration LONGEST_REST = Duration.ofMillis(300);
+
+  private final Scheduler scheduler;
+  private final RetryingTask rounds;
+  private final AtomicLong spentNanos = new AtomicLong();
+
+  // Guarded by this.
+  private Set<ApplyLoop> due = new LinkedHashSet<>();
+
+  public ApplyRounds(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    rounds = new RetryingTask(scheduler, "applying small changes", this::round);
+  }
+
+  void wakeSoon(ApplyLoop copy) {
+    boolean first;
+    synchronized (this) {
+      first = due.add(copy) && due.size() == 1;
+    }
+    if (first) {
+      rounds.wake();
+    }
+  }
+
+  void spent(long nanos) {
+    spentNanos.addAndGet(nanos);
+  }
+
+  private void round() {
+    Set<ApplyLoop> woken;
+    synchronized (this) {
+      woken = due;
+      due = new LinkedHashSet<>();
+    }
+    long rest = Math.min(LONGEST_REST.toNanos(), REST_A_UNIT_OF_WORK * spentNanos.getAndSet(0));
+    woken.forEach(ApplyLoop::wake);
+    if (rest >= SHORTEST_REST.toNanos()) {
+      scheduler.sleep(Duration.ofNanos(rest));
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package io.isochron.host.copy;
+
+import io.isochron.catalog.state.Node;
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.disk.Disk;
+import io.isochron.core.run.Scheduler;
+import io.isochron.engine.CopyId;
+import io.isochron.engine.Scan;
+import io.isochron.engine.fragment.Page;
+import io.isochron.engine.fragment.PageCursor;
+import io.isochron.host.HostSettings;
+import io.isochron.nodeapi.Families;
+import io.isochron.nodeapi.Peers;
+import io.isochron.nodeapi.Program;
+import io.isochron.nodeapi.Route;
+import io.isochron.nodeapi.ShardScan;
+import io.isochron.nodeapi.VersionScan;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a node's rebuilds and catch-ups get their versions from, a few copies at a time.
+ *
+ * <p>Many versions keep a core busy, so that work gives way to reads. A few cost little but a chain
+ * of syncs, and on a busy machine a thread that gives way waits long for a core after each. So
+ * those go side by side, on the threads that wait for disks.
+ */
+public final class PeerVersions {
+  private static final Duration SOURCE_WAIT = Duration.ofSeconds(5);
+  private static final String FOLDER = "missed";
+
+  /** Versions are few if their pages take no more than this. */
+  private static final long FEW_BYTES = 512 << 10;
+
+  /** Where work on some versions runs, and how much it may sort at once. */
+  record Lane(Scheduler.Pool pool, Semaphore turns, long sortBytes) {}
+
+  private final Peers peers;
+  private final Disk scratch;
+  private final Semaphore turns;
+  private final Lane forFew;
+  private final Lane forMany;
+
+  /** Takes a folder of the disk for scratch files. */
+  public PeerVersions(Peers peers, Disk disk, HostSettings settings) {
+    this.peers = peers;
+    disk.delete(FOLDER);
+    scratch = disk.folder(FOLDER);
+    int large = settings.rebuildsAtOnce();
+    int small = settings.smallRebuildsAtOnce();
+    // A run is held twice over while it is sorted.
+    long sortBytes = settings.stage().mergeBytes() / 2;
+    forMany = new Lane(Scheduler.Pool.WRITE, new Semaphore(large), sortBytes);
+    forFew = new Lane(Scheduler.Pool.SYNC, new Semaphore(small), sortBytes / small);
+    turns = new Semaphore(large + small);
+  }
+
+  /** Waits until few enough other copies are being rebuilt or caught up. */
+  <T> T inTurn(Supplier<T> work) {
+    return holding(turns, work);
+  }
+
+  /** Runs work on versions that do not come from a peer, once their lane is free. */
+  <T> T inLane(boolean areFew, Function<Lane, T> work) {
+    Lane lane = areFew ? forFew : forMany;
+    return holding(lane.turns, () -> work.apply(lane));
+  }
+
+  private static <T> T holding(Semaphore turns, Supplier<T> work) {
+    turns.acquireUninterruptibly();
+    try {
+      return work.get();
+    } finally {
+      turns.release();
+    }
+  }
+
+  /** Hands work the versions of a scan, once it is clear which lane they need and that is free. */
+  <T> T scan(CopyId id, Scan scan, boolean disputed, BiFunction<BatchCursor, Lane, T> work) {
+    Program program = new Program.Versions(List.of());
+    try (ReadAhead pages =
+        new ReadAhead(new ShardScan(peers, route(id, scan, disputed), scan, program))) {
+      return inLane(pages.endsWithin(FEW_BYTES), lane -> work.apply(new VersionScan(pages), lane));
+    }
+  }
+
+  /**
+   * Leads to another copy that has applied the scan's last delta. It is of this node's own family
+   * if it can be, since a copy built from another would repeat that family's mistakes and then
+   * vouch for them. If this copy is disputed, its kin are suspect too.
+   */
+  private Route route(CopyId id, Scan scan, boolean disputed) {
+    String self = peers.catalog().boot().node();
+    Node node = peers.catalog().state().nodes().get(self);
+    List<String> sources =
+        Route.FOR_RANGES.stream()
+            .sorted(
+                Comparator.comparing(
+                    other -> node != null && Families.areKin(node.role(), other) == disputed))
+            .toList();
+    return new Route(id, scan.last(), it -> !it.name().equals(self), sources, SOURCE_WAIT);
+  }
+
+  /** Room for a copy's changes after a delta. The caller closes it. */
+  MissedChanges newChanges(CopyId id, long after) {
+    return new MissedChanges(after, scratch, id.toString());
+  }
+
+  /** Pages, of which the first can be fetched ahead of their use. */
+  private static final class ReadAhead implements PageCursor {
+    private final PageCursor source;
+    private final Deque<Page> fetched = new ArrayDeque<>();
+
+    ReadAhead(PageCursor source) {
+      this.source = source;
+    }
+
+    boolean endsWithin(long bytes) {
+      for (long left = bytes; left >= 0; left -= fetched.getLast().bytes().length) {
+        Page page = source.next();
+        if (page == null) {
+          return true;
+        }
+        fetched.add(page);
+      }
+      return false;
+    }
+
+    @Override
+    public @Nullable Page next() {
+      return fetched.isEmpty() ? source.next() : fetched.remove();
+    }
+
+    @Override
+    public void close() {
+      source.close();
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package io.isochron.host.copy;
+
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.bytes.Codec;
+import io.isochron.core.disk.BlockWriter;
+import io.isochron.core.disk.Disk;
+import io.isochron.core.disk.FileKind;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Scheduler;
+import io.isochron.engine.Copy;
+import io.isochron.engine.CopyId;
+import io.isochron.engine.Engine;
+import io.isochron.engine.Scan;
+import io.isochron.engine.Snapshot;
+import io.isochron.nodeapi.HealthCalls;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces copies with snapshots of their peers, in whatever engine, history included.
+ *
+ * <p>The snapshot is taken at the shard's last released change: every healthy copy has applied
+ * that, and the stage of every later change is still to be had.
+ */
+public final class Rebuilds {
+  private static final Logger LOG = LoggerFactory.getLogger(Rebuilds.class);
+  private static final FileKind FENCE = new FileKind("FENC");
+
+  private static final String DISPUTED = ".disputed";
+  private static final int MOST_DISPUTES = 3;
+
+  private final Scheduler scheduler;
+  private final Engine engine;
+  private final RestoreFiles seeds;
+  private final PeerVersions sources;
+
+  /**
+   * A mark for each fenced copy. One that disagrees with its peers would open without complaint.
+   */
+  private final Disk fences;
+
+  public Rebuilds(
+      Scheduler scheduler, Engine engine, Disk fences, RestoreFiles seeds, PeerVersions sources) {
+    this.scheduler = scheduler;
+    this.engine = engine;
+    this.fences = fences;
+    this.seeds = seeds;
+    this.sources = sources;
+  }
+
+  boolean wasFenced(CopyId id) {
+    return !marks(id).isEmpty();
+  }
+
+  private List<String> marks(CopyId id) {
+    return fences.list().stream()
+        .filter(name -> name.equals(id.toString()) || name.equals(id + DISPUTED))
+        .toList();
+  }
+
+  /** Keeps a copy from being opened again until it has been rebuilt. */
+  void fence(CopyId id) {
+    scheduler.run(Scheduler.Pool.SYNC, () -> mark(id, id.toString()));
+  }
+
+  /** The same for a copy that others contradict, whose files the rebuild is to keep. */
+  void dispute(CopyId id) {
+    scheduler.run(Scheduler.Pool.SYNC, () -> mark(id, id + DISPUTED));
+  }
+
+  /** Only the mark's name counts, so one that a crash or a full disk cut short is as good. */
+  private void mark(CopyId id, String name) {
+    if (!marks(id).contains(name)) {
+      try (BlockWriter mark = new BlockWriter(fences, name, FENCE)) {
+        mark.finish(Codec.of(CopyId.class).encode(id));
+      }
+    }
+    fences.sync();
+  }
+
+  /**
+   * A copy that keeps going wrong stays fenced, so that what is kept of it cannot fill the disk.
+   */
+  private void keepDisputed(CopyId id) {
+    List<String> kept = scheduler.call(Scheduler.Pool.SYNC, () -> engine.keepAsDisputed(id));
+    if (kept.size() > MOST_DISPUTES) {
+      throw SqlState.UNAVAILABLE.error(
+          "the other copies have contradicted it %d times; to have it rebuilt again, delete one of %s"
+              .formatted(kept.size(), kept));
+    }
+    LOG.warn("what copy {} held is kept until you delete {}", id, kept);
+  }
+
+  /** Waits for its turn, and only then looks at the table, which may have moved on meanwhile. */
+  Copy rebuild(CopyId id, HealthCalls.Condition reason, Supplier<@Nullable Table> placed) {
+    if (reason == HealthCalls.Condition.FENCED) {
+      fence(id);
+    }
+    boolean disputed = marks(id).contains(id + DISPUTED);
+    if (disputed) {
+      keepDisputed(id);
+    }
+    return sources.inTurn(() -> rebuild(id, placed.get(), disputed));
+  }
+
+  private Copy rebuild(CopyId id, @Nullable Table table, boolean disputed) {
+    if (table == null) {
+      throw SqlState.UNAVAILABLE.error("it has been moved elsewhere");
+    }
+    long delta = table.shards().get(id.shard()).released();
+    Snapshot snapshot = new Snapshot(delta, table.droppable(id.shard()), table.schemaAt(delta));
+    try {
+      Copy copy = restore(id, table, snapshot, disputed);
+      scheduler.run(Scheduler.Pool.SYNC, () -> unmark(id));
+      LOG.info("copy {} is rebuilt as of delta {}", id, delta);
+      return copy;
+    } catch (IsochronException e) {
+      boolean unreadable = e.state() == SqlState.DAMAGED || e.state() == SqlState.BAD_CONFIGURATION;
+      if (unreadable && seeds.discard(id)) {
+        LOG.error("copy {} will be built from its peers: {}", id, e.getMessage());
+      }
+      throw e;
+    }
+  }
+
+  /** Removes all trace of a copy. */
+  void drop(CopyId id) {
+    engine.drop(id);
+    unmark(id);
+  }
+
+  private void unmark(CopyId id) {
+    seeds.discard(id);
+    if (wasFenced(id)) {
+      marks(id).forEach(fences::delete);
+      fences.sync();
+    }
+  }
+
+  private Copy restore(CopyId id, Table table, Snapshot snapshot, boolean disputed) {
+    BiFunction<BatchCursor, PeerVersions.Lane, Copy> restore =
+        (versions, lane) ->
+            scheduler.call(lane.pool(), () -> engine.restore(id, snapshot, versions));
+    boolean isEmpty = snapshot.delta() == 0;
+    try (BatchCursor own = isEmpty ? BatchCursor.of(List.of()) : seeds.versions(id, snapshot)) {
+      if (own != null) {
+        return sources.inLane(isEmpty, lane -> restore.apply(own, lane));
+      }
+    }
+    Scan scan = Scan.history(snapshot.historyFloor(), snapshot.delta(), table.everyValueId());
+    return sources.scan(id, scan, disputed, restore);
+  }
+}

@@ -1,0 +1,169 @@
+package io.isochron.host.copy;
+
+import io.isochron.catalog.state.Table;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.Locks;
+import io.isochron.core.run.RetryingTask;
+import io.isochron.core.run.Scheduler;
+import io.isochron.engine.Copy;
+import io.isochron.engine.CopyId;
+import io.isochron.nodeapi.HealthCalls;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+
+/** One copy's background work, one call at a time: merges, checkpoints and reading files back. */
+final class Upkeep {
+  private final HostServices context;
+  private final CopyId id;
+  private final CopySlot slot;
+
+  /** Held by the one call, also while it waits for a thread, which on a busy machine takes long. */
+  private final ReentrantLock turn = new ReentrantLock();
+
+  /** Held only while something works on the copy's files. */
+  private final ReentrantLock files = new ReentrantLock();
+
+  private final RetryingTask checkpointing;
+  private final RetryingTask merging;
+  private final AtomicBoolean scheduled = new AtomicBoolean();
+
+  /** Of the staged changes that no checkpoint has yet been begun for. */
+  private final AtomicLong owedBytes = new AtomicLong();
+
+  Upkeep(HostServices context, CopyId id, CopySlot slot) {
+    this.context = context;
+    this.id = id;
+    this.slot = slot;
+    Scheduler scheduler = context.scheduler();
+    checkpointing =
+        new RetryingTask(
+            scheduler,
+            "checkpointing copy " + id,
+            () -> context.pacer().checkpoint(this::tidyUnlessBusy));
+    merging = new RetryingTask(scheduler, "merging copy " + id, this::mergeAll);
+  }
+
+  /** Notes that a staged change of this size is about to be applied. */
+  void owe(long bytes) {
+    owedBytes.addAndGet(bytes);
+    context.pacer().writes().applying(bytes);
+    soon();
+  }
+
+  /** Checkpoints after a delay, so that one checkpoint serves many deltas. */
+  void soon() {
+    if (!scheduled.getAndSet(true)) {
+      context
+          .scheduler()
+          .after(
+              context.checkpointDelay(),
+              () -> {
+                scheduled.set(false);
+                checkpointing.wake();
+                if (context.pacer().writes().areFlowing()) {
+                  merging.wake(); // The checkpoint may be long in coming.
+                }
+              });
+    }
+  }
+
+  /** As {@link #soon}, without the delay. */
+  void now() {
+    checkpointing.wake();
+  }
+
+  /** Runs an action that replaces the copy's files, once the old instance has stopped writing. */
+  void excluding(Runnable action) {
+    Locks.holding(files, action);
+  }
+
+  void verify() {
+    if (slot.report().condition() == HealthCalls.Condition.SERVING) {
+      withCopy(Copy::verify);
+    }
+  }
+
+  void checkpoint() {
+    withCopy(Copy::checkpoint);
+  }
+
+  /** Waiting out a long merge would keep the turn from the other copies. */
+  private void tidyUnlessBusy() {
+    if (turn.isLocked()) {
+      soon();
+    } else {
+      tidy();
+    }
+  }
+
+  /** Checkpoints now, which frees stages, and then has the merges done that are due. */
+  void tidy() {
+    long bytes = owedBytes.get();
+    withCopy(
+        copy -> {
+          Table table = context.tableIfPlacedHere(id);
+          if (table != null) {
+            dropHistory(table, copy);
+            copy.keepIndexes(table.schema(), table.indexKeys());
+          }
+          copy.checkpoint();
+        });
+    long settled = Math.min(bytes, owedBytes.getAndUpdate(owed -> Math.max(0, owed - bytes)));
+    context.pacer().writes().checkpointed(settled);
+    merging.wake();
+  }
+
+  /** Each merge takes a turn of its own. The checkpoint after it frees its inputs' room. */
+  private void mergeAll() {
+    AtomicBoolean more = new AtomicBoolean(true);
+    while (more.getAndSet(false)) {
+      context.pacer().merge(() -> withCopy(copy -> more.set(copy.maintain())));
+      if (more.get() && context.pacer().writes().areFlowing()) {
+        soon();
+      } else if (more.get()) {
+        tidy();
+      }
+    }
+  }
+
+  private void dropHistory(Table table, Copy copy) {
+    long floor = table.droppable(id.shard());
+    // A copy that has not applied the floor is about to be rebuilt.
+    if (floor > copy.historyFloor() && floor <= copy.applied()) {
+      copy.dropHistory(floor);
+    }
+  }
+
+  private void withCopy(Consumer<Copy> work) {
+    Locks.holding(
+        turn, () -> context.scheduler().run(Scheduler.Pool.BACKGROUND, () -> unlessReplaced(work)));
+  }
+
+  private void unlessReplaced(Consumer<Copy> work) {
+    if (!files.tryLock()) {
+      soon();
+      return;
+    }
+    try (CopyHandle handle = slot.tryAcquire()) {
+      if (handle != null) {
+        attempt(handle, work);
+      }
+    } finally {
+      files.unlock();
+    }
+  }
+
+  private static void attempt(CopyHandle handle, Consumer<Copy> work) {
+    try {
+      work.accept(handle.copy());
+    } catch (IsochronException e) {
+      switch (e.state()) {
+        case DAMAGED -> handle.fence(e.getMessage());
+        case NODE_UNREACHABLE -> handle.reopen();
+        default -> throw e;
+      }
+    }
+  }
+}

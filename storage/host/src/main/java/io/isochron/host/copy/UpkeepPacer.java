@@ -1,0 +1,91 @@
+package io.isochron.host.copy;
+
+import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Locks;
+import io.isochron.core.run.Scheduler;
+import io.isochron.core.run.Signal;
+import io.isochron.host.stage.BulkWrites;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
+
+/**
+ * Fits a node's checkpoints and merges in between large writes. While those flow, one merge runs at
+ * a time, and one checkpoint, at a pace that follows the backlog and never begun while a commit
+ * needs the disk. Work that falls behind all the same gets more turns, at the writes' cost.
+ * Thread-safe.
+ */
+public final class UpkeepPacer {
+  /** Work that has waited this long no longer gives way. */
+  static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private static final Duration GLANCE = Duration.ofMillis(10);
+  private static final int OVERDUE_AT_ONCE = 3;
+
+  private final Scheduler scheduler;
+  private final BulkWrites writes;
+  private final BooleanSupplier hasRoom;
+  private final Lane checkpoints = new Lane();
+  private final Lane merges = new Lane();
+
+  /** While {@code hasRoom} is false, stages must not be left to pile up. */
+  public UpkeepPacer(Scheduler scheduler, BulkWrites writes, BooleanSupplier hasRoom) {
+    this.scheduler = scheduler;
+    this.writes = writes;
+    this.hasRoom = hasRoom;
+  }
+
+  BulkWrites writes() {
+    return writes;
+  }
+
+  /** Runs a checkpoint in its turn. */
+  void checkpoint(Runnable work) {
+    Deadline overdue = scheduler.deadline(PATIENCE);
+    checkpoints.run(
+        () -> {
+          if (overdue.hasPassed()
+              || writes.backlog() > BulkWrites.STEADY_BACKLOG
+              || !hasRoom.getAsBoolean()) {
+            return OVERDUE_AT_ONCE;
+          }
+          return writes.awaitsDisk() || !writes.allowsCheckpoint() ? 0 : 1;
+        },
+        work);
+  }
+
+  /** Runs a merge in its turn. */
+  void merge(Runnable work) {
+    Deadline overdue = scheduler.deadline(PATIENCE);
+    merges.run(() -> overdue.hasPassed() ? OVERDUE_AT_ONCE : 1, work);
+  }
+
+  /** A queue of one kind of work. */
+  private final class Lane {
+    /** Held by the first in line. */
+    private final ReentrantLock first = new ReentrantLock(true);
+
+    private final AtomicInteger running = new AtomicInteger();
+    private final Signal finished = new Signal();
+
+    void run(IntSupplier limit, Runnable work) {
+      BooleanSupplier mayStart = () -> !writes.areFlowing() || running.get() < limit.getAsInt();
+      Locks.holding(
+          first,
+          () -> {
+            while (!mayStart.getAsBoolean()) {
+              finished.await(mayStart, scheduler.deadline(GLANCE));
+            }
+            running.incrementAndGet();
+          });
+      try {
+        work.run();
+      } finally {
+        running.decrementAndGet();
+        finished.raise();
+      }
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.isochron.host.read;
+
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.KeyedRow;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.packed.PackedBatch;
+import io.isochron.core.schema.Schema;
+import io.isochron.engine.Scan;
+import io.isochron.host.copy.CopyHandle;
+import io.isochron.nodeapi.RangeCalls;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Finds one shard's rows through an index of its copy, and among the small changes over that. */
+final class IndexProbe {
+  /** Stages have no index, so a lookup reads them whole. Larger ones are waited for. */
+  static final int MOST_STAGED_ROWS = 1024;
+
+  /** Rows may be large, so only this many are fetched before the room is checked again. */
+  private static final int KEYS_A_STEP = 8;
+
+  private IndexProbe() {}
+
+  /** The rows in key order, and perhaps others; or null if there is no room for them. */
+  static @Nullable List<KeyedRow> read(
+      CopyHandle handle,
+      ShardView view,
+      Schema schema,
+      Scan scan,
+      RangeCalls.ByIndex wanted,
+      RangeServer.Room room) {
+    try {
+      BytesVector listed = handle.copy().keysByIndex(wanted.key(), wanted.hash(), room.rows);
+      if (listed == null && !handle.copy().hasIndex(wanted.key())) {
+        throw SqlState.UNAVAILABLE.error("its copy has yet to build the index");
+      }
+      if (listed == null) {
+        return null;
+      }
+      if (listed.size() == 0 && view.layers().isEmpty()) {
+        handle.requireHistory(view.engineDelta());
+        return List.of();
+      }
+      NavigableSet<byte[]> keys = staged(view, schema, wanted);
+      for (int row = 0; row < listed.size(); row++) {
+        keys.add(listed.get(row));
+      }
+      keys.removeIf(key -> !scan.keys().overlaps(key, key));
+      List<KeyedRow> rows = fetch(handle, view, List.copyOf(keys), room);
+      handle.requireHistory(view.engineDelta());
+      return rows;
+    } catch (IsochronException e) {
+      throw handle.screen(e);
+    }
+  }
+
+  private static NavigableSet<byte[]> staged(
+      ShardView view, Schema schema, RangeCalls.ByIndex wanted) {
+    NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+    int[] ids = wanted.key().storedIds(schema);
+    int room = MOST_STAGED_ROWS;
+    for (ShardView.Layer layer : view.layers()) {
+      for (PackedBatch chunk : layer.chunks()) {
+        room -= chunk.rows();
+        if (room < 0) {
+          throw SqlState.UNAVAILABLE.error("its copy has yet to apply delta " + layer.delta());
+        }
+        Batch changes = chunk.unpack(ids);
+        int[] hashes = wanted.key().hashes(changes, schema);
+        for (int row = 0; row < hashes.length; row++) {
+          if (hashes[row] == wanted.hash()) {
+            keys.add(changes.keys().get(row));
+          }
+        }
+      }
+    }
+    return keys;
+  }
+
+  private static @Nullable List<KeyedRow> fetch(
+      CopyHandle handle, ShardView view, List<byte[]> keys, RangeServer.Room room) {
+    List<KeyedRow> rows = new ArrayList<>();
+    for (int from = 0; from < keys.size(); from += KEYS_A_STEP) {
+      List<byte[]> step = keys.subList(from, Math.min(keys.size(), from + KEYS_A_STEP));
+      BytesVector packed = new BytesVector(step.size());
+      step.forEach(packed::append);
+      List<StoredRow> stored = handle.copy().lookup(view.engineDelta(), packed);
+      for (int i = 0; i < step.size(); i++) {
+        StoredRow staged = view.staged(step.get(i));
+        StoredRow row = staged != null ? staged : stored.get(i);
+        if (!room.take(1, row.values().length)) {
+          return null;
+        }
+        if (row.exists()) {
+          rows.add(new KeyedRow(step.get(i), row));
+        }
+      }
+    }
+    return rows;
+  }
+}

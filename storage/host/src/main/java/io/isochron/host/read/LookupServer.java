@@ -1,0 +1,103 @@
+package io.isochron.host.read;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Scheduler;
+import io.isochron.host.cold.ColdHistory;
+import io.isochron.host.copy.Copies;
+import io.isochron.host.copy.CopyHandle;
+import io.isochron.host.stage.Stages;
+import io.isochron.nodeapi.ReadCalls;
+import io.isochron.rpc.Network;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Answers lookups of keys and of short ranges, through the committed stages where a copy has yet to
+ * apply them.
+ */
+public final class LookupServer {
+  /** The most keys that a network thread looks up itself. */
+  private static final int FEW_KEYS = 8;
+
+  private static final int KEYS_A_STEP = 256;
+
+  private final Catalog catalog;
+  private final Scheduler scheduler;
+  private final Copies copies;
+  private final ShardViews views;
+  private final ColdHistory cold;
+
+  public LookupServer(
+      Catalog catalog, Scheduler scheduler, Copies copies, Stages stages, ColdHistory cold) {
+
+    this.catalog = catalog;
+    this.scheduler = scheduler.forRequests();
+    this.copies = copies;
+    views = new ShardViews(catalog, scheduler, stages);
+    this.cold = cold;
+  }
+
+  public void serve(Network network) {
+    new RangeServer(catalog, scheduler, copies, views).serve(network);
+    network.serve(
+        ReadCalls.LOOKUP, request -> views.onceHeardOf(request.needed(), () -> lookUp(request)));
+  }
+
+  private CompletableFuture<ReadCalls.Rows> lookUp(ReadCalls.Lookup request) {
+    Scheduler.Pool pool = Scheduler.Pool.LOOKUP;
+    try (CopyHandle handle = copies.acquire(request.copy())) {
+      if (request.delta() < handle.copy().historyFloor()) {
+        pool = Scheduler.Pool.COLD;
+      } else if (request.keys().size() <= FEW_KEYS) {
+        ShardView view = view(handle, request);
+        if (handle.copy().looksUpInMemory(view.engineDelta())) {
+          return CompletableFuture.completedFuture(answer(handle, view, request));
+        }
+      }
+    }
+    Deadline awaited = scheduler.deadline(request.timeout());
+    return scheduler.compute(
+        pool,
+        () -> {
+          // Lookups that nobody awaits would otherwise pile up for ever, ahead of all other work.
+          if (awaited.hasPassed()) {
+            throw SqlState.UNAVAILABLE.error("it has more lookups than it can answer");
+          }
+          try (CopyHandle handle = copies.acquire(request.copy())) {
+            return answer(handle, view(handle, request), request);
+          }
+        });
+  }
+
+  private ShardView view(CopyHandle handle, ReadCalls.Lookup request) {
+    return views.of(handle, request.copy(), request.delta(), request.needed());
+  }
+
+  private ReadCalls.Rows answer(CopyHandle handle, ShardView view, ReadCalls.Lookup request) {
+    List<byte[]> keys = request.keys();
+    List<StoredRow> rows = new ArrayList<>(keys.size());
+    long bytes = 0;
+    while (rows.size() < keys.size()) {
+      // Steps grow only as far as the rows so far show to fit, since one row may be megabytes.
+      long fitting = (request.mostBytes() - bytes) * rows.size() / (bytes + 1);
+      int count = Math.clamp(Math.min(fitting, 4L * rows.size()), 1, KEYS_A_STEP);
+      List<byte[]> step = keys.subList(rows.size(), Math.min(keys.size(), rows.size() + count));
+      List<StoredRow> stored = cold.lookUp(handle, request.copy(), view.engineDelta(), step);
+      for (int i = 0; i < step.size(); i++) {
+        StoredRow staged = view.staged(step.get(i));
+        StoredRow row = staged != null ? staged : stored.get(i);
+        bytes += row.values().length;
+        if (bytes > request.mostBytes()
+            && !(rows.isEmpty() && request.mostBytes() == ReadCalls.Lookup.MOST_BYTES)) {
+          return new ReadCalls.Rows(rows, row.values().length);
+        }
+        rows.add(row);
+      }
+    }
+    return new ReadCalls.Rows(rows, 0);
+  }
+}

@@ -1,0 +1,93 @@
+package io.isochron.host.read;
+
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.bytes.Bytes;
+import io.isochron.core.bytes.Codec;
+import io.isochron.core.packed.PackedBatch;
+import io.isochron.core.run.MemoryBudget.Account.Hold;
+import io.isochron.engine.fragment.Fragments;
+import io.isochron.engine.fragment.Page;
+import io.isochron.engine.fragment.PageCursor;
+import io.isochron.host.cold.Exports;
+import io.isochron.nodeapi.Program;
+import io.isochron.nodeapi.ReadCalls;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a scan's rows into the pages that its {@link Program} asks for. */
+final class Programs {
+  private final Fragments fragments;
+
+  private final Exports exports;
+
+  Programs(Fragments fragments, Exports exports) {
+    this.exports = exports;
+    this.fragments = fragments;
+  }
+
+  /** Whether a program uses the cold store. */
+  static boolean movesHistory(Program program) {
+    return program instanceof Program.Export || program instanceof Program.Confirm;
+  }
+
+  /** Roughly what a program takes while it waits. A join's small side may travel in it. */
+  static long byteSize(Program program) {
+    return program instanceof Program.Fragment fragment ? fragment.bytes().length : 0;
+  }
+
+  /** Runs a program on the rows of a scan, whose copy {@code lookUp} reads at the last delta. */
+  PageCursor run(
+      ReadCalls.OpenScan request,
+      BatchCursor rows,
+      Function<byte[], StoredRow> lookUp,
+      Hold memory) {
+    return switch (request.program()) {
+      case Program.Fragment fragment -> fragments.run(fragment.bytes(), rows, memory);
+      case Program.Versions _ -> pages(() -> versions(rows.next()));
+      case Program.Digest(long salt) ->
+          onePage(Codec.of(ScrubDigest.class).encode(ScrubDigest.of(rows, salt, lookUp)));
+      case Program.Cut(int rowsEach) ->
+          onePage(Codec.of(Program.Cuts.class).encode(Exports.cut(rows, rowsEach)));
+      case Program.Export export ->
+          onePage(
+              Codec.of(Program.Files.class).encode(exports.write(request.copy(), export, rows)));
+      case Program.Confirm confirm -> {
+        exports.confirm(request.copy(), request.scan(), confirm.files(), rows);
+        yield onePage(Bytes.EMPTY);
+      }
+    };
+  }
+
+  private static @Nullable Page versions(@Nullable Batch batch) {
+    if (batch == null) {
+      return null;
+    }
+    // The last key's versions may go on in the next batch, so only the key before it is finished.
+    BytesVector keys = batch.keys();
+    int finished = keys.lowerBound(keys.get(batch.rows() - 1)) - 1;
+    return new Page(PackedBatch.pack(batch), finished < 0 ? null : keys.get(finished));
+  }
+
+  private static PageCursor onePage(byte[] bytes) {
+    Iterator<Page> one = List.of(new Page(bytes, null)).iterator();
+    return pages(() -> one.hasNext() ? one.next() : null);
+  }
+
+  private static PageCursor pages(Supplier<@Nullable Page> next) {
+    return new PageCursor() {
+      @Override
+      public @Nullable Page next() {
+        return next.get();
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+}

@@ -1,0 +1,157 @@
+package io.isochron.host.read;
+
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
+import io.isochron.engine.fragment.Page;
+import io.isochron.engine.fragment.PageCursor;
+import io.isochron.host.copy.CopyHandle;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One scan of one copy, run a step at a time as its client asks. Thread-safe. */
+final class RunningScan {
+  private static final int STEP_BYTES = 1 << 20;
+
+  /** An ordered scan that has found something hands it over after this long: it may be enough. */
+  private static final Duration STEP_TIME = Duration.ofMillis(20);
+
+  /**
+   * At least one page, unless the scan has ended.
+   *
+   * @param last whether to close the scan once these are sent. If it has not ended, there is no
+   *     memory to keep it open, and its client resumes it after the last key.
+   */
+  record Step(List<Page> pages, boolean ended, boolean last) {}
+
+  private final Scheduler scheduler;
+  private final Scheduler.Pool pool;
+  private final CopyHandle handle;
+  private final ScanMemory.Share memory;
+  private final boolean ordered;
+  private final Supplier<BatchCursor> source;
+  private final Function<BatchCursor, PageCursor> program;
+  private volatile boolean closed;
+
+  // Used by one step at a time.
+  private @Nullable BatchCursor rows;
+  private @Nullable PageCursor pages;
+  private long batchBytes;
+
+  // Guarded by this.
+  private CompletableFuture<Step> step;
+  private long pagesBeforeStep;
+  private long lastAsked;
+
+  /** Starts the first step, and takes over the handle and the memory. */
+  RunningScan(
+      Scheduler scheduler,
+      Scheduler.Pool pool,
+      CopyHandle handle,
+      ScanMemory.Share memory,
+      boolean ordered,
+      Supplier<BatchCursor> source,
+      Function<BatchCursor, PageCursor> program) {
+    this.scheduler = scheduler;
+    this.handle = handle;
+    this.pool = pool;
+    this.memory = memory;
+    this.ordered = ordered;
+    this.source = source;
+    this.program = program;
+    lastAsked = scheduler.nanoTime();
+    step = startStep();
+  }
+
+  private CompletableFuture<Step> startStep() {
+    return memory.awaitTurn().thenCompose(_ -> scheduler.compute(pool, this::runStep));
+  }
+
+  /** The step that follows so many pages, or null for a request that has been overtaken. */
+  synchronized @Nullable CompletableFuture<Step> stepAfter(long received) {
+    lastAsked = scheduler.nanoTime();
+    if (!closed
+        && received > pagesBeforeStep
+        && step.state() == Future.State.SUCCESS
+        && received == pagesBeforeStep + step.resultNow().pages.size()) {
+      pagesBeforeStep = received;
+      step = startStep();
+    }
+    return received == pagesBeforeStep ? step : null;
+  }
+
+  synchronized boolean hasBeenIdleFor(Duration span) {
+    return scheduler.nanoTime() - lastAsked > span.toNanos();
+  }
+
+  /** Stops a running step at its next batch, and then lets go of the copy. */
+  synchronized void close() {
+    closed = true;
+    Futures.always(step, () -> scheduler.start(this::release));
+  }
+
+  private void release() {
+    if (pages != null) {
+      pages.close();
+    }
+    if (rows != null) {
+      rows.close();
+    }
+    handle.close();
+    memory.close();
+  }
+
+  private Step runStep() {
+    PageCursor running = pages != null ? pages : open();
+    Deadline soon = scheduler.deadline(STEP_TIME);
+    List<Page> found = new ArrayList<>();
+    long bytes = 0;
+    for (Page page = running.next(); page != null; page = running.next()) {
+      found.add(page);
+      bytes += page.bytes().length;
+      if (bytes >= STEP_BYTES || ordered && soon.hasPassed()) {
+        return finish(found, bytes, false);
+      }
+    }
+    return finish(found, bytes, true);
+  }
+
+  /** A scan that can neither rest nor be resumed keeps its turn. Its client is about to ask. */
+  private Step finish(List<Page> found, long bytes, boolean ended) {
+    // A program reads one batch ahead, and the engine remembers the one before.
+    boolean rests = memory.tryToRest(bytes + 2 * batchBytes, !ended);
+    boolean resumable = ordered && found.stream().anyMatch(page -> page.lastKey() != null);
+    return new Step(found, ended, ended || !rests && resumable);
+  }
+
+  private PageCursor open() {
+    BatchCursor opened = unlessClosed(source);
+    rows = opened;
+    pages =
+        memory.start(
+            () ->
+                program.apply(
+                    () -> {
+                      Batch batch = unlessClosed(opened::next);
+                      batchBytes = batch == null ? batchBytes : batch.byteSize();
+                      return batch;
+                    }));
+    return pages;
+  }
+
+  private <T extends @Nullable Object> T unlessClosed(Supplier<T> read) {
+    if (closed) {
+      throw SqlState.UNAVAILABLE.error("the scan was closed");
+    }
+    return read.get();
+  }
+}

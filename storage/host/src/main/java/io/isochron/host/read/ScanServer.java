@@ -1,0 +1,149 @@
+package io.isochron.host.read;
+
+import io.isochron.catalog.state.Boot;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.MemoryBudget;
+import io.isochron.core.run.RetryingTask;
+import io.isochron.core.run.Scheduler;
+import io.isochron.engine.fragment.Fragments;
+import io.isochron.host.cold.ColdHistory;
+import io.isochron.host.cold.Exports;
+import io.isochron.host.copy.Copies;
+import io.isochron.host.copy.CopyHandle;
+import io.isochron.nodeapi.ReadCalls;
+import io.isochron.rpc.Network;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Answers scans, from copies that have applied the change they need. */
+public final class ScanServer {
+  private static final int MOST_SCANS = 4096;
+
+  /** A scan whose client has been this quiet is closed. The client can resume it if it is alive. */
+  private static final Duration IDLE = Duration.ofSeconds(30);
+
+  private final Boot boot;
+  private final Scheduler scheduler;
+  private final Copies copies;
+  private final ColdHistory cold;
+  private final Programs programs;
+  private final ScanMemory memory;
+  private final AtomicLong lastNumber = new AtomicLong();
+  private final Map<Long, RunningScan> scans = new ConcurrentSkipListMap<>();
+
+  public ScanServer(
+      Boot boot,
+      Scheduler scheduler,
+      Copies copies,
+      ColdHistory cold,
+      Exports exports,
+      Fragments fragments,
+      MemoryBudget node,
+      long memoryBytes) {
+    this.boot = boot;
+    this.scheduler = scheduler.forRequests();
+    this.copies = copies;
+    this.cold = cold;
+    memory = new ScanMemory(node, memoryBytes);
+    programs = new Programs(fragments, exports);
+  }
+
+  public void serve(Network network) {
+    network.serve(ReadCalls.OPEN_SCAN, request -> scheduler.spawn(() -> open(request)));
+    network.serve(ReadCalls.NEXT_PAGE, request -> scheduler.spawn(() -> next(request)));
+    network.serve(
+        ReadCalls.CLOSE_SCAN,
+        cursor -> {
+          if (cursor.boot() == boot.index()) {
+            close(cursor.number());
+          }
+          return CompletableFuture.completedFuture(Done.DONE);
+        });
+    RetryingTask.repeat(
+        scheduler,
+        "closing idle scans",
+        IDLE.dividedBy(4),
+        () ->
+            scans.forEach(
+                (number, scan) -> {
+                  if (scan.hasBeenIdleFor(IDLE)) {
+                    close(number);
+                  }
+                }));
+  }
+
+  private ReadCalls.Pages open(ReadCalls.OpenScan request) {
+    if (scans.size() >= MOST_SCANS) {
+      throw SqlState.UNAVAILABLE.error("it is running too many scans");
+    }
+    CopyHandle handle = copies.acquire(request.copy());
+    long applied = handle.copy().applied();
+    boolean moving = Programs.movesHistory(request.program());
+    boolean isCold = request.scan().first() < handle.copy().historyFloor() || moving;
+    ScanMemory.Share share;
+    try {
+      if (applied < request.needed()) {
+        throw handle.isBehind(applied, request.needed());
+      }
+      share = memory.admit(Programs.byteSize(request.program()), isCold);
+    } catch (IsochronException e) {
+      handle.close();
+      throw e;
+    }
+    ReadCalls.Cursor cursor = new ReadCalls.Cursor(boot.index(), lastNumber.incrementAndGet());
+    scans.put(
+        cursor.number(),
+        new RunningScan(
+            scheduler,
+            isCold ? Scheduler.Pool.COLD : Scheduler.Pool.QUERY,
+            handle,
+            share,
+            request.scan().ordered(),
+            () ->
+                FilledScan.open(
+                    request.scan(),
+                    request.program().backfills(),
+                    scan -> cold.scan(handle, request.copy(), scan, share::addForColdFiles)),
+            rows ->
+                programs.run(
+                    request,
+                    rows,
+                    key ->
+                        cold.lookUp(handle, request.copy(), request.scan().last(), List.of(key))
+                            .getFirst(),
+                    share.forProgram())));
+    return next(new ReadCalls.NextPage(cursor, 0));
+  }
+
+  private ReadCalls.Pages next(ReadCalls.NextPage request) {
+    ReadCalls.Cursor cursor = request.cursor();
+    RunningScan scan = cursor.boot() == boot.index() ? scans.get(cursor.number()) : null;
+    CompletableFuture<RunningScan.Step> step =
+        scan == null ? null : scan.stepAfter(request.received());
+    if (step == null) {
+      throw SqlState.UNAVAILABLE.error("it no longer has that part of the scan");
+    }
+    if (!scheduler.awaitDone(step, ReadCalls.PAGE_PATIENCE)) {
+      return new ReadCalls.Pages(cursor, List.of(), false);
+    }
+    if (step.isCompletedExceptionally() || step.resultNow().last()) {
+      close(cursor.number());
+    }
+    RunningScan.Step done = Futures.join(step);
+    return new ReadCalls.Pages(cursor, done.pages(), done.ended());
+  }
+
+  private void close(long number) {
+    RunningScan scan = scans.remove(number);
+    if (scan != null) {
+      scan.close();
+    }
+  }
+}

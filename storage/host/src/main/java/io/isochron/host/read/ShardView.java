@@ -1,0 +1,63 @@
+package io.isochron.host.read;
+
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.KeyRange;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.packed.PackedBatch;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard as of a read's delta: the engine at one delta, under the committed stages of later ones.
+ *
+ * @param layers newest first
+ */
+record ShardView(long engineDelta, List<Layer> layers) {
+  /** The chunks of one change that the engine lacks, newest first. */
+  record Layer(long delta, List<PackedBatch> chunks) {}
+
+  /** The newest staged change to a key, or null if there is none. */
+  @Nullable StoredRow staged(byte[] key) {
+    for (Layer layer : layers) {
+      for (PackedBatch chunk : layer.chunks) {
+        int row = chunk.find(key);
+        if (row >= 0) {
+          return stored(layer, chunk.row(row));
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Adds the newest staged change to each key in a range. False if there are more than so many. */
+  boolean addStaged(KeyRange keys, int most, Map<byte[], StoredRow> changes) {
+    byte[] to = keys.to();
+    for (Layer layer : layers) {
+      for (PackedBatch chunk : layer.chunks) {
+        int from = place(chunk, keys.from());
+        int end = to == null ? chunk.rows() : place(chunk, to);
+        if (changes.size() + end - from > most) {
+          return false;
+        }
+        for (int row = from; row < end; row++) {
+          Batch change = chunk.row(row);
+          changes.putIfAbsent(change.keys().get(0), stored(layer, change));
+        }
+      }
+    }
+    return true;
+  }
+
+  private static int place(PackedBatch chunk, byte[] key) {
+    int found = chunk.find(key);
+    return found >= 0 ? found : -found - 1;
+  }
+
+  private static StoredRow stored(Layer layer, Batch change) {
+    return change.longs(ColumnIds.OP).get(0) == ColumnIds.DELETE
+        ? StoredRow.ABSENT
+        : StoredRow.of(layer.delta, change, 0);
+  }
+}

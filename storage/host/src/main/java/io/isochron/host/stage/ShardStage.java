@@ -1,0 +1,275 @@
+package io.isochron.host.stage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.state.Manifest;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.bytes.ByteSource;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.packed.PackedBatch;
+import io.isochron.core.run.MemoryBudget.Account.Hold;
+import io.isochron.core.run.MemoryBudget.Need;
+import io.isochron.nodeapi.StageCalls;
+import io.isochron.nodeapi.StageCalls.Fate;
+import io.isochron.nodeapi.StagedChunk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The chunks that this node has of one write to one shard. Thread-safe. */
+public final class ShardStage {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardStage.class);
+
+  /** A chunk that is here: in a file, in memory, or both. */
+  static final class Entry {
+    final StagedChunk.Place place;
+    final Manifest manifest;
+    private volatile StageFiles.@Nullable Location location;
+    private volatile @Nullable StagedChunk cached;
+
+    private Entry(StagedChunk chunk, StageFiles.@Nullable Location location) {
+      place = chunk.place();
+      manifest = chunk.manifest();
+      this.location = location;
+    }
+  }
+
+  private record Whole(Manifest sum, List<PackedBatch> newestFirst) {}
+
+  /** Held while fetching, so that each missing chunk is asked for once. */
+  final ReentrantLock fetching = new ReentrantLock();
+
+  private final StageFiles files;
+  private final Hold memory;
+  private final long bulkBytes;
+  private final ReentrantLock writing = new ReentrantLock();
+
+  // Changed only under this object's lock.
+  private final NavigableMap<StagedChunk.Place, Entry> entries = new ConcurrentSkipListMap<>();
+  private Manifest sum = Manifest.EMPTY;
+
+  /**
+   * Filled by the first lookup. Any change replaces it, so a lookup that raced it keeps nothing.
+   */
+  private volatile AtomicReference<@Nullable Whole> whole = new AtomicReference<>();
+
+  private boolean pinned;
+  private boolean applied;
+
+  ShardStage(StageFiles files, Hold memory, long bulkBytes) {
+    this.bulkBytes = bulkBytes;
+    this.files = files;
+    this.memory = memory;
+  }
+
+  /**
+   * Lets go of the chunks in memory, once the engine has their rows. Those of a large change that
+   * were never written are forgotten, unless they are about to be.
+   */
+  public synchronized void uncache() {
+    applied = true;
+    boolean keepsUnwritten = pinned || sum.bytes() < bulkBytes;
+    for (Entry entry : entries()) {
+      if (entry.location != null) {
+        uncache(entry);
+      } else if (!keepsUnwritten) {
+        entries.remove(entry.place);
+        uncache(entry);
+      }
+    }
+    recount();
+  }
+
+  /** Whether lookups have no need of any chunk that is missing. */
+  synchronized boolean servesLookups(Manifest manifest) {
+    return applied || matches(manifest);
+  }
+
+  /** From now on it forgets no chunk for being only in memory. */
+  synchronized void pin() {
+    pinned = true;
+  }
+
+  /** Appends to the stage's files the chunks that are only in memory, and returns their bytes. */
+  long writeOut() {
+    writing.lock();
+    try {
+      List<Entry> unwritten = new ArrayList<>();
+      List<StagedChunk> chunks = new ArrayList<>();
+      synchronized (this) {
+        entries.values().stream().filter(it -> it.location == null).forEach(unwritten::add);
+        unwritten.forEach(entry -> chunks.add(requireNonNull(entry.cached)));
+      }
+      List<StageFiles.Location> locations = chunks.isEmpty() ? List.of() : files.append(chunks);
+      synchronized (this) {
+        for (int i = 0; i < locations.size(); i++) {
+          unwritten.get(i).location = locations.get(i);
+        }
+        if (applied) {
+          unwritten.forEach(this::uncache);
+          whole = new AtomicReference<>();
+        }
+      }
+      return chunks.stream().mapToLong(chunk -> chunk.packed().length).sum();
+    } finally {
+      writing.unlock();
+    }
+  }
+
+  synchronized boolean isWritten() {
+    return entries.values().stream().allMatch(entry -> entry.location != null);
+  }
+
+  synchronized boolean has(StagedChunk.Place place) {
+    return entries.containsKey(place);
+  }
+
+  /** Whether the chunks here are exactly those that a manifest sums up. */
+  synchronized boolean matches(Manifest manifest) {
+    return sum.equals(manifest);
+  }
+
+  /** In the order in which they take effect. */
+  synchronized List<Entry> entries() {
+    return List.copyOf(entries.values());
+  }
+
+  /** As {@link #entries()}, but only if they are whole. */
+  synchronized List<Entry> entries(Manifest manifest) {
+    if (!matches(manifest)) {
+      throw SqlState.UNAVAILABLE.error("the stage has lost some of its chunks");
+    }
+    return entries();
+  }
+
+  void add(StagedChunk chunk, StageFiles.Location location, boolean cache) {
+    Entry entry = new Entry(chunk, location);
+    long bytes = entry.manifest.bytes();
+    synchronized (this) {
+      if (entries.putIfAbsent(entry.place, entry) == null) {
+        sum = sum.plus(entry.manifest);
+        whole = new AtomicReference<>();
+        if (cache && memory.tryAdd(bytes, Need.SPARE)) {
+          entry.cached = chunk;
+        }
+      }
+    }
+  }
+
+  /** Keeps a chunk in memory alone. False if there is no room for it there. */
+  boolean hold(StagedChunk chunk) {
+    Entry entry = new Entry(chunk, null);
+    synchronized (this) {
+      if (entries.containsKey(entry.place)) {
+        return true;
+      }
+      if (pinned || applied || !memory.tryAdd(entry.manifest.bytes(), Need.SPARE)) {
+        return false;
+      }
+      entry.cached = chunk;
+      entries.put(entry.place, entry);
+      sum = sum.plus(entry.manifest);
+      whole = new AtomicReference<>();
+      return true;
+    }
+  }
+
+  /** Takes no lock, since a bulk thread may lose its core while it holds it. */
+  @Nullable List<PackedBatch> inMemory(Manifest manifest) {
+    AtomicReference<@Nullable Whole> kept = whole;
+    Whole seen = kept.get();
+    if (seen != null && seen.sum.equals(manifest)) {
+      return seen.newestFirst;
+    }
+    List<StagedChunk> chunks = new ArrayList<>();
+    Manifest found = Manifest.EMPTY;
+    for (Entry entry : entries.values()) {
+      StagedChunk chunk = entry.cached;
+      if (chunk == null) {
+        return null;
+      }
+      chunks.add(chunk);
+      found = found.plus(entry.manifest);
+    }
+    if (!found.equals(manifest)) {
+      return null;
+    }
+    List<PackedBatch> batches = new ArrayList<>();
+    for (StagedChunk chunk : chunks.reversed()) {
+      batches.add(PackedBatch.wrap(new ByteSource(chunk.packed())));
+    }
+    kept.set(new Whole(found, batches));
+    return batches;
+  }
+
+  /** A chunk's bytes. One that is damaged is forgotten, so that it will be fetched again. */
+  StagedChunk read(Entry entry) {
+    StagedChunk chunk = entry.cached;
+    if (chunk != null) {
+      return chunk;
+    }
+    StageFiles.Location location = entry.location;
+    if (location == null) {
+      throw SqlState.UNAVAILABLE.error("a staged chunk has just been applied, and is gone");
+    }
+    try {
+      return files.read(location);
+    } catch (IsochronException e) {
+      LOG.warn("dropping a staged chunk: {}", e.getMessage());
+      forget(entry);
+      throw SqlState.UNAVAILABLE.error("a staged chunk is unreadable: " + e.getMessage(), e);
+    }
+  }
+
+  /** What each chunk here does to some keys. */
+  List<StageCalls.Finding> peek(List<byte[]> keys) {
+    List<StageCalls.Finding> findings = new ArrayList<>();
+    for (Entry entry : entries()) {
+      PackedBatch chunk = PackedBatch.wrap(new ByteSource(read(entry).packed()));
+      Map<Integer, Fate> fates = new TreeMap<>();
+      for (int key = 0; key < keys.size(); key++) {
+        int row = chunk.find(keys.get(key));
+        if (row >= 0) {
+          boolean deleted = chunk.row(row).longs(ColumnIds.OP).get(0) == ColumnIds.DELETE;
+          fates.put(key, deleted ? Fate.DELETED : Fate.UPSERTED);
+        }
+      }
+      findings.add(new StageCalls.Finding(entry.place, entry.manifest, fates));
+    }
+    return findings;
+  }
+
+  synchronized void clear() {
+    entries.values().forEach(this::uncache);
+    entries.clear();
+    recount();
+  }
+
+  private synchronized void forget(Entry entry) {
+    if (entries.remove(entry.place, entry)) {
+      uncache(entry);
+      recount();
+    }
+  }
+
+  private void recount() {
+    sum = entries.values().stream().map(it -> it.manifest).reduce(Manifest.EMPTY, Manifest::plus);
+    whole = new AtomicReference<>();
+  }
+
+  private void uncache(Entry entry) {
+    if (entry.cached != null) {
+      entry.cached = null;
+      memory.add(-entry.manifest.bytes());
+    }
+  }
+}

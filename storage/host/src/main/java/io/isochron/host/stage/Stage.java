@@ -1,0 +1,134 @@
+package io.isochron.host.stage;
+
+import io.isochron.catalog.state.Manifest;
+import io.isochron.core.run.Deadline;
+import io.isochron.core.run.MemoryBudget.Account.Hold;
+import io.isochron.core.run.Scheduler;
+import io.isochron.core.run.Signal;
+import io.isochron.engine.CopyId;
+import io.isochron.nodeapi.StagedChunk;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What this node has of one write. Thread-safe. */
+final class Stage {
+  private final Scheduler scheduler;
+  private final StageFiles files;
+  private final Hold memory;
+  private final long bulkBytes;
+
+  /** Of the chunks that it has had in memory alone, whether or not they are still there. */
+  private final AtomicLong unwrittenBytes = new AtomicLong();
+
+  private final Map<CopyId, ShardStage> shards = new ConcurrentSkipListMap<>();
+  private final AtomicBoolean gaveHeadStart = new AtomicBoolean();
+  private final Signal arrived = new Signal();
+  private volatile @Nullable Long lastArrival;
+
+  Stage(Scheduler scheduler, StageFiles files, Hold memory, long bulkBytes) {
+    this.bulkBytes = bulkBytes;
+    this.scheduler = scheduler;
+    this.files = files;
+    this.memory = memory;
+  }
+
+  ShardStage shard(CopyId id) {
+    ShardStage known = shards.get(id);
+    return known != null
+        ? known
+        : shards.computeIfAbsent(id, _ -> new ShardStage(files, memory, bulkBytes));
+  }
+
+  /** What it takes on the disks of its sealers, which keep it for as long as this node needs it. */
+  long bytes() {
+    return files.bytes() + unwrittenBytes.get();
+  }
+
+  /**
+   * Stores the chunks that are new. Those of {@code ownShards} also stay in memory until applied.
+   */
+  void store(List<StagedChunk> chunks, Predicate<CopyId> ownShards) {
+    List<StagedChunk> fresh =
+        chunks.stream().filter(chunk -> !shard(chunk.shard()).has(chunk.place())).toList();
+    List<StageFiles.Location> locations = files.append(fresh);
+    for (int i = 0; i < fresh.size(); i++) {
+      StagedChunk chunk = fresh.get(i);
+      shard(chunk.shard()).add(chunk, locations.get(i), ownShards.test(chunk.shard()));
+    }
+    if (files.isDeleted()) {
+      forgetShards();
+    }
+  }
+
+  /** Keeps a chunk in memory alone, until it is applied or sealed. False if there is no room. */
+  boolean hold(StagedChunk chunk) {
+    ShardStage shard = shard(chunk.shard());
+    boolean isNew = !shard.has(chunk.place());
+    if (!shard.hold(chunk)) {
+      return false;
+    }
+    unwrittenBytes.addAndGet(isNew ? chunk.packed().length : 0);
+    return true;
+  }
+
+  /** Keeps the disk nearly up to date, since the commit is likely to wait for it. */
+  void syncAhead() {
+    files.syncAhead();
+  }
+
+  /** True the first time: other nodes get one head start in sealing it. */
+  boolean takeHeadStart() {
+    return !gaveHeadStart.getAndSet(true);
+  }
+
+  /** Notes that a gateway is still sending. */
+  void noteArrival() {
+    lastArrival = scheduler.nanoTime();
+    arrived.raise();
+  }
+
+  /** Waits for a shard to become whole, until no gateway has sent anything for a while. */
+  void awaitStragglers(ShardStage shard, Manifest manifest, Duration quiet) {
+    for (Long last = lastArrival; last != null && !shard.matches(manifest); last = lastArrival) {
+      Deadline silence = new Deadline(scheduler, last + quiet.toNanos());
+      if (silence.hasPassed()) {
+        return;
+      }
+      arrived.await(() -> shard.matches(manifest), silence);
+    }
+  }
+
+  /** Makes durable every chunk that these shards had before the call, which must be pinned. */
+  void seal(List<ShardStage> pinned) {
+    for (ShardStage shard : pinned) {
+      if (!shard.isWritten()) {
+        unwrittenBytes.addAndGet(-scheduler.call(Scheduler.Pool.SYNC, shard::writeOut));
+      }
+    }
+    seal();
+  }
+
+  /** Makes durable every chunk that {@link #store} has written before the call. */
+  void seal() {
+    files.seal();
+  }
+
+  void recover(String file) {
+    files.recover(file, (chunk, location) -> shard(chunk.shard()).add(chunk, location, false));
+  }
+
+  void delete() {
+    files.delete();
+    forgetShards();
+  }
+
+  private void forgetShards() {
+    shards.values().forEach(ShardStage::clear);
+  }
+}

@@ -1,0 +1,176 @@
+package io.isochron.host.stage;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Change;
+import io.isochron.catalog.state.Manifest;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Locks;
+import io.isochron.core.run.Scheduler;
+import io.isochron.engine.CopyId;
+import io.isochron.nodeapi.Peers;
+import io.isochron.nodeapi.StageCalls;
+import io.isochron.nodeapi.StagedChunk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a shard's stage whole, with chunks from whichever peers have them. Its calls block. */
+public final class StageFetcher {
+  private static final Duration STRAGGLER_GAP = Duration.ofMillis(100);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final int FETCHES_AT_ONCE = 8;
+
+  private final Peers peers;
+  private final Stages stages;
+  private final Semaphore fetches = new Semaphore(FETCHES_AT_ONCE);
+
+  /** For peers that seem down. Those may each take a timeout, and must not keep others waiting. */
+  private final Semaphore doubtfulFetches = new Semaphore(FETCHES_AT_ONCE);
+
+  public StageFetcher(Peers peers, Stages stages) {
+    this.peers = peers;
+    this.stages = stages;
+  }
+
+  /** The stage of a committed change, once it matches the commit's manifest. */
+  public ShardStage complete(CopyId shard, Change change) {
+    return complete(
+        stages.obtain(change.write()), change.write(), shard, change.manifest(), change.sealers());
+  }
+
+  /** Makes this node one more disk that has a committed change. */
+  void secure(CopyId shard, Change change) {
+    Stage stage = stages.obtain(change.write());
+    stage.shard(shard).pin();
+    stage.seal(List.of(complete(shard, change)));
+  }
+
+  /** Fetches what lookups need of a committed change until it is applied. */
+  void prefetch(CopyId shard, Change change) {
+    if (!stages.obtain(change.write()).shard(shard).servesLookups(change.manifest())) {
+      complete(shard, change);
+    }
+  }
+
+  /**
+   * Whether a change is large, and on the disks of other nodes that give no cause for doubt: they
+   * are up, are staying, and have not started again, perhaps empty, since the write began.
+   */
+  boolean isSafeElsewhere(Change change) {
+    CatalogState state = peers.catalog().state();
+    return change.manifest().bytes() >= stages.bulkBytes()
+        && !change.sealers().contains(self())
+        && change.sealers().stream()
+            .map(state.nodes()::get)
+            .allMatch(
+                node ->
+                    node != null && node.up() && !node.leaving() && node.boot() < change.write());
+  }
+
+  ShardStage complete(Stage stage, long write, CopyId id, Manifest manifest, List<String> sealers) {
+    ShardStage shard = stage.shard(id);
+    if (shard.matches(manifest)) {
+      return shard;
+    }
+    Locks.holding(
+        shard.fetching,
+        () -> {
+          stage.awaitStragglers(shard, manifest, STRAGGLER_GAP);
+          List<String> failures = new ArrayList<>();
+          List<String> untried = sources(id, sealers);
+          while (!untried.isEmpty() && !shard.matches(manifest)) {
+            Node source = likeliest(untried);
+            if (source == null) {
+              break;
+            }
+            try {
+              if (!fetchSome(source, stage, write, id)) {
+                untried.remove(source.name());
+              }
+            } catch (IsochronException e) {
+              if (e.state() == SqlState.DISK_FULL) {
+                throw e; // It is this node's disk, so no other peer can help.
+              }
+              untried.remove(source.name());
+              failures.add(source.name() + ": " + e.getMessage());
+            }
+          }
+          if (!shard.matches(manifest)) {
+            if (shard.entries().size() == manifest.chunks()) {
+              shard.clear(); // Nothing is missing, so one of them is wrong.
+            }
+            throw SqlState.UNAVAILABLE.error(
+                "no peer has the rest of write %d for shard %s %s".formatted(write, id, failures));
+          }
+        });
+    return shard;
+  }
+
+  /** Whether this node keeps a copy of a shard, and so will want its chunks soon. */
+  boolean isOwn(CopyId shard) {
+    Table table = peers.catalog().state().tables().get(shard.table());
+    return table == null || table.shards().get(shard.shard()).holders().contains(self());
+  }
+
+  /** Returns false if the peer has no more. */
+  private boolean fetchSome(Node source, Stage stage, long write, CopyId id) {
+    boolean seemedUp = peers.seemsUp(source);
+    Semaphore turns = seemedUp ? fetches : doubtfulFetches;
+    turns.acquireUninterruptibly();
+    try {
+      if (seemedUp && !seemsUp(source.name())) {
+        return true; // Those ahead found it silent, so the choice is made again.
+      }
+      Set<StagedChunk.Place> held = new TreeSet<>();
+      stage.shard(id).entries().forEach(entry -> held.add(entry.place));
+      // A peer that has already timed out gets longer, in case the network is merely slow.
+      Duration timeout = seemedUp ? TIMEOUT : TIMEOUT.multipliedBy(3);
+      List<StagedChunk> chunks =
+          Futures.join(
+                  peers.call(
+                      source, StageCalls.FETCH, new StageCalls.Fetch(write, id, held), timeout))
+              .chunks();
+      peers.scheduler().run(Scheduler.Pool.SYNC, () -> stage.store(chunks, this::isOwn));
+      return !chunks.isEmpty();
+    } finally {
+      turns.release();
+    }
+  }
+
+  /** Every other engine node, the likeliest to have the chunks first. */
+  private List<String> sources(CopyId shard, List<String> sealers) {
+    CatalogState state = peers.catalog().state();
+    List<Node> nodes = Peers.holders(state, shard);
+    nodes.addAll(Peers.standIns(state, shard));
+    nodes.removeIf(node -> node.name().equals(self()));
+    nodes.sort(Comparator.comparing(node -> !sealers.contains(node.name())));
+    return new ArrayList<>(nodes.stream().map(Node::name).toList());
+  }
+
+  /** The first that seems up now, or else the first that is still a member. */
+  private @Nullable Node likeliest(List<String> names) {
+    Map<String, Node> members = peers.catalog().state().nodes();
+    List<Node> nodes = names.stream().map(members::get).filter(Objects::nonNull).toList();
+    return nodes.isEmpty() ? null : peers.upFirst(nodes).getFirst();
+  }
+
+  private boolean seemsUp(String name) {
+    Node node = peers.catalog().state().nodes().get(name);
+    return node != null && peers.seemsUp(node);
+  }
+
+  private String self() {
+    return peers.catalog().boot().node();
+  }
+}

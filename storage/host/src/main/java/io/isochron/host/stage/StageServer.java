@@ -1,0 +1,193 @@
+package io.isochron.host.stage;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Staged;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.MemoryBudget;
+import io.isochron.core.run.MemoryBudget.Account.Hold;
+import io.isochron.core.run.MemoryBudget.Need;
+import io.isochron.core.run.Scheduler;
+import io.isochron.engine.CopyId;
+import io.isochron.nodeapi.Peers;
+import io.isochron.nodeapi.StageCalls;
+import io.isochron.nodeapi.StagedChunk;
+import io.isochron.rpc.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+
+/** Answers {@link StageCalls}. */
+public final class StageServer {
+  /** How long the likely sealers of a large write have to commit it before the others write it. */
+  private static final Duration HEAD_START = Duration.ofSeconds(1);
+
+  private final Catalog catalog;
+  private final Scheduler scheduler;
+  private final Stages stages;
+  private final StageFetcher fetcher;
+  private final Hold waiting;
+
+  public StageServer(
+      Catalog catalog,
+      Scheduler scheduler,
+      Stages stages,
+      StageFetcher fetcher,
+      MemoryBudget memory) {
+    waiting = memory.open().hold("rows on their way to the stage");
+    this.catalog = catalog;
+    this.scheduler = scheduler;
+    this.stages = stages;
+    this.fetcher = fetcher;
+  }
+
+  public void serve(Network network) {
+    network.serve(StageCalls.STAGE, this::enqueue);
+    network.serve(
+        StageCalls.PEEK, request -> scheduler.compute(Scheduler.Pool.SYNC, () -> peek(request)));
+    network.serve(StageCalls.SEAL, request -> scheduler.spawn(() -> seal(request)));
+    network.serve(
+        StageCalls.FETCH, request -> scheduler.compute(Scheduler.Pool.SYNC, () -> fetch(request)));
+  }
+
+  /** A gateway's own limit is not enough: after a timeout it sends more, and these still wait. */
+  private CompletableFuture<StageCalls.Stored> enqueue(StageCalls.Chunks request) {
+    long bytes = request.chunks().stream().mapToLong(chunk -> chunk.packed().length).sum();
+    if (!waiting.tryAdd(bytes, Need.PASSING)) {
+      throw SqlState.UNAVAILABLE.error("its disk is not keeping up");
+    }
+    CompletableFuture<Done> stored =
+        scheduler
+            .compute(Scheduler.Pool.SYNC, () -> stage(request))
+            .whenComplete((_, _) -> waiting.add(-bytes));
+    Duration pause = stages.bulkWrites().arrived(bytes);
+    return stored.thenApply(_ -> new StageCalls.Stored((int) pause.toMillis()));
+  }
+
+  private Done stage(StageCalls.Chunks request) {
+    stages.admit();
+    Stage stage = stages.obtain(request.write());
+    List<StagedChunk> toWrite = new ArrayList<>();
+    boolean willSeal = false;
+    for (StagedChunk chunk : request.chunks()) {
+      boolean isSealer = isLikelySealer(chunk.shard());
+      willSeal |= isSealer;
+      if (isSealer || !stage.hold(chunk)) {
+        toWrite.add(chunk);
+      }
+    }
+    stage.store(toWrite, fetcher::isOwn);
+    if (willSeal) {
+      stage.syncAhead();
+    }
+    stage.noteArrival();
+    return Done.DONE;
+  }
+
+  /** Whether fewer than two other machines come before this one among a shard's live holders. */
+  private boolean isLikelySealer(CopyId shard) {
+    Set<String> machines = new HashSet<>();
+    for (Node holder : Peers.holders(catalog.state(), shard)) {
+      if (holder.name().equals(catalog.boot().node())) {
+        return machines.size() < 2;
+      }
+      if (holder.up() && holder.durable()) {
+        machines.add(holder.machine());
+      }
+    }
+    return true; // It stands in.
+  }
+
+  /** A shard is confirmed only after it was seen whole and a later sync has ended. */
+  private StageCalls.Sealed seal(StageCalls.Seal request) {
+    Stage stage = stages.obtain(request.write());
+    stage.noteArrival(); // The last chunks may be just behind, on another connection.
+    Map<CopyId, CompletableFuture<Done>> sealing = new TreeMap<>();
+    List<CopyId> whole = new ArrayList<>();
+    for (Staged staged : worthSealing(request)) {
+      CopyId id = shard(staged);
+      stage.shard(id).pin();
+      if (stage.shard(id).matches(staged.manifest())) {
+        whole.add(id);
+      } else if (!stage.shard(id).fetching.hasQueuedThreads()) {
+        sealing.put(
+            id,
+            scheduler.spawn(
+                Futures.asSupplier(
+                    () -> {
+                      fetcher.complete(stage, request.write(), id, staged.manifest(), List.of());
+                      stage.seal(List.of(stage.shard(id)));
+                    })));
+      }
+    }
+    if (!whole.isEmpty()) {
+      List<ShardStage> shards = whole.stream().map(stage::shard).toList();
+      CompletableFuture<Done> synced =
+          scheduler.spawn(Futures.asSupplier(() -> stage.seal(shards)));
+      whole.forEach(id -> sealing.put(id, synced));
+    }
+    scheduler.awaitDone(
+        CompletableFuture.allOf(sealing.values().toArray(CompletableFuture<?>[]::new)),
+        StageCalls.SEAL_PATIENCE);
+    sealing.values().removeIf(it -> it.state() != Future.State.SUCCESS);
+    return new StageCalls.Sealed(catalog.boot(), List.copyOf(sealing.keySet()));
+  }
+
+  /**
+   * Of a large write, the shards for which the commit is likely to count on this node. It is asked
+   * again for any that the others have not sealed, and then gives those a little longer still.
+   */
+  private List<Staged> worthSealing(StageCalls.Seal request) {
+    List<Staged> asked = request.shards();
+    if (asked.stream().allMatch(it -> it.manifest().bytes() < stages.bulkBytes())) {
+      return asked;
+    }
+    List<Staged> likely = asked.stream().filter(it -> isLikelySealer(shard(it))).toList();
+    if (!likely.isEmpty() || !stages.obtain(request.write()).takeHeadStart()) {
+      return likely.isEmpty() ? asked : likely;
+    }
+    BooleanSupplier isOver =
+        () -> {
+          CatalogState state = catalog.state();
+          return state.index() >= request.write() && !state.writes().containsKey(request.write());
+        };
+    catalog.changed().await(isOver, scheduler.deadline(HEAD_START));
+    return isOver.getAsBoolean() ? List.of() : asked;
+  }
+
+  private static CopyId shard(Staged staged) {
+    return new CopyId(staged.table(), staged.shard());
+  }
+
+  private StageCalls.Findings peek(StageCalls.Peek request) {
+    Stage stage = stages.find(request.write());
+    return new StageCalls.Findings(
+        stage == null ? List.of() : stage.shard(request.shard()).peek(request.keys()));
+  }
+
+  private StageCalls.Chunks fetch(StageCalls.Fetch request) {
+    List<StagedChunk> chunks = new ArrayList<>();
+    Stage stage = stages.find(request.write());
+    if (stage != null) {
+      ShardStage shard = stage.shard(request.shard());
+      long bytes = 0;
+      for (ShardStage.Entry entry : shard.entries()) {
+        if (bytes < StageCalls.FETCH_BYTES && !request.held().contains(entry.place)) {
+          chunks.add(shard.read(entry));
+          bytes += chunks.getLast().packed().length;
+        }
+      }
+    }
+    return new StageCalls.Chunks(request.write(), chunks);
+  }
+}

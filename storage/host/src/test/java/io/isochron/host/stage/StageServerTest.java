@@ -1,0 +1,161 @@
+package io.isochron.host.stage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.client.CatalogClient;
+import io.isochron.catalog.state.Node;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.MemoryBudget;
+import io.isochron.core.run.Scheduler;
+import io.isochron.engine.CopyId;
+import io.isochron.memorycatalog.MemoryLog;
+import io.isochron.nodeapi.Peers;
+import io.isochron.nodeapi.StageCalls;
+import io.isochron.nodeapi.StagedChunk;
+import io.isochron.rpc.Network;
+import io.isochron.testkit.sim.SimDisk;
+import io.isochron.testkit.sim.SimNetwork;
+import io.isochron.testkit.sim.SimProcess;
+import io.isochron.testkit.sim.SimWorld;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+
+class StageServerTest {
+  private static final int CHUNK_BYTES = 1000;
+  private static final long WRITE = 99;
+  private static final CopyId SHARD = new CopyId(1, 0);
+  private static final Duration ANY_TIME = Duration.ofMinutes(1);
+
+  /** An engine node's surroundings. */
+  private record Here(Scheduler clock, Network network, Catalog catalog, Network peer) {
+    Stages start(SimDisk disk) {
+      return new Stages(
+          catalog, clock, disk.mount(), new StageLimits(0, 0, 1 << 20, 0), new MemoryBudget(0));
+    }
+  }
+
+  private final SimDisk disk = new SimDisk(0);
+
+  @Test
+  void chunksThatOutrunTheDiskAreRefusedUntilItHasCaughtUp() {
+    simulate(
+        here -> {
+          Stages stages = here.start(disk);
+          StageFetcher fetcher =
+              new StageFetcher(new Peers(here.catalog, here.network, here.clock), stages);
+          new StageServer(
+                  here.catalog, here.clock, stages, fetcher, new MemoryBudget(4 * CHUNK_BYTES))
+              .serve(here.network);
+
+          List<CompletableFuture<StageCalls.Stored>> burst =
+              IntStream.range(0, 200).mapToObj(sequence -> send(here.network, sequence)).toList();
+          here.clock.sleep(Duration.ofSeconds(2));
+
+          assertThat(burst).anyMatch(CompletableFuture::isCompletedExceptionally);
+          assertThat(Futures.join(send(here.network, 200))).isEqualTo(new StageCalls.Stored(0));
+        });
+  }
+
+  @Test
+  void strayFilesAreLeftAloneAtAStart() {
+    simulate(
+        here -> {
+          store(here.start(disk), 0);
+          List<String> strays = List.of(".DS_Store", "1.1.1.bak", "9".repeat(20) + ".1.1", "core");
+          strays.forEach(name -> disk.mount().create(name).close());
+
+          assertThat(here.start(disk).obtain(WRITE).shard(SHARD).entries()).hasSize(1);
+          assertThat(disk.mount().list()).containsAll(strays);
+        });
+  }
+
+  @Test
+  void retriesOnAFullDiskLeaveNoFilesBehindAndLoseNoChunk() {
+    simulate(
+        here -> {
+          Stages stages = here.start(disk);
+          store(stages, 0);
+          for (int retry = 0; retry < 20; retry++) {
+            disk.capacity(disk.usedBytes() + CHUNK_BYTES / 2);
+            assertDiskFull(() -> store(stages, 1));
+          }
+          assertThat(disk.files()).hasSize(1);
+
+          disk.capacity(Long.MAX_VALUE);
+          store(stages, 1);
+          stages.obtain(WRITE).seal();
+          disk.powerLoss();
+          assertThat(here.start(disk).obtain(WRITE).shard(SHARD).entries()).hasSize(2);
+        });
+  }
+
+  @Test
+  void aFetchThatHasNoRoomBlamesThisDiskAndNotThePeers() {
+    simulate(
+        here -> {
+          here.peer.serve(
+              StageCalls.FETCH,
+              _ ->
+                  CompletableFuture.completedFuture(
+                      new StageCalls.Chunks(WRITE, List.of(chunk(0)))));
+          Stages stages = here.start(disk);
+          StageFetcher fetcher =
+              new StageFetcher(new Peers(here.catalog, here.network, here.clock), stages);
+          disk.capacity(0);
+
+          assertDiskFull(
+              () ->
+                  fetcher.complete(
+                      stages.obtain(WRITE), WRITE, SHARD, chunk(0).manifest(), List.of()));
+          assertThat(disk.files()).isEmpty();
+        });
+  }
+
+  private static void assertDiskFull(ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            IsochronException.class, e -> assertThat(e.state()).isEqualTo(SqlState.DISK_FULL));
+  }
+
+  private static void simulate(Consumer<Here> body) {
+    SimWorld world = new SimWorld(1);
+    world.run(
+        ANY_TIME,
+        clock -> {
+          SimNetwork wires = new SimNetwork(world);
+          Network network = wires.attach((SimProcess) clock, "here");
+          MemoryLog.serve(
+              "catalog",
+              network,
+              clock,
+              new SimDisk(0).mount(),
+              List.of(
+                  Node.of("row", "row", "here", "here"), Node.of("peer", "row", "peer", "peer")));
+          Catalog catalog = CatalogClient.join(network, clock, List.of("here"), "row", null);
+          body.accept(new Here(clock, network, catalog, wires.attach((SimProcess) clock, "peer")));
+        });
+  }
+
+  private static void store(Stages stages, int sequence) {
+    stages.obtain(WRITE).store(List.of(chunk(sequence)), _ -> false);
+  }
+
+  private static CompletableFuture<StageCalls.Stored> send(Network network, int sequence) {
+    return network.call(
+        "here", StageCalls.STAGE, new StageCalls.Chunks(WRITE, List.of(chunk(sequence))), ANY_TIME);
+  }
+
+  private static StagedChunk chunk(int sequence) {
+    return new StagedChunk(
+        SHARD, new StagedChunk.Place(WRITE, sequence), 1, CHUNK_BYTES, new byte[CHUNK_BYTES]);
+  }
+}

@@ -1,0 +1,83 @@
+package io.isochron.nodeapi;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.state.Boot;
+import io.isochron.core.run.Done;
+import io.isochron.engine.CopyId;
+import io.isochron.rpc.Lane;
+import io.isochron.rpc.Method;
+import io.isochron.rpc.Network;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Requests about how nodes and copies are doing. Their answers are soft state, kept in no log. */
+public final class HealthCalls {
+  /** Answered by every node, on the thread that reads the request. */
+  public static final Method<Done, Boot> PING =
+      Method.of("ping", Lane.CONTROL, Done.class, Boot.class);
+
+  public static final Method<Done, Report> REPORT =
+      Method.of("report", Lane.CONTROL, Done.class, Report.class);
+
+  /**
+   * A report for people. A busy node lets small changes gather, which is no trouble, so it first
+   * takes a moment to apply those up to a delta.
+   */
+  public static final Method<AwaitApplied, Report> STATUS =
+      Method.of("status-report", Lane.CONTROL, AwaitApplied.class, Report.class);
+
+  public static final Method<Done, Sizes> SIZES =
+      Method.of("sizes", Lane.CONTROL, Done.class, Sizes.class);
+
+  /** Answers once each copy on the node has applied a delta, or with UNAVAILABLE after a second. */
+  public static final Method<AwaitApplied, Done> AWAIT_APPLIED =
+      Method.of("await-applied", Lane.CONTROL, AwaitApplied.class, Done.class);
+
+  /** Stops a copy that others contradict from serving until it is rebuilt. Its files are kept. */
+  public static final Method<Fence, Done> FENCE =
+      Method.of("fence", Lane.CONTROL, Fence.class, Done.class);
+
+  /**
+   * What an engine node holds.
+   *
+   * @param index it had followed the catalog at least this far
+   * @param crowded its committed stages have outgrown their budget
+   * @param holdUp the error or the cap that keeps its copies from applying faster, if any
+   * @param shortage what its engine lacks to serve at its usual speed, if anything
+   */
+  public record Report(
+      Boot boot,
+      long index,
+      boolean crowded,
+      Map<CopyId, CopyReport> copies,
+      @Nullable String holdUp,
+      @Nullable String shortage) {}
+
+  /** About how many bytes each of a node's copies takes. */
+  public record Sizes(Map<CopyId, Long> bytes) {}
+
+  /** How far one copy has got. Both deltas are 0 unless it is serving. */
+  public record CopyReport(Condition condition, long applied, long durable) {}
+
+  public enum Condition {
+    /** Being opened, so what it holds is not known yet. */
+    OPENING,
+    SERVING,
+    /** New, or behind the retained history. */
+    REBUILDING,
+    /** Damaged, or in disagreement with the other copies. */
+    FENCED
+  }
+
+  /** Waits for the copies that the node has as of a catalog index. */
+  public record AwaitApplied(long index, long delta) {}
+
+  public record Fence(CopyId copy, String reason) {}
+
+  private HealthCalls() {}
+
+  public static void answerPings(Network network, Catalog catalog) {
+    network.serve(PING, _ -> CompletableFuture.completedFuture(catalog.boot()));
+  }
+}

@@ -1,0 +1,67 @@
+package io.isochron.nodeapi;
+
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.run.Done;
+import io.isochron.core.schema.Schema;
+import io.isochron.engine.CopyId;
+import io.isochron.engine.Scan;
+import io.isochron.engine.fragment.Page;
+import io.isochron.rpc.Lane;
+import io.isochron.rpc.Method;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Requests that read one copy. Each names the change that the copy must have applied. The copy
+ * checks that itself and refuses with {@code UNAVAILABLE}, so whoever routes them needs only hints.
+ */
+public final class ReadCalls {
+  public static final Method<Lookup, Rows> LOOKUP =
+      Method.of("lookup", Lane.LOOKUP, Lookup.class, Rows.class);
+
+  /** Starts a scan, and waits for its first page as {@link #NEXT_PAGE} does. */
+  public static final Method<OpenScan, Pages> OPEN_SCAN =
+      Method.of("open-scan", Lane.BULK, OpenScan.class, Pages.class);
+
+  /**
+   * Waits at most {@link #PAGE_PATIENCE} for a page, so that a busy node is told from a dead one.
+   */
+  public static final Method<NextPage, Pages> NEXT_PAGE =
+      Method.of("next-page", Lane.BULK, NextPage.class, Pages.class);
+
+  public static final Duration PAGE_PATIENCE = Duration.ofMillis(300);
+
+  public static final Method<Cursor, Done> CLOSE_SCAN =
+      Method.of("close-scan", Lane.CONTROL, Cursor.class, Done.class);
+
+  /** Asks for rows, of which the reply has no more than fit in {@code mostBytes}. */
+  public record Lookup(CopyId copy, long delta, long needed, List<byte[]> keys, int mostBytes) {
+    /** A lookup that allows this much gets at least one row. */
+    public static final int MOST_BYTES = Schema.MAX_ROW_BYTES + (1 << 20);
+
+    /** How long its sender waits for the reply. */
+    public Duration timeout() {
+      return Duration.ofMillis(2000 + 5L * keys.size());
+    }
+  }
+
+  /**
+   * Answers for a lookup's first keys: all of them, or as many as fit, which may be none.
+   *
+   * @param nextBytes the size of the first row that did not fit, or 0
+   */
+  public record Rows(List<StoredRow> rows, int nextBytes) {}
+
+  public record OpenScan(CopyId copy, long needed, Scan scan, Program program) {}
+
+  /** A scan on a node. The boot keeps it from being mistaken for one begun after a restart. */
+  public record Cursor(long boot, long number) {}
+
+  /** Asks for the pages after the first {@code received}. */
+  public record NextPage(Cursor cursor, long received) {}
+
+  /** The next pages, which may be none so far, and whether they are the last. */
+  public record Pages(Cursor cursor, List<Page> pages, boolean ended) {}
+
+  private ReadCalls() {}
+}

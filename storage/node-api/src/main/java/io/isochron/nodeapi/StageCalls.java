@@ -1,0 +1,73 @@
+package io.isochron.nodeapi;
+
+import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.Manifest;
+import io.isochron.catalog.state.Staged;
+import io.isochron.engine.CopyId;
+import io.isochron.rpc.Lane;
+import io.isochron.rpc.Method;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Requests that move a write's rows onto engine nodes' disks. All may be repeated. */
+public final class StageCalls {
+  /** A fetch takes a round trip, so it asks for more at once than a gateway sends. */
+  public static final int FETCH_BYTES = 1 << 20;
+
+  /** A message of chunks ends once it holds this much. */
+  public static final int MESSAGE_BYTES = 256 << 10;
+
+  /** Stores chunks, not yet durably. */
+  public static final Method<Chunks, Stored> STAGE =
+      Method.of("stage", Lane.BULK, Chunks.class, Stored.class);
+
+  /**
+   * Makes shards' stages whole, from peers if need be, and durable. Answers within {@link
+   * #SEAL_PATIENCE} with those that are, and carries on with the rest.
+   */
+  public static final Method<Seal, Sealed> SEAL =
+      Method.of("seal", Lane.CONTROL, Seal.class, Sealed.class);
+
+  /** Stores the only chunk that a small write has for each of some shards, and seals those. */
+  public static final Method<Chunks, Sealed> STAGE_AND_SEAL =
+      Method.of("stage-and-seal", Lane.CONTROL, Chunks.class, Sealed.class);
+
+  public static final Duration SEAL_PATIENCE = Duration.ofSeconds(1);
+
+  /** Gives some of a shard's chunks that the caller lacks; none if the node has no more. */
+  public static final Method<Fetch, Chunks> FETCH =
+      Method.of("fetch", Lane.BULK, Fetch.class, Chunks.class);
+
+  /** Says what each chunk that the node has of an open write's shard does to some keys. */
+  public static final Method<Peek, Findings> PEEK =
+      Method.of("peek", Lane.BULK, Peek.class, Findings.class);
+
+  public record Peek(long write, CopyId shard, List<byte[]> keys) {}
+
+  public record Findings(List<Finding> chunks) {}
+
+  /** The changes in one chunk, by the position of their key in the request. */
+  public record Finding(StagedChunk.Place place, Manifest manifest, Map<Integer, Fate> fates) {}
+
+  /** What a write has done to a key. */
+  public enum Fate {
+    UNTOUCHED,
+    UPSERTED,
+    DELETED
+  }
+
+  public record Chunks(long write, List<StagedChunk> chunks) {}
+
+  /** The gateway is to count the chunks as still on their way for a pause, which slows it. */
+  public record Stored(int pauseMillis) {}
+
+  public record Seal(long write, List<Staged> shards) {}
+
+  public record Sealed(Boot sealer, List<CopyId> shards) {}
+
+  public record Fetch(long write, CopyId shard, Set<StagedChunk.Place> held) {}
+
+  private StageCalls() {}
+}

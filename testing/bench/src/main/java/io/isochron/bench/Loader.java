@@ -1,0 +1,38 @@
+package io.isochron.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.isochron.cli.kestrel.ShipmentsTable;
+import io.isochron.client.ConnectionSettings;
+import io.isochron.core.error.SqlState;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Loads files into the shipments table from a process of its own. */
+final class Loader {
+  private static final String LAST_LINE = "delta ";
+
+  private Loader() {}
+
+  /** Runs {@code isochron load} as a user would, and returns as soon as it prints its delta. */
+  static long run(ConnectionSettings settings, List<Path> files) throws IOException {
+    String launcher = System.getProperty("isochron.launcher", "isochron");
+    List<String> command =
+        new ArrayList<>(List.of(launcher, "load", ShipmentsTable.NAME, "--no-header"));
+    files.forEach(file -> command.add(file.toString()));
+    ProcessBuilder builder =
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+    builder.environment().putAll(settings.variables());
+    try (BufferedReader output = builder.start().inputReader(UTF_8)) {
+      return output
+          .lines()
+          .filter(line -> line.startsWith(LAST_LINE))
+          .map(line -> Long.parseLong(line.substring(LAST_LINE.length())))
+          .findFirst()
+          .orElseThrow(() -> SqlState.UNAVAILABLE.error("the load failed"));
+    }
+  }
+}

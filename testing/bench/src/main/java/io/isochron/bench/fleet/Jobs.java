@@ -1,0 +1,29 @@
+package io.isochron.bench.fleet;
+
+import io.isochron.client.Sql;
+import io.isochron.core.error.SqlState;
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs work on threads of its own. */
+final class Jobs {
+  interface Job {
+    void run() throws SQLException;
+  }
+
+  private Jobs() {}
+
+  /** The future fails with an error that carries the SQLSTATE in its message. */
+  static CompletableFuture<Void> start(Job job) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            job.run();
+          } catch (SQLException e) {
+            throw (Link.isPassing(e) ? SqlState.UNAVAILABLE : SqlState.INTERNAL)
+                .error(Sql.describe(e), e);
+          }
+        },
+        task -> Thread.ofPlatform().daemon().start(task));
+  }
+}

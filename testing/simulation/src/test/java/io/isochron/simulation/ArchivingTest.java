@@ -1,0 +1,191 @@
+package io.isochron.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.ColdFile;
+import io.isochron.coordinator.read.ReadOptions;
+import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
+import io.isochron.testkit.sim.SimProcess;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A move of history gets on whatever is slow, or says why it does not. */
+class ArchivingTest {
+  private static final List<String> ENGINES = List.of("row", "column", "analytic");
+  private static final List<String> KEYS = Scene.keys(20);
+  private static final List<String> OF_ALL_SHARDS =
+      IntStream.range(0, 1000).mapToObj(n -> "k" + n).toList();
+
+  /** Ends a version of each key, and returns the delta that did. */
+  private static long replace(Scene scene, List<String> keys) {
+    scene.upsert(keys, 10);
+    long delta = scene.upsert(keys, 10);
+    scene.awaitApplied();
+    return delta;
+  }
+
+  private static long coldRows(Scene scene) {
+    return scene.table().history().files().mapToLong(ColdFile::rows).sum();
+  }
+
+  @Test
+  void aShardMovesInPiecesThatMoreWorkersFinishSooner() {
+    List<String> keys = Scene.keys(640);
+    Scene.play(
+        ENGINES,
+        scene -> {
+          scene.archive(replace(scene, keys));
+          long first = scene.upsert(keys, 10);
+          long second = scene.upsert(keys, 10);
+          List<String> before = scene.versions("row", true);
+          scene.cold.latency = Duration.ofMillis(100);
+
+          long began = scene.clock.nanoTime();
+          scene.archive(first, 1, 8);
+          long alone = scene.clock.nanoTime() - began;
+          scene.archive(second, 8, 8);
+          assertThat(scene.clock.nanoTime() - began - alone).isLessThan(alone / 4);
+
+          assertThat(scene.table().history().cold().getLast().files())
+              .hasSize(80)
+              .allMatch(file -> file.rows() == 8);
+          scene.cold.latency = Duration.ZERO;
+          scene.clock.sleep(Duration.ofSeconds(5));
+          ENGINES.forEach(engine -> assertThat(scene.versions(engine, true)).isEqualTo(before));
+        });
+  }
+
+  @Test
+  void nodesThatOftenAnswerLateKeepTheirWork() {
+    Scene.play(
+        ENGINES,
+        scene -> {
+          long delta = replace(scene, KEYS);
+          scene.archive(delta);
+          delta = scene.upsert(KEYS, 10);
+          scene.cold.latency = Duration.ofSeconds(4);
+          for (String engine : ENGINES) {
+            stutter(scene.clock, scene.node(scene.holder(engine)).process);
+          }
+          scene.archive(delta);
+          assertThat(coldRows(scene)).isEqualTo(2L * KEYS.size());
+        });
+  }
+
+  private static void stutter(Scheduler clock, SimProcess node) {
+    clock.start(
+        () -> {
+          while (true) {
+            clock.sleep(Duration.ofSeconds(1));
+            node.pause();
+            clock.sleep(Duration.ofMillis(1500));
+            node.resume();
+          }
+        });
+  }
+
+  @Test
+  void aStoreThatIsAwayForAWhileCostsNoFinishedWork() {
+    Scene.play(
+        ENGINES,
+        scene -> {
+          long delta = replace(scene, OF_ALL_SHARDS);
+          scene.cold.latency = Duration.ofMillis(500);
+          scene.clock.after(Duration.ofSeconds(60), () -> scene.cold.away = true);
+          scene.clock.after(Duration.ofSeconds(100), () -> scene.cold.away = false);
+          scene.archive(delta);
+          assertThat(coldRows(scene)).isEqualTo(OF_ALL_SHARDS.size());
+          assertThat(scene.table().history().epoch()).isEqualTo(1);
+          assertThat(scene.warnings).anyMatch(it -> it.contains("the mount is away"));
+        });
+  }
+
+  @Test
+  void aStoreThatStaysAwayEndsTheMove() {
+    Scene.play(
+        ENGINES,
+        scene -> {
+          long delta = replace(scene, OF_ALL_SHARDS);
+          scene.cold.latency = Duration.ofMillis(500);
+          scene.clock.after(Duration.ofSeconds(60), () -> scene.cold.away = true);
+          Deadline limit = scene.clock.deadline(Duration.ofSeconds(140));
+          assertThatThrownBy(() -> scene.archive(delta)).hasMessageContaining("the mount is away");
+          assertThat(limit.hasPassed()).isFalse();
+        });
+  }
+
+  @Test
+  void aNodeWhoseMountHangsIsNamedAndPassedOver() {
+    Scene.play(
+        ENGINES,
+        scene -> {
+          long delta = replace(scene, KEYS);
+          String hung = scene.holder("column");
+          scene.cold.hangsFor = hung::equals;
+          scene.archive(delta);
+          assertThat(coldRows(scene)).isEqualTo(KEYS.size());
+          assertThat(scene.warnings).anyMatch(it -> it.contains(hung));
+        });
+  }
+
+  @Test
+  void moreColdLookupsThanTheStoreCanAnswerDoNotHoldAMoveUp() {
+    Scene.play(
+        ENGINES,
+        scene -> {
+          long archived = replace(scene, KEYS);
+          scene.archive(archived);
+          long delta = scene.upsert(KEYS, 10);
+          scene.clock.sleep(Duration.ofSeconds(10));
+          scene.cold.latency = Duration.ofMillis(300);
+          for (String engine : ENGINES) {
+            scene.node(scene.holder(engine)).process.limit(Scheduler.Pool.COLD, 2);
+          }
+          byte[] key = Rows.keys(KEYS).get(0);
+          ReadOptions options = new ReadOptions(null, Duration.ofSeconds(1));
+          scene.clock.start(
+              () -> {
+                while (true) {
+                  Futures.bestEffort(
+                      scene.reads.lookup(scene.table(), archived - 1, key, options), "a lookup");
+                  scene.clock.sleep(Duration.ofMillis(50));
+                }
+              });
+          scene.clock.sleep(Duration.ofSeconds(30));
+
+          Deadline limit = scene.clock.deadline(Duration.ofSeconds(20));
+          scene.archive(delta);
+          assertThat(limit.hasPassed()).isFalse();
+        });
+  }
+
+  @Test
+  void theStoreIsStillTheClustersOnceTheOnlyNodeThatMarkedItIsRemoved() {
+    Scene.play(
+        ENGINES,
+        scene -> {
+          long delta = replace(scene, KEYS);
+          String marker = scene.holder("column");
+          scene.cold.awayFor = node -> !node.equals(marker);
+          assertThatThrownBy(() -> scene.archive(delta)).hasMessageContaining("the mount is away");
+          scene.node(marker).process.expectHalts(it -> it.getMessage().contains("removed"));
+          scene.catalog.submit(new Command.RetireNode(marker), scene.clock.deadline(Scene.WAIT));
+          scene.await(() -> !scene.catalog.state().nodes().containsKey(marker));
+          scene.kill(marker);
+          assertThat(scene.catalog.state().coldClaims().places()).containsOnlyKeys(marker);
+
+          scene.cold.awayFor = _ -> false;
+          scene.catalog.state().nodes().values().stream()
+              .filter(node -> node.isEngine())
+              .forEach(node -> scene.restart(node.name(), Scene.Setup.USUAL));
+          scene.archive(delta);
+          assertThat(coldRows(scene)).isEqualTo(KEYS.size());
+        });
+  }
+}

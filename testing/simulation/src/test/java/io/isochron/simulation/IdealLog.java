@@ -1,0 +1,268 @@
+package io.isochron.simulation;
+
+import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.Outcome;
+import io.isochron.catalog.machine.Request;
+import io.isochron.catalog.member.Replica;
+import io.isochron.catalog.member.ReplicatedLog;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.Standing;
+import io.isochron.core.error.SqlState;
+import io.isochron.testkit.sim.SimDisk;
+import io.isochron.testkit.sim.SimProcess;
+import io.isochron.testkit.sim.SimWorld;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Stands in for Raft, with just its guarantees. An entry commits once a majority holds it, and an
+ * election by any majority loses the entries that its winner lacks. Members lag in what they hold
+ * and in what they apply. One that is cut off keeps its term, and may go on believing that it
+ * leads. An append may fail and yet commit.
+ */
+final class IdealLog {
+  /** An entry without bytes is the no-op that begins a term. */
+  private record Logged(
+      long term, Instant at, byte[] bytes, CompletableFuture<Outcome> outcome, Member by) {}
+
+  /** What a member keeps across restarts. */
+  private static final class Seat {
+    long term;
+
+    /** How many of the present leader's entries it holds. */
+    int held = 1;
+
+    /** Whether it holds more, from a deposed leader. */
+    boolean strays;
+
+    boolean cutOff;
+    Member run;
+
+    boolean isReachable() {
+      return run != null && run.process.isAlive() && !run.process.isPaused() && !cutOff;
+    }
+  }
+
+  private final SimWorld world;
+  private final Referee referee;
+  private final Map<String, Seat> seats = new TreeMap<>();
+  private final List<Logged> entries = new ArrayList<>();
+  private int committed = 1;
+  private long term;
+  private Member leader;
+
+  IdealLog(SimWorld world, List<Node> nodes, Referee referee) {
+    this.world = world;
+    this.referee = referee;
+    nodes.stream()
+        .filter(node -> node.role().equals(Node.CATALOG))
+        .forEach(node -> seats.put(node.name(), new Seat()));
+    Entry first = new Entry(Instant.EPOCH, new Request.Bootstrap(SimDisk.CLUSTER, nodes));
+    entries.add(new Logged(0, referee.now(), first.encode(), null, null));
+  }
+
+  /** A member that replays what it holds into a fresh replica, and then follows the leader. */
+  Member join(SimProcess process, Replica replica) {
+    Seat seat = seats.get(process.name());
+    seat.run = new Member(seat, process, replica);
+    seat.run.commitIndex = Math.min(seat.held, committed);
+    seat.run.apply();
+    return seat.run;
+  }
+
+  /** Stops or restores a member's traffic with the other members. Nodes can still reach it. */
+  void cutOff(String member, boolean cut) {
+    seats.get(member).cutOff = cut;
+  }
+
+  /** The member that last won an election, if any has. */
+  String leader() {
+    return leader == null ? null : leader.process.name();
+  }
+
+  /** Sends the leader's heartbeat, or holds an election if there is no leader to send one. */
+  void tick() {
+    if (leader != null && leader.seat.run == leader && leader.leads && leader.seat.isReachable()) {
+      leader.replicate();
+    } else {
+      elect();
+    }
+  }
+
+  /** Lets a bare majority elect its best log. The others find out when the winner reaches them. */
+  void elect() {
+    List<Seat> voters = new ArrayList<>(seats.values());
+    voters.removeIf(seat -> !seat.isReachable());
+    if (2 * voters.size() <= seats.size()) {
+      return;
+    }
+    Collections.shuffle(voters, world.random());
+    voters = voters.subList(0, seats.size() / 2 + 1);
+    Seat winner = Collections.max(voters, Comparator.comparingInt(seat -> seat.held));
+    term++;
+    voters.forEach(seat -> seat.run.hear(term));
+    for (Seat seat : seats.values()) {
+      seat.strays = seat != winner && (seat.strays || seat.held > winner.held);
+      seat.held = Math.min(seat.held, winner.held);
+    }
+    entries.subList(winner.held, entries.size()).clear();
+    leader = winner.run;
+    leader.leads = true;
+    leader.log(null, null);
+  }
+
+  /** Mostly a moment, and now and then long enough for clients to act meanwhile. */
+  private Duration lag() {
+    return Duration.ofNanos(
+        world.random().nextInt(world.random().nextInt(30) == 0 ? 100_000_000 : 1_000_000));
+  }
+
+  final class Member implements ReplicatedLog {
+    private final Seat seat;
+    private final SimProcess process;
+    private final Replica replica;
+    private final List<CompletableFuture<Outcome>> unanswered = new ArrayList<>();
+    private int commitIndex;
+    private int applied;
+    private long appliedTerm;
+    private boolean leads;
+
+    private Member(Seat seat, SimProcess process, Replica replica) {
+      this.seat = seat;
+      this.process = process;
+      this.replica = replica;
+    }
+
+    @Override
+    public CompletableFuture<Outcome> append(Entry entry) {
+      CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+      unanswered.removeIf(CompletableFuture::isDone);
+      unanswered.add(outcome);
+      process.after(
+          lag(),
+          () -> {
+            if (leads && leader == this) {
+              log(entry.encode(), outcome);
+            } else if (leads) {
+              seat.strays = true;
+            }
+            if (!leads || world.random().nextInt(100) == 0) {
+              fail(outcome);
+            }
+          });
+      return outcome;
+    }
+
+    private static void fail(CompletableFuture<Outcome> outcome) {
+      outcome.completeExceptionally(SqlState.NODE_UNREACHABLE.error("lost the lead"));
+    }
+
+    private void log(byte[] bytes, CompletableFuture<Outcome> outcome) {
+      entries.add(new Logged(term, referee.now(), bytes, outcome, this));
+      seat.held = entries.size();
+      replicate();
+    }
+
+    private void replicate() {
+      long sentIn = term;
+      for (Seat other : seats.values()) {
+        if (other != seat && other.isReachable() && !seat.cutOff) {
+          other.run.process.after(lag(), () -> other.run.receive(this, sentIn));
+        }
+      }
+    }
+
+    private void receive(Member from, long sentIn) {
+      if (sentIn != term || seat.cutOff) {
+        return;
+      }
+      hear(term);
+      seat.held = entries.size();
+      seat.strays = false;
+      commit(from.commitIndex);
+      int held = seat.held;
+      from.process.after(lag(), () -> from.acknowledged(sentIn, held));
+    }
+
+    /** With three members, the leader and any one other are a majority. */
+    private void acknowledged(long sentIn, int held) {
+      if (leads && seat.term == sentIn && held > commitIndex) {
+        committed = Math.max(committed, held);
+        commit(held);
+      }
+    }
+
+    private void hear(long later) {
+      if (later > seat.term) {
+        seat.term = later;
+        leads = false;
+        List<CompletableFuture<Outcome>> lost = List.copyOf(unanswered);
+        process.after(Duration.ZERO, () -> lost.forEach(Member::fail));
+      }
+    }
+
+    private void commit(int index) {
+      if (index > commitIndex) {
+        commitIndex = index;
+        process.after(lag(), this::apply);
+      }
+    }
+
+    private void apply() {
+      while (applied < commitIndex) {
+        Logged entry = entries.get(applied++);
+        appliedTerm = entry.term();
+        if (entry.bytes() == null) {
+          replica.skip(applied);
+        } else {
+          Outcome outcome = replica.apply(applied, entry.bytes());
+          referee.applied(entry.bytes(), entry.at(), replica.state());
+          if (entry.by() == this) {
+            entry.outcome().complete(outcome);
+          }
+        }
+      }
+    }
+
+    @Override
+    public boolean isLeader() {
+      return leads && appliedTerm == seat.term;
+    }
+
+    @Override
+    public long term() {
+      return seat.term;
+    }
+
+    @Override
+    public Standing.Lead lead(long inTerm) {
+      return isLeader() ? claim() : null;
+    }
+
+    int commitIndex() {
+      return commitIndex;
+    }
+
+    /** What a winner would report if it did not wait to commit in its term; null for others. */
+    Standing.Lead claim() {
+      return leads
+          ? new Standing.Lead(commitIndex, new Standing.Electorate(1, seats.keySet(), Set.of()))
+          : null;
+    }
+
+    @Override
+    public boolean isQuietAfter(long index) {
+      return !seat.strays
+          && seat.held >= index
+          && entries.subList((int) index, seat.held).stream().allMatch(it -> it.bytes() == null);
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package io.isochron.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.Request;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Shard;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
+import io.isochron.engine.CopyId;
+import io.isochron.nodeapi.HealthCalls;
+import io.isochron.rpc.Network;
+import io.isochron.testkit.sim.SimWorld;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sees each entry of the catalog as it first takes effect, and holds it against what no node knows:
+ * the true time, and all that the copies have ever said is on their disks.
+ */
+final class Referee {
+  /** The least that a retention policy keeps, in seconds or in deltas. */
+  static final int LEAST_RETAINED = 10;
+
+  /** How closely clocks can be compared over a faulty network. */
+  private static final Duration SLACK = Duration.ofSeconds(2);
+
+  /** Never stepped. */
+  private final Scheduler trueClock;
+
+  private final Map<Long, Instant> committedAt = new HashMap<>();
+  private final Map<String, Map<CopyId, Long>> durable = new HashMap<>();
+  private CatalogState last = CatalogState.UNFORMED;
+  private boolean stampsCount = true;
+
+  Referee(SimWorld world) {
+    trueClock = world.newProcess("referee");
+  }
+
+  /** Once most members' clocks may be wrong, so may the stamps. History must still be kept. */
+  void excuseStamps() {
+    stampsCount = false;
+  }
+
+  Instant now() {
+    return trueClock.now();
+  }
+
+  /** A supervisor's network, on which the referee listens to the nodes' reports. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The proxy returns it.
+  Network overhearing(Network network) {
+    return Plant.intercept(
+        Network.class,
+        network,
+        "call",
+        (call, arguments) -> {
+          CompletableFuture<?> reply = (CompletableFuture<?>) call.get();
+          boolean forwarded =
+              arguments[2] instanceof CatalogMethods.Forward forward
+                  && forward.method().equals(HealthCalls.REPORT.name());
+          Futures.when(
+              reply,
+              it -> overhear(forwarded ? HealthCalls.REPORT.reply().decode((byte[]) it) : it),
+              _ -> {});
+          return reply;
+        });
+  }
+
+  private void overhear(Object reply) {
+    if (reply instanceof HealthCalls.Report report) {
+      Map<CopyId, Long> copies =
+          durable.computeIfAbsent(report.boot().node(), _ -> new HashMap<>());
+      report.copies().forEach((id, copy) -> copies.merge(id, copy.durable(), Math::max));
+    }
+  }
+
+  /** Takes the state that a member has after an entry, which the leader logged at a true time. */
+  void applied(byte[] entry, Instant loggedAt, CatalogState state) {
+    if (state.index() <= last.index()) {
+      return;
+    }
+    committedAt.putIfAbsent(state.lastDelta(), loggedAt);
+    if (stampsCount) {
+      assertThat(state.stampedAt()).as("a stamp").isBefore(now().plus(SLACK));
+    }
+    if (Entry.decode(entry).request() instanceof Request.Submit submit
+        && submit.boot().node().startsWith(Node.CATALOG)) {
+      if (submit.command() instanceof Command.RaiseFloor raise) {
+        requireOld(raise.floor(), state);
+      }
+      state.tables().values().forEach(this::requireTwoDisks);
+    }
+    last = state;
+  }
+
+  private void requireOld(long floor, CatalogState state) {
+    if (floor > state.lastDelta() - LEAST_RETAINED) {
+      assertThat(committedAt.get(floor))
+          .as("when delta %d committed, before which a policy has deleted history", floor)
+          .isBefore(now().minusSeconds(LEAST_RETAINED).plus(SLACK));
+    }
+  }
+
+  private void requireTwoDisks(Table table) {
+    for (int number = 0; number < Rows.SHARDS; number++) {
+      Shard shard = table.shards().get(number);
+      CopyId id = new CopyId(table.id(), number);
+      assertThat(shard.holders())
+          .as("the holders of %s that have had the released delta %d on disk", id, shard.released())
+          .filteredOn(
+              it -> durable.getOrDefault(it, Map.of()).getOrDefault(id, 0L) >= shard.released())
+          .hasSizeGreaterThan(1);
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package io.isochron.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isochron.coordinator.read.ReadOptions;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.MemoryBudget;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Engines that store the wrong thing, and what the others make of it. */
+class ScrubTest {
+  private static final List<String> KEYS = Scene.keys(10);
+  private static final int PAYLOAD_BYTES = 10;
+  private static final Duration MANY_SCRUBS = Duration.ofMinutes(1);
+
+  @Test
+  void twoEnginesThatShareABugDoNotOutvoteTheRightOne() {
+    Scene.play(
+        List.of("row", "memory", "column"),
+        scene -> {
+          plant(scene, Plant.SHARED_STORAGE_BUG, "row", "memory");
+          scene.upsert(KEYS, PAYLOAD_BYTES);
+          scene.clock.sleep(MANY_SCRUBS);
+          assertThat(isRight(scene, "row")).isFalse();
+          assertThat(isRight(scene, "column")).isTrue();
+        });
+  }
+
+  @Test
+  void aSharedBugDoesNotSpreadToACopyThatIsRebuiltForAnotherReason() {
+    Scene.play(
+        SimCluster.ENGINES,
+        scene -> {
+          plant(scene, Plant.SHARED_STORAGE_BUG, "row", "memory");
+          scene.upsert(KEYS, PAYLOAD_BYTES);
+          scene.await(() -> scene.catalog.state().stages().isEmpty());
+          String emptied = scene.holder("column");
+          scene.kill(emptied);
+          scene.node(emptied).disk.wipe();
+          scene.clock.sleep(MANY_SCRUBS);
+          scene.restart(emptied, Scene.Setup.USUAL);
+          scene.clock.sleep(MANY_SCRUBS);
+          assertThat(isRight(scene, "column")).isTrue();
+          assertThat(isRight(scene, "analytic")).isTrue();
+        });
+  }
+
+  @Test
+  void historyIsNotArchivedOnTheWordOfTwoEnginesThatShareABug() {
+    Scene.play(
+        List.of("row", "memory", "column"),
+        scene -> {
+          plant(scene, Plant.SHARED_STORAGE_BUG, "row", "memory");
+          scene.upsert(KEYS, PAYLOAD_BYTES);
+          long last = scene.upsert(KEYS, PAYLOAD_BYTES);
+          scene.awaitApplied();
+          scene.kill(scene.holder("column"));
+          assertThatThrownBy(() -> scene.archive(last)).hasMessageContaining("shard 0");
+          assertThat(scene.table().history().horizon()).isZero();
+        });
+  }
+
+  @Test
+  void aCopyThatTwoFamiliesContradictIsRebuiltAndItsFilesAreKept() {
+    Scene.play(
+        SimCluster.ENGINES,
+        scene -> {
+          plant(scene, Plant.SHARED_STORAGE_BUG, "row");
+          scene.upsert(KEYS, PAYLOAD_BYTES);
+          assertThat(isRight(scene, "row")).isFalse();
+          scene.clock.sleep(MANY_SCRUBS);
+          scene.restart(scene.holder("row"), Scene.Setup.USUAL);
+          assertThat(isRight(scene, "row")).isTrue();
+          String kept = "engine/" + scene.table().id() + "-0.0/";
+          assertThat(scene.node(scene.holder("row")).disk.files())
+              .contains(kept + "disputed", kept + "manifest", kept + "1.data");
+        });
+  }
+
+  @Test
+  void aCopyWhoseLookupsAloneAreWrongIsRebuilt() {
+    Scene.play(
+        SimCluster.ENGINES,
+        scene -> {
+          plant(scene, Plant.BLIND_INDEX, "memory");
+          scene.upsert(KEYS, PAYLOAD_BYTES);
+          assertThat(isRight(scene, "memory")).isFalse();
+          scene.clock.sleep(MANY_SCRUBS);
+          assertThat(isRight(scene, "memory")).isTrue();
+        });
+  }
+
+  private static void plant(Scene scene, Plant plant, String... engines) {
+    Stream.of(engines)
+        .forEach(
+            engine -> scene.restart(scene.holder(engine), new Scene.Setup(256 << 20, 0, plant)));
+    scene.clock.sleep(Duration.ofSeconds(5));
+  }
+
+  /** Whether an engine finds every key, with a payload of the length that was written. */
+  private static boolean isRight(Scene scene, String engine) {
+    scene.awaitApplied();
+    List<StoredRow> rows =
+        Futures.join(
+            scene.reads.lookup(
+                scene.table(),
+                scene.catalog.state().lastDelta(),
+                Rows.keys(KEYS),
+                new ReadOptions(engine, Scene.WAIT),
+                MemoryBudget.unlimited().hold("a test"),
+                _ -> {}));
+    return rows.stream().allMatch(row -> row.values().length > PAYLOAD_BYTES);
+  }
+}

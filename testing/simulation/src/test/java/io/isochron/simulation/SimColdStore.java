@@ -1,0 +1,45 @@
+package io.isochron.simulation;
+
+import io.isochron.cold.store.ColdStore;
+import io.isochron.cold.store.FolderStore;
+import io.isochron.core.run.Scheduler;
+import io.isochron.testkit.sim.SimDisk;
+import io.isochron.testkit.sim.SimProcess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.function.Predicate;
+
+/** The cluster's cold store: one disk that all nodes share, which is slow and may be away. */
+final class SimColdStore {
+  final SimDisk disk;
+  boolean away;
+
+  /** The nodes that cannot reach it, and those whose calls never return. */
+  Predicate<String> awayFor = _ -> false;
+
+  Predicate<String> hangsFor = _ -> false;
+
+  /** What each call takes at least. */
+  Duration latency = Duration.ZERO;
+
+  SimColdStore(long seed) {
+    disk = new SimDisk(seed);
+  }
+
+  /** Each call takes time, in which other nodes move on and this one may die. */
+  ColdStore seenBy(Scheduler process) {
+    String node = ((SimProcess) process).name();
+    return new FolderStore(
+        () -> {
+          process.sleep(latency.plusMillis(process.random().nextInt(20)));
+          while (hangsFor.test(node)) {
+            process.sleep(Duration.ofSeconds(1));
+          }
+          if (away || awayFor.test(node)) {
+            throw new UncheckedIOException(new IOException("the mount is away"));
+          }
+          return disk.mount();
+        });
+  }
+}

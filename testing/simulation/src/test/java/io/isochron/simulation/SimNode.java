@@ -1,0 +1,76 @@
+package io.isochron.simulation;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.state.Node;
+import io.isochron.coordinator.history.Archiver;
+import io.isochron.coordinator.read.Progress;
+import io.isochron.coordinator.read.Reads;
+import io.isochron.coordinator.write.Writes;
+import io.isochron.engine.EngineProvider;
+import io.isochron.gateway.traffic.Traffic;
+import io.isochron.nodeapi.Peers;
+import io.isochron.testkit.sim.SimDisk;
+import io.isochron.testkit.sim.SimProcess;
+import java.time.Duration;
+import java.util.ServiceLoader;
+
+/** One node of a simulated cluster: its disk, and its present run if it has one. */
+final class SimNode {
+  final Node member;
+  final SimDisk disk;
+  SimProcess process;
+  boolean paused;
+  Duration clockError = Duration.ZERO;
+
+  /** It has been asked to join or to leave, so it may not be a member. */
+  boolean mayBeOutside;
+
+  /** Set once a gateway's run has started. */
+  Gateway gateway;
+
+  /** What a session on one run of a gateway works with. */
+  record Gateway(
+      SimProcess process,
+      Catalog catalog,
+      Peers peers,
+      Writes writes,
+      Reads reads,
+      Progress progress,
+      Archiver archiver,
+      Traffic traffic) {}
+
+  SimNode(String role, int number, long seed) {
+    String name = role + "-" + number;
+    member = Node.of(name, role, name, name);
+    disk = new SimDisk(seed);
+  }
+
+  String name() {
+    return member.name();
+  }
+
+  EngineProvider engine() {
+    return ServiceLoader.load(EngineProvider.class).stream()
+        .map(ServiceLoader.Provider::get)
+        .filter(it -> it.name().equals(member.role()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Sets the machine's clock wrong by this much, for this run and for later ones. */
+  void setClockError(Duration error) {
+    process.stepClock(error.minus(clockError));
+    clockError = error;
+  }
+
+  boolean isAlive() {
+    return process != null && process.isAlive();
+  }
+
+  void crash(SimDisk.Crash kind) {
+    if (process != null) {
+      process.kill();
+    }
+    disk.crash(kind);
+  }
+}

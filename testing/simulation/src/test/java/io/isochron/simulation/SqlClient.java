@@ -1,0 +1,116 @@
+package io.isochron.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.isochron.catalog.state.User;
+import io.isochron.coordinator.read.ScanTurns;
+import io.isochron.core.batch.Vector;
+import io.isochron.core.bytes.ByteSink;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.Futures;
+import io.isochron.gateway.SqlSession;
+import io.isochron.gateway.change.ChangeLayout;
+import io.isochron.gateway.read.PlanCache;
+import io.isochron.gateway.session.Cluster;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.pgvalues.ValueFormat;
+import io.isochron.pgwire.Client;
+import io.isochron.pgwire.Result;
+import io.isochron.pgwire.RowSource;
+import io.isochron.pgwire.Session;
+import io.isochron.pgwire.Startup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+
+/** Runs SQL on a simulated gateway's real sessions, without a socket in between. */
+final class SqlClient implements Client {
+  private final Sessions sessions;
+  private final PlanCache plans = new PlanCache();
+
+  SqlClient(Sessions sessions) {
+    this.sessions = sessions;
+  }
+
+  /** Runs a simple query on a new session, and gives its last rows as COPY would write them. */
+  List<String> run(String sql) {
+    return sessions.on(gateway -> run(open(gateway), sql));
+  }
+
+  private Session open(SimNode.Gateway gateway) {
+    Cluster cluster =
+        new Cluster(
+            gateway.catalog(),
+            gateway.process(),
+            gateway.reads(),
+            gateway.writes(),
+            gateway.progress(),
+            gateway.archiver(),
+            gateway.traffic(),
+            new ScanTurns(gateway.process(), 0),
+            64 << 20);
+    Startup startup =
+        new Startup(User.ADMIN, "db", Map.of("max_wait", "" + Sessions.MAX_WAIT.toMillis()));
+    User admin = gateway.catalog().state().access().user(User.ADMIN);
+    return new SqlSession(
+        new SessionState(cluster, startup, admin, this, ChangeLayout::rulesOf), plans);
+  }
+
+  private static List<String> run(Session session, String sql) {
+    try {
+      List<String> last = List.of();
+      for (Session.Step step : Futures.join(session.script(sql))) {
+        last =
+            Futures.join(step.run()) instanceof Result.Rows rows ? lines(rows, session) : List.of();
+      }
+      Futures.join(session.sync());
+      return last;
+    } finally {
+      session.close();
+    }
+  }
+
+  private static List<String> lines(Result.Rows rows, Session session) {
+    List<String> lines = new ArrayList<>();
+    try (RowSource source = rows.source()) {
+      for (RowSource.Block block = source.next(); block != null; block = source.next()) {
+        for (int row = 0; row < block.rows(); row++) {
+          StringJoiner line = new StringJoiner("\t");
+          for (int i = 0; i < block.columns().length; i++) {
+            line.add(
+                text(block.columns()[i], row, session.format(rows.columns().get(i).type(), false)));
+          }
+          lines.add(line.toString());
+        }
+      }
+    }
+    return lines;
+  }
+
+  private static String text(Vector column, int row, ValueFormat format) {
+    if (column.isNull(row)) {
+      return "\\N";
+    }
+    ByteSink text = new ByteSink();
+    format.write(column, row, text);
+    return new String(text.toArray(), UTF_8);
+  }
+
+  @Override
+  public int processId() {
+    return 1;
+  }
+
+  @Override
+  public void warn(IsochronException warning) {}
+
+  @Override
+  public void terminate(IsochronException reason) {
+    throw new AssertionError(reason);
+  }
+
+  /** A simulated connection never closes. */
+  @Override
+  public void onClose(Runnable action) {}
+}

@@ -1,0 +1,245 @@
+package io.isochron.simulation;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Patch;
+import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.write.AutocommitWrite;
+import io.isochron.coordinator.write.ChangeStream;
+import io.isochron.coordinator.write.Fills;
+import io.isochron.coordinator.write.Write;
+import io.isochron.core.batch.Batch;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A client that runs transactions of every shape, and repeats the doubtful ones under their label.
+ */
+final class Writer {
+  private final String name;
+  private final Sessions sessions;
+  private final Reader reader;
+  private final Ledger ledger;
+  private final SplittableRandom random;
+  private final Runnable onAcknowledged;
+  private int labelNumber;
+  private int loneNumber;
+
+  Writer(
+      String name,
+      Sessions sessions,
+      Ledger ledger,
+      SplittableRandom random,
+      Runnable onAcknowledged) {
+    this.name = name;
+    this.sessions = sessions;
+    this.ledger = ledger;
+    this.random = random;
+    this.onAcknowledged = onAcknowledged;
+    reader = new Reader(sessions, ledger, random);
+  }
+
+  Done writeSomething(SimNode.Gateway gateway) {
+    CatalogState state = sessions.latest(gateway);
+    List<Table> all = List.copyOf(state.tables().values());
+    List<Table> tables =
+        Stream.generate(() -> sessions.any(all))
+            .limit(random.nextInt(1, 3))
+            .map(Table::id)
+            .distinct()
+            .map(state.tables()::get)
+            .toList();
+    if (random.nextInt(4) == 0) {
+      return writeAlone(gateway, state, tables.getFirst());
+    }
+    String label = name + "-" + labelNumber;
+    Ledger.Attempt attempt = new Ledger.Attempt();
+    String user = ledger.begin(label, attempt);
+    Write write;
+    try {
+      write =
+          gateway
+              .writes()
+              .open(
+                  user,
+                  new Command.Claim(
+                      tables.stream().map(Table::id).toList(), state.lastDelta(), label, false),
+                  Sessions.MAX_WAIT);
+    } catch (IsochronException e) {
+      labelNumber += e.state() == SqlState.UNIQUE_VIOLATION ? 1 : 0;
+      throw e;
+    }
+    try {
+      for (Table table : tables) {
+        Rows.Edit next = nextCount(gateway, table, state);
+        send(gateway, write.stream(table.id()), table, List.of(next), attempt);
+        for (int statements = random.nextInt(3); statements > 0; statements--) {
+          runStatement(gateway, write, user, table, attempt);
+        }
+      }
+      if (random.nextInt(50) == 0) {
+        // The supervisor takes this gateway for dead, which the faults alone seldom bring about.
+        gateway.writes().run(new Command.Mark(gateway.catalog().boot(), false), Sessions.MAX_WAIT);
+        commit(write, attempt);
+        throw new AssertionError("a write committed after its gateway was marked down");
+      }
+      if (random.nextInt(10) > 0) {
+        commit(write, attempt);
+      }
+    } finally {
+      write.rollBack();
+    }
+    return Done.DONE;
+  }
+
+  /** One statement without a lock: it raises the counter, or reads nothing. */
+  private Done writeAlone(SimNode.Gateway gateway, CatalogState state, Table table) {
+    String fingerprint = name + "-alone-" + loneNumber++;
+    Ledger.Attempt attempt = new Ledger.Attempt();
+    AutocommitWrite write =
+        gateway
+            .writes()
+            .unlocked(ledger.begin(fingerprint, attempt), table.id(), state, Sessions.MAX_WAIT);
+    try {
+      List<Rows.Edit> edits =
+          new ArrayList<>(
+              Stream.generate(() -> anyEdit(false)).limit(random.nextInt(1, 20)).toList());
+      if (random.nextBoolean()) {
+        write.hasRead(table, Rows.keys(List.of(Rows.COUNTER)));
+        edits.add(nextCount(gateway, table, state));
+      }
+      send(gateway, write.stream(), table, edits, attempt);
+      commit(() -> write.commit(null, fingerprint), attempt);
+    } finally {
+      write.rollBack();
+    }
+    return Done.DONE;
+  }
+
+  private Rows.Edit nextCount(SimNode.Gateway gateway, Table table, CatalogState state) {
+    List<Rows.Version> counter =
+        reader.lookUp(gateway, table, state.lastDelta(), List.of(Rows.COUNTER), null);
+    return new Rows.Edit(Rows.COUNTER, counter.isEmpty() ? 1 : counter.getFirst().number() + 1);
+  }
+
+  private void runStatement(
+      SimNode.Gateway owner, Write write, String user, Table table, Ledger.Attempt attempt) {
+    boolean partial = random.nextInt(5) == 0;
+    List<Rows.Edit> edits =
+        Stream.generate(() -> anyEdit(partial))
+            .limit(random.nextInt(1, partial ? 20 : 40))
+            .toList();
+    if (random.nextInt(3) > 0) {
+      send(owner, write.stream(table.id()), table, edits, attempt);
+      return;
+    }
+    write.extend(new Command.Claim(List.of(), null, null, true));
+    AtomicBoolean begun = new AtomicBoolean();
+    try {
+      sessions.on(
+          owner.process(),
+          other -> {
+            ChangeStream stream =
+                other.writes().join(write.id(), user, table.id(), null, Sessions.MAX_WAIT);
+            begun.set(true);
+            if (random.nextInt(6) > 0) {
+              return send(other, stream, table, edits, attempt);
+            }
+            // A hasty client goes on to its commit while this stream may still be running.
+            note(table, edits, attempt);
+            Duration pause = Duration.ofMillis(random.nextInt(200));
+            Futures.bestEffort(
+                other
+                    .process()
+                    .spawn(
+                        () -> {
+                          other.process().sleep(pause);
+                          return pour(other, stream, table, edits);
+                        }),
+                "a stream that nobody waits for");
+            return Done.DONE;
+          });
+    } catch (IsochronException e) {
+      // A careless client commits all the same. Its write must then have all of the stream, or
+      // fail.
+      if (!begun.get()) {
+        throw e;
+      }
+    }
+  }
+
+  private Done send(
+      SimNode.Gateway gateway,
+      ChangeStream stream,
+      Table table,
+      List<Rows.Edit> edits,
+      Ledger.Attempt attempt) {
+    note(table, edits, attempt);
+    return pour(gateway, stream, table, edits);
+  }
+
+  private static void note(Table table, List<Rows.Edit> edits, Ledger.Attempt attempt) {
+    attempt.edits.computeIfAbsent(table.id(), _ -> new ArrayList<>()).addAll(edits);
+  }
+
+  private Done pour(
+      SimNode.Gateway gateway, ChangeStream stream, Table table, List<Rows.Edit> given) {
+    try {
+      Consumer<Batch> sink = batch -> stream.add(table, batch);
+      if (given.stream().anyMatch(edit -> Rows.KEEP.equals(edit.number()))) {
+        sink =
+            stream.patch(
+                    new Patch(table.id(), IntStream.of(table.schema().valueIds()).boxed().toList()))
+                ::add;
+      }
+      Fills fills = gateway.writes().fills();
+      List<Rows.Edit> edits =
+          given.stream().map(edit -> Rows.filled(edit, fills, table, table.lastDelta())).toList();
+      for (int from = 0, to; from < edits.size(); from = to) {
+        to = random.nextInt(from, edits.size()) + 1;
+        sink.accept(Rows.batch(edits.subList(from, to), table.schema()));
+      }
+      stream.finish();
+      return Done.DONE;
+    } finally {
+      stream.fail();
+    }
+  }
+
+  private void commit(Write write, Ledger.Attempt attempt) {
+    write.settle(Rows::rules);
+    commit(() -> write.commit(null), attempt);
+    labelNumber++;
+  }
+
+  private void commit(LongSupplier commit, Ledger.Attempt attempt) {
+    attempt.mayHaveCommitted = true;
+    try {
+      attempt.acknowledged = commit.getAsLong();
+    } catch (IsochronException e) {
+      attempt.mayHaveCommitted = e.state() == SqlState.OUTCOME_UNKNOWN;
+      throw e;
+    }
+    ledger.saw(attempt.acknowledged);
+    onAcknowledged.run();
+  }
+
+  private Rows.Edit anyEdit(boolean partial) {
+    return new Rows.Edit(
+        sessions.any(Rows.KEYS.subList(1, Rows.KEYS.size())),
+        random.nextInt(5) == 0
+            ? null
+            : partial ? Rows.KEEP : Long.valueOf(random.nextLong(1_000_000)));
+  }
+}

@@ -1,0 +1,261 @@
+package io.isochron.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isochron.backup.Backup;
+import io.isochron.backup.BackupLocation;
+import io.isochron.backup.Restore;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.cli.cluster.LocalCluster;
+import io.isochron.client.Operator;
+import io.isochron.cold.ColdWriter;
+import io.isochron.cold.store.ColdStore;
+import io.isochron.cold.store.FolderStore;
+import io.isochron.config.ClusterConfig;
+import io.isochron.config.ConfigFile;
+import io.isochron.core.disk.Disk;
+import io.isochron.core.disk.LocalDisk;
+import io.isochron.testkit.tools.S3Server;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupTest extends OnCluster {
+  private static final List<String> KEPT_ENGINES = List.of("row", "memory", "analytic");
+
+  private ConfigFile source() {
+    return ConfigFile.in(cluster.folder());
+  }
+
+  @Test
+  void aClusterOfAnotherShapeHasAllThatWasThereWhileHistoryMoved(@TempDir Path folder)
+      throws Exception {
+    fillOneKeyPastAFile();
+    long loaded = ColdHistoryTest.fill(first, "t");
+    first.run(
+        "ALTER TABLE t ARCHIVE HISTORY BEFORE DELTA " + (loaded + 2),
+        "ALTER TABLE t ADD COLUMN note TEXT DEFAULT 'old'",
+        "BEGIN",
+        "SET LOCAL label = 'once'",
+        "UPSERT INTO t VALUES (7, 70, NULL), (9000, 1, 'new')",
+        "DELETE FROM t WHERE id BETWEEN 100 AND 199",
+        "COMMIT",
+        "ALTER TABLE t DROP COLUMN n",
+        "CREATE TAG kept AS OF DELTA %d FOR TABLE t".formatted(loaded + 1),
+        "CREATE VIEW notes AS SELECT note, count(*) AS n FROM t GROUP BY note",
+        "CREATE USER ann PASSWORD 'a-long-password'",
+        "CREATE TABLE gone (id INTEGER PRIMARY KEY) WITH (engines = 'column')");
+    long beforeDrop = first.commit("INSERT INTO gone VALUES (1), (2)");
+    first.run("DROP TABLE gone", "CREATE TABLE busy (id INTEGER PRIMARY KEY, n INTEGER)");
+    first.run("CREATE USER clerk PASSWORD 'x'", "GRANT SELECT ON gone, notes TO clerk");
+    churn(0);
+
+    churn(1);
+    BackupLocation place = cutOff(folder.resolve("backup"));
+    var taking = CompletableFuture.supplyAsync(() -> Backup.resume(source(), place));
+    for (int round = 2; !taking.isDone(); round++) {
+      long delta = churn(round);
+      first.run("ALTER TABLE busy ARCHIVE HISTORY BEFORE DELTA " + delta);
+      try {
+        first.run("ALTER TABLE busy TRUNCATE HISTORY BEFORE DELTA " + (delta - 1));
+      } catch (SQLException e) {
+        assertThat(e.getMessage()).contains("tag \"backup-");
+      }
+    }
+    long last = taking.join().state().lastDelta();
+    assertThat(folder.resolve("backup"))
+        .isDirectoryContaining("regex:.*_hot_s\\d+_1(_\\w+)?\\.parquet");
+    assertThat(first.rows("SELECT count(*) FROM sys.tags")).containsExactly("1");
+
+    LocalCluster restored = restore(place, folder.resolve("restored"));
+    try (Client copy = new Client(restored.connection().connect(0))) {
+      copy.run("SET max_wait = '5min'");
+      first.run("SET delta = " + last);
+      for (long delta = loaded; delta <= beforeDrop; delta++) {
+        String check = "CHECK TABLE t AS OF DELTA " + delta;
+        assertThat(copy.rows(check)).hasSize(KEPT_ENGINES.size()).isSubsetOf(first.rows(check));
+      }
+      for (String query :
+          List.of(
+              "SELECT sys_from, sys_to, * FROM t FOR SYSTEM_TIME ALL ORDER BY id, sys_from",
+              "SELECT sys_from, sys_to FROM wide FOR SYSTEM_TIME ALL ORDER BY 1",
+              "SELECT * FROM notes ORDER BY note",
+              "SELECT * FROM gone FOR SYSTEM_TIME AS OF DELTA %d ORDER BY id".formatted(beforeDrop),
+              "SELECT * FROM sys.deltas WHERE delta <= %d ORDER BY delta".formatted(last),
+              "SELECT * FROM sys.tags",
+              "SELECT * FROM sys.users",
+              "SELECT * FROM sys.grants",
+              "SELECT oldest_delta, oldest_hot_delta, cold_rows FROM sys.tables WHERE table_name = 't'")) {
+        assertThat(copy.rowsOfEach(KEPT_ENGINES, query))
+            .as(query)
+            .isNotEmpty()
+            .isEqualTo(first.rows(query));
+      }
+      // One version at a time, since all of them together pass a test node's memory for scans.
+      for (String delta : first.rows("SELECT sys_from FROM wide FOR SYSTEM_TIME ALL")) {
+        String query = "SELECT md5(body) FROM wide FOR SYSTEM_TIME AS OF DELTA " + delta;
+        assertThat(copy.rowsOfEach(KEPT_ENGINES, query)).hasSize(1).isEqualTo(first.rows(query));
+      }
+      long oldest = copy.number("SELECT oldest_delta FROM sys.tables WHERE table_name = 'busy'");
+      for (long delta = Math.max(oldest, beforeDrop + 3); delta <= last; delta++) {
+        String query =
+            "SELECT count(*), min(n), max(n) FROM busy FOR SYSTEM_TIME AS OF DELTA " + delta;
+        assertThat(copy.rowsOfEach(KEPT_ENGINES, query))
+            .containsExactly("500,%d,%1$d".formatted(delta - beforeDrop - 3));
+      }
+      long restoredAt = copy.number("SELECT event FROM sys.events WHERE kind = 'restore'");
+      String earlier =
+          "SELECT * FROM sys.events WHERE event < %d ORDER BY event".formatted(restoredAt);
+      assertThat(copy.rows(earlier))
+          .hasSize((int) restoredAt - 1)
+          .isNotEmpty()
+          .isEqualTo(first.rows(earlier));
+      assertThat(copy.number("SELECT latest_delta FROM sys.events WHERE kind = 'restore'"))
+          .isEqualTo(last);
+      copy.run("BEGIN", "SET LOCAL label = 'once'");
+      copy.refusal("23505", "UPSERT INTO t VALUES (1, 'again')");
+      assertThat(copy.commit("ROLLBACK", "UPSERT INTO t VALUES (1, 'later')")).isEqualTo(last + 1);
+    } finally {
+      restored.down();
+    }
+  }
+
+  /** So that a file ends among one key's versions. */
+  private void fillOneKeyPastAFile() throws Exception {
+    first.run("CREATE TABLE wide (id INTEGER PRIMARY KEY, body TEXT)");
+    Random random = new Random(1);
+    byte[] noise = new byte[600_000];
+    for (int bytes = 0; bytes < 2 * ColdWriter.FILE_BYTES; bytes += noise.length) {
+      random.nextBytes(noise);
+      first.copyIn("wide", "1," + Base64.getEncoder().encodeToString(noise) + "\n");
+    }
+  }
+
+  /** Gives each of 500 rows the round's number, in one delta. */
+  private long churn(int round) throws SQLException {
+    return first.commit(
+        "UPSERT INTO busy SELECT g, %d FROM generate_series(1, 500) g".formatted(round));
+  }
+
+  private LocalCluster restore(BackupLocation place, Path folder) {
+    // The second half of this class's ports.
+    int port = cluster.connection().gateways().getFirst().port() + 60;
+    ClusterConfig config =
+        ClusterConfig.local(
+            port,
+            Map.of("catalog", 1, "gateway", 1, "row", 1, "column", 0, "memory", 1, "analytic", 1));
+    LocalCluster restored = LocalCluster.create(folder, config);
+    config.names().forEach(node -> restored.configure(node, it -> it.withMemoryMb(500)));
+    Restore restore = new Restore(place, config);
+    restored.restore(restore::form);
+    try (Operator operator = new Operator(ConfigFile.in(folder))) {
+      restore.awaitCopies(operator, Duration.ofMinutes(5));
+    }
+    return restored;
+  }
+
+  @Test
+  void aBackupWithAnyFileMissingOrChangedIsRefused(@TempDir Path folder) throws Exception {
+    first.run("CREATE TABLE small (id INTEGER PRIMARY KEY)", "INSERT INTO small VALUES (1)");
+    BackupLocation place = BackupLocation.of(folder.toString(), Map.of());
+    Backup.take(source(), place);
+    assertThatThrownBy(() -> Backup.take(source(), place)).hasMessageContaining("is not empty");
+    List<Path> files =
+        new ArrayList<>(Stream.of("seal", "contents", "deltas-1").map(folder::resolve).toList());
+    try (Stream<Path> all = Files.list(folder)) {
+      files.add(all.filter(file -> file.toString().contains("_hot_")).findFirst().orElseThrow());
+    }
+    for (Path file : files) {
+      byte[] bytes = Files.readAllBytes(file);
+      Files.delete(file);
+      assertThatThrownBy(() -> Restore.verify(place))
+          .hasMessageMatching(".*(missing|interrupted).*");
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(file, bytes);
+      assertThatThrownBy(() -> Restore.verify(place))
+          .hasMessageContaining("at its file " + file.getFileName());
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(file, bytes);
+    }
+    assertThat(Restore.verify(place).describe()).contains("as of delta");
+  }
+
+  @Test
+  void aBackupThatWasCutOffResumesAtItsOwnDelta(@TempDir Path folder) throws Exception {
+    first.run("CREATE TABLE long (id INTEGER PRIMARY KEY, n INTEGER)");
+    String fill = "UPSERT INTO long SELECT g, %d FROM generate_series(1, 1000) g";
+    first.commit(fill.formatted(1));
+    first.run("ALTER TABLE long ARCHIVE HISTORY BEFORE DELTA " + first.commit(fill.formatted(2)));
+    long begunAt = first.commit(fill.formatted(3));
+    BackupLocation place = cutOff(folder.resolve("resumed"));
+    BackupLocation overtaken = cutOff(folder.resolve("overtaken"));
+    long later = first.commit(fill.formatted(4));
+    first.run("ALTER TABLE long ARCHIVE HISTORY BEFORE DELTA " + later);
+    assertThatThrownBy(() -> Restore.verify(place)).hasMessageContaining("no finished backup");
+    assertThatThrownBy(() -> Backup.take(source(), place)).hasMessageContaining("add --resume");
+
+    Backup.resume(source(), place);
+
+    assertThat(Restore.verify(place).state().lastDelta()).isEqualTo(begunAt);
+    try (Stream<Path> all = Files.list(folder.resolve("resumed"))) {
+      List<String> names = all.map(file -> file.getFileName().toString()).toList();
+      assertThat(names)
+          .anyMatch(name -> name.matches(".*_s\\d+_\\d+\\.parquet"))
+          .anyMatch(name -> name.matches(".*_s\\d+_\\d+_\\p{XDigit}{8}\\.parquet"))
+          .noneMatch(name -> name.startsWith("start") || name.startsWith("receipts"));
+    }
+    assertThat(Backup.resume(source(), place).state().lastDelta()).isEqualTo(begunAt);
+    first.run("ALTER TABLE long TRUNCATE HISTORY BEFORE DELTA " + later);
+    assertThatThrownBy(() -> Backup.resume(source(), overtaken))
+        .hasMessageContaining("\"long\" has since been purged, or truncated");
+    first.run("DROP TABLE long PURGE");
+  }
+
+  /** Begins a backup whose folder goes away once it has noted some files as saved. */
+  private BackupLocation cutOff(Path folder) throws Exception {
+    Disk disk = new LocalDisk(folder, CatalogState.UNFORMED.clusterId());
+    ColdStore failing =
+        new FolderStore(
+            () -> {
+              if (disk.list().stream().anyMatch(name -> name.matches("receipts[^.]*"))) {
+                throw new UncheckedIOException(new IOException("the mount is away"));
+              }
+              return disk;
+            });
+    assertThatThrownBy(() -> Backup.take(source(), new BackupLocation("the mount", failing)))
+        .hasMessageContaining("the mount is away");
+    return BackupLocation.of(folder.toString(), Map.of());
+  }
+
+  @Test
+  void backupsGoToABucketEachUnderItsOwnPath(@TempDir Path folder) throws Exception {
+    first.run("CREATE TABLE far (id INTEGER PRIMARY KEY)", "INSERT INTO far VALUES (1)");
+    try (S3Server server = new S3Server(folder)) {
+      Map<String, String> variables =
+          Map.of(
+              "AWS_ENDPOINT_URL", server.endpoint().toString(),
+              "AWS_REGION", S3Server.REGION,
+              "AWS_ACCESS_KEY_ID", server.accessKey(),
+              "AWS_SECRET_ACCESS_KEY", server.secretKey());
+      String url = "s3://" + S3Server.BUCKET + "/backups/monday";
+      String taken = Backup.take(source(), BackupLocation.of(url, variables)).describe();
+      assertThat(Restore.verify(BackupLocation.of(url + "/", variables)).describe())
+          .isEqualTo(taken);
+      assertThatThrownBy(() -> Restore.verify(BackupLocation.of(url + "2", variables)))
+          .hasMessageContaining("no finished backup");
+    }
+  }
+}

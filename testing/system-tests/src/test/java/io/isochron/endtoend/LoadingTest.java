@@ -1,0 +1,206 @@
+package io.isochron.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isochron.loader.export.Export;
+import io.isochron.loader.input.Dialect;
+import io.isochron.loader.load.Load;
+import io.isochron.loader.load.Loader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LoadingTest extends OnCluster {
+  private static final String EVERY_TYPE =
+      """
+      (id BIGINT, "Odd, ""name"" " TEXT, flag BOOLEAN, small SMALLINT, whole INTEGER, price DECIMAL(18,3),
+       wide DECIMAL(38,10), ratio DOUBLE PRECISION, code VARCHAR(5), due DATE, seen TIMESTAMP, sent TIMESTAMPTZ,
+       token UUID, blob BYTEA, PRIMARY KEY (code, id))""";
+  private static final String EXTREMES =
+      """
+      1,,,,,,,,"",,,,,
+      -9223372036854775808," a,""b""\r
+      \\.\t\\N ",t,-32768,-2147483648,-999999999999999.999,-9999999999999999999999999999.9999999999,-0,\uD83D\uDE00,4714-11-24 BC,4714-11-24 00:00:00 BC,0001-01-01 00:00:00+00 BC,00000000-0000-0000-0000-000000000000,\\x
+      9223372036854775807,"",f,32767,2147483647,1.234,9999999999999999999999999999.9999999999,NaN, x ,5874897-12-31,294246-12-31 23:59:59.999999,2027-03-04 05:06:07.000008+05:30,ffffffff-ffff-ffff-ffff-ffffffffffff,\\x00ff0a
+      4,NULL,f,0,0,0,0,4.9e-324,id,0044-03-15 BC,1969-12-31 23:59:59.5,1970-01-01 00:00:00Z,,
+      5,\uFEFF,t,1,1,1,-1.5,-Infinity,id,0099-01-01,10000-01-01 00:00:00,,,
+      """;
+
+  private long load(String table, boolean replace, Path... files) throws SQLException {
+    return Loader.load(
+        cluster.connection(),
+        new Load(table, List.of(files), Dialect.of(true), null, Duration.ZERO, 0, replace, 0),
+        _ -> {});
+  }
+
+  private Set<String> checksums(String table) throws SQLException {
+    return first.rows("CHECK TABLE " + table).stream()
+        .map(row -> row.split(",", 3)[2])
+        .collect(Collectors.toSet());
+  }
+
+  @Test
+  void anExportOfAnOldDeltaLoadsBackToTheSameChecksumInEveryFormat(@TempDir Path folder)
+      throws Exception {
+    first.run("CREATE TABLE typed " + EVERY_TYPE);
+    first.copyIn("typed", EXTREMES);
+    long delta = first.number("SELECT last_commit_delta()");
+    Set<String> expected = checksums("typed");
+    first.run("DELETE FROM typed WHERE id = 4", "ALTER TABLE typed DROP COLUMN flag");
+
+    for (String ending : List.of("csv", "gz", "zst", "parquet")) {
+      Path file = folder.resolve("typed." + ending);
+      assertThat(
+              new Export("typed", String.valueOf(delta), Export.Format.ofName(file), 3, false)
+                  .to(file, cluster.connection()))
+          .isEqualTo(delta);
+      first.run("CREATE TABLE from_" + ending + " " + EVERY_TYPE);
+      load("from_" + ending, false, file);
+      assertThat(checksums("from_" + ending)).as(ending).isEqualTo(expected);
+      long unchanged = load("from_" + ending, true, file);
+      assertThat(first.number("SELECT row_count FROM sys.deltas WHERE delta = " + unchanged))
+          .isZero();
+    }
+  }
+
+  @Test
+  void anExportForASpreadsheetHasNothingThatItWouldRunOrRound(@TempDir Path folder)
+      throws Exception {
+    first.run(
+        "CREATE TABLE sheet (id BIGINT PRIMARY KEY, \"=note\" TEXT, price DECIMAL(6,2))",
+        "UPSERT INTO sheet VALUES (1, '=SUM(A1:A9)', -1.5), (2, '007', NULL), (3, '', 0), (4, NULL, 0), (340123450000000001, 'a=b', 1)");
+    Path file = folder.resolve("sheet.csv");
+    new Export("sheet", "latest", Export.Format.CSV, 1, true).to(file, cluster.connection());
+    assertThat(Files.readAllLines(file))
+        .containsExactlyInAnyOrder(
+            "\uFEFFid,'=note,price",
+            "1,'=SUM(A1:A9),-1.50",
+            "2,'007,",
+            "3,\"\",0.00",
+            "4,,0.00",
+            "'340123450000000001,a=b,1.00");
+  }
+
+  @Test
+  void aFailedExportLeavesTheOldFile(@TempDir Path folder) throws Exception {
+    Path file = Files.writeString(folder.resolve("kept.csv"), "old");
+    assertThatThrownBy(
+            () ->
+                new Export("absent", "latest", Export.Format.CSV, 2, false)
+                    .to(file, cluster.connection()))
+        .hasMessageContaining("absent");
+    assertThat(folder.toFile().list()).containsExactly("kept.csv");
+    assertThat(file).hasContent("old");
+  }
+
+  @Test
+  void replaceStoresOnlyTheDifferences(@TempDir Path folder) throws Exception {
+    first.run("CREATE TABLE feed (note TEXT, id BIGINT PRIMARY KEY, price DECIMAL(6,2) NOT NULL)");
+    long before =
+        first.commit(
+            "UPSERT INTO feed VALUES ('same', 1, 1.5), ('old', 2, 2), ('gone', 3, 3), (NULL, 4, 4)");
+    Path early =
+        Files.writeString(
+            folder.resolve("a.csv"), "id,price,note\n1,9,overruled\n2,2,new\n4,4,\"\"\n");
+    Path late =
+        Files.writeString(folder.resolve("b.csv"), "Note;ID;Price\nsame;01;1,50\nadded;5;5\n");
+    long after = load("feed", true, early, late);
+    assertThat(
+            first.rows(
+                "SELECT id, sys_op FROM changes('feed', %d, %d) ORDER BY id"
+                    .formatted(before, after)))
+        .containsExactly("2,0", "3,1", "4,0", "5,0");
+    assertThat(
+            second.rowsOfEveryEngine(
+                "SELECT id, note, sys_from - %d FROM feed ORDER BY id".formatted(before)))
+        .containsExactly("1,same,0", "2,new,1", "4,,1", "5,added,1");
+
+    Files.writeString(late, "");
+    assertThatThrownBy(() -> load("feed", true, late)).hasMessageContaining("b.csv is empty");
+    Files.writeString(late, "id,price\n1,1\n");
+    assertThatThrownBy(() -> load("feed", true, late)).hasMessageContaining("exactly the table's");
+    Files.writeString(late, "id,price,note\n1,1,a\n2,,b\n");
+    assertThatThrownBy(() -> load("feed", true, late))
+        .hasMessageContaining("b.csv, line 3, column price");
+    Files.writeString(late, "id,price,note\n1,1,a\n2,2," + "x".repeat(9 << 20) + "\n");
+    assertThatThrownBy(() -> load("feed", true, late))
+        .hasMessageContaining("b.csv, line 3, column note");
+  }
+
+  @Test
+  void theLastRowOfAKeyWinsAcrossPiecesAndFilesAndABadOneIsNamed(@TempDir Path folder)
+      throws Exception {
+    first.run("CREATE TABLE ordered (id BIGINT PRIMARY KEY, place INTEGER, filler TEXT)");
+    String filler = "x".repeat(500);
+    String rows =
+        IntStream.range(0, 40_000)
+            .mapToObj(row -> row % 10_000 + "," + row / 10_000 + "," + filler + "\n")
+            .collect(Collectors.joining());
+    List<Path> files =
+        new ArrayList<>(
+            List.of(Files.writeString(folder.resolve("big.csv"), "id,place,filler\n" + rows)));
+    for (int place = 4; place < 30; place++) {
+      String text =
+          place % 9 == 0
+              ? "place,id,filler\n%1$d,0,\n%1$d,-%1$d,\n"
+              : "id,place,filler\n0,%1$d,\n-%1$d,%1$d,\n";
+      files.add(Files.writeString(folder.resolve(place + ".csv"), text.formatted(place)));
+    }
+    load("ordered", false, files.toArray(Path[]::new));
+    assertThat(
+            second.rowsOfEveryEngine(
+                "SELECT place, count(*) FROM ordered WHERE id >= 0 GROUP BY place ORDER BY place"))
+        .containsExactly("3,9999", "29,1");
+
+    Path bad =
+        Files.writeString(
+            folder.resolve("bad.csv"),
+            "Title\nid,place,filler\n0,0,\"two\nlines\"\n\n" + rows + "1,9999999999,\n");
+    assertThatThrownBy(() -> load("ordered", false, bad))
+        .hasMessageContaining("bad.csv, line 40006, column place: ");
+    assertThat(first.rows("SELECT place FROM ordered WHERE id = 0")).containsExactly("29");
+  }
+
+  @Test
+  void columnsThatTheFilesLeaveOutKeepTheirValues(@TempDir Path folder) throws Exception {
+    first.run(
+        "CREATE TABLE partly (id BIGINT PRIMARY KEY, n INTEGER, note TEXT DEFAULT 'new')",
+        "UPSERT INTO partly VALUES (1, 0, 'kept')");
+    Path early = Files.writeString(folder.resolve("a.csv"), "id,n\n1,1\n2,1");
+    Path late = Files.writeString(folder.resolve("b.csv"), "id,n\r\n2,2\r\n");
+    load("partly", false, early);
+    load("partly", false, early, late);
+    assertThat(second.rowsOfEveryEngine("SELECT * FROM partly ORDER BY id"))
+        .containsExactly("1,1,kept", "2,2,new");
+    Files.writeString(late, "id,n\n3,3\n,4\n");
+    assertThatThrownBy(() -> load("partly", false, early, late))
+        .hasMessageContaining("b.csv, line 3, column id");
+  }
+
+  @Test
+  void aLoadInSeveralDeltasGoesOnWhereItStopped(@TempDir Path folder) throws Exception {
+    first.run("CREATE TABLE huge (id BIGINT PRIMARY KEY)");
+    List<Path> files = new ArrayList<>();
+    for (String row : List.of("1", "2", "3", "x", "5")) {
+      files.add(Files.writeString(folder.resolve(row), row + "\n"));
+    }
+    Load load = new Load("huge", files, Dialect.of(false), "huge", Duration.ZERO, 0, false, 4);
+    assertThatThrownBy(() -> Loader.load(cluster.connection(), load, _ -> {}))
+        .hasMessageContaining("The 2 files before it are saved");
+    Files.writeString(files.get(3), "4\n");
+    Loader.load(cluster.connection(), load, _ -> {});
+    assertThat(
+            first.rows(
+                "SELECT label, row_count FROM sys.deltas WHERE label LIKE 'huge%' ORDER BY delta"))
+        .containsExactly("huge/1,2", "huge/2,2", "huge/3,1");
+  }
+}

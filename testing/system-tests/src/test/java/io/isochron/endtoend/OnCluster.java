@@ -1,0 +1,104 @@
+package io.isochron.endtoend;
+
+import io.isochron.cli.cluster.LocalCluster;
+import io.isochron.config.ClusterConfig;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Tests against real processes in the default shape: a cluster a class, and a client a gateway. The
+ * properties {@code endtoend.port} and {@code endtoend.memoryMb} fix its first port and the size of
+ * its nodes.
+ */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(600)
+abstract class OnCluster {
+  private static final int PORTS = 100;
+
+  LocalCluster cluster;
+  Client first;
+  Client second;
+
+  @BeforeAll
+  void startCluster(@TempDir Path folder) throws Exception {
+    Integer port = Integer.getInteger("endtoend.port");
+    ClusterConfig usual = ClusterConfig.local(port != null ? port : freePorts(), Map.of());
+    cluster = LocalCluster.create(folder, configure(usual, folder));
+    for (String node : cluster.config().names()) {
+      cluster.configure(node, it -> it.withMemoryMb(memoryMb(node)));
+    }
+    cluster.up();
+  }
+
+  long memoryMb(String node) {
+    return Long.getLong("endtoend.memoryMb", 600);
+  }
+
+  /** The configuration of the cluster that is about to be made in a folder. */
+  ClusterConfig configure(ClusterConfig usual, Path folder) throws Exception {
+    return usual;
+  }
+
+  @AfterAll
+  void stopCluster() {
+    cluster.down();
+  }
+
+  @BeforeEach
+  void connect() throws SQLException {
+    first = connectTo(0);
+    second = connectTo(1);
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    first.close();
+    second.close();
+  }
+
+  void awaitNoStages(String node) throws InterruptedException {
+    while (cluster.dataFolder(node).resolve("host/stage").toFile().list().length > 0) {
+      Thread.sleep(100);
+    }
+  }
+
+  Client connectTo(int gateway) throws SQLException {
+    return new Client(cluster.connection().connect(gateway));
+  }
+
+  /**
+   * The first of a range of loopback ports that are free, below those that the system hands out.
+   */
+  private static int freePorts() {
+    // Test JVMs run side by side, so each picks among ranges of its own.
+    int first = 240 + 10 * (Integer.getInteger("endtoend.jvm", 1) % 5);
+    return new Random()
+        .ints(first, first + 10)
+        .map(range -> range * PORTS)
+        .limit(50)
+        .filter(from -> IntStream.range(from, from + PORTS).allMatch(OnCluster::isFree))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return socket.isBound();
+    } catch (IOException inUse) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,215 @@
+package io.isochron.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.isochron.oracle.Findings;
+import io.isochron.oracle.Round;
+import io.isochron.testkit.postgres.PostgresServer;
+import io.isochron.testkit.tools.ValkeyServer;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+
+/** Tables in a real PostgreSQL and a real Valkey, beside the built-in engines. */
+class RealEnginesTest extends OnCluster {
+  private static final List<String> ENGINES = List.of("postgres", "valkey", "row", "column");
+  private static final String IN_THEM = " WITH (engines = '" + String.join(",", ENGINES) + "')";
+
+  private PostgresServer postgres;
+  private ValkeyServer valkey;
+
+  @BeforeAll
+  void addServers() throws IOException {
+    postgres = new PostgresServer(0, List.of());
+    valkey = new ValkeyServer(0);
+    cluster.add("postgres", postgres.url(), node -> node.withMemoryMb(600));
+    cluster.add("valkey", valkey.url(), node -> node.withMemoryMb(600));
+  }
+
+  @AfterAll
+  void stopServers() {
+    postgres.close();
+    valkey.close();
+  }
+
+  @Test
+  void bothAnswerAsTheOracleDoes() throws SQLException {
+    long firstSeed = Long.getLong("seed", new Random().nextLong(1, 1_000_000_000));
+    System.out.println("seed " + firstSeed);
+    Findings findings = new Findings();
+    for (long seed = firstSeed; seed < firstSeed + Integer.getInteger("rounds", 1); seed++) {
+      try (Client ours = connectTo(0);
+          Client oracle = new Client(postgres.connect())) {
+        Round round = new Round(seed, ours.connection(), oracle.connection(), findings).in(ENGINES);
+        round.makeHistory();
+        round.askQueries(Integer.getInteger("queries", 40), 2);
+        round.dropTables();
+      }
+    }
+    System.out.println(findings);
+    assertThat(findings.differences()).isEmpty();
+  }
+
+  @Test
+  void everyTypeAndAwkwardNamesAndValuesSurvive() throws SQLException {
+    // From a query's fifth run, pgJDBC would take binary values and print them in its own way.
+    first.connection().unwrap(PGConnection.class).setPrepareThreshold(0);
+    String hostile = "\"x\"\"); DROP SCHEMA public; -- ? {d 'x'} %s \\\"";
+    String longName = "\"" + "é".repeat(31) + "\"";
+    String longKey = "'" + "k".repeat(2500);
+    first.run(
+        """
+        CREATE TABLE odd (k TEXT, "select" DECIMAL(38,10), xmin BOOLEAN, %s SMALLINT, %s INTEGER,
+          ctid BIGINT, "Money" DECIMAL(18,18), f DOUBLE PRECISION, v VARCHAR(3), d DATE,
+          t TIMESTAMP, z TIMESTAMPTZ, u UUID, b BYTEA, PRIMARY KEY (k, "select"))
+        """
+                .formatted(hostile, longName)
+            + IN_THEM);
+    first.run(
+        """
+        UPSERT INTO odd VALUES
+          (%sb', 9999999999999999999999999999.9999999999, true, 32767, 2147483647, 9223372036854775807,
+           0.999999999999999999, 'NaN', '😀''\\', '5874897-12-31', '294246-12-31 23:59:59.999999',
+           '294246-12-31 23:59:59.999999+00', 'ffffffff-ffff-ffff-ffff-ffffffffffff', '\\x00ff00'),
+          (%1$sa', -9999999999999999999999999999.9999999999, false, -32768, -2147483648, -9223372036854775808,
+           -0.000000000000000001, '-0', '', '4714-11-24 BC', '4714-11-24 00:00:00 BC',
+           '4714-11-24 00:00:00+00 BC', '00000000-0000-0000-0000-000000000000', ''),
+          ('', 0, NULL, NULL, NULL, NULL, NULL, '-Infinity', NULL, NULL, NULL, NULL, NULL, NULL)
+        """
+            .formatted(longKey));
+    long before = first.number("SELECT last_commit_delta()");
+    first.run(
+        "ALTER TABLE odd DROP COLUMN v",
+        "ALTER TABLE odd ADD COLUMN v INTEGER",
+        "UPDATE odd SET v = 1 WHERE k <> ''");
+    List<String> queries =
+        List.of(
+            "SELECT * FROM odd ORDER BY k",
+            "SELECT * FROM odd FOR SYSTEM_TIME AS OF DELTA " + before + " ORDER BY k",
+            "SELECT v, f FROM odd WHERE k = " + longKey + "a'",
+            "SELECT f FROM odd WHERE k = '' AND \"select\" = 0",
+            "SELECT f FROM odd WHERE \"Money\" > 0.5 AND d > '2000-01-01' AND xmin AND b > '\\x00'");
+    for (String query : queries) {
+      assertThat(rowsOfEach(query)).isNotEmpty();
+    }
+
+    // A rebuild has values of a column that no longer exists.
+    first.run("ALTER TABLE odd SET (engines = 'row,column')");
+    awaitRows(
+        "SELECT count(*) FROM sys.shards WHERE table_name = 'odd' AND engine = 'postgres'", "0");
+    first.run("ALTER TABLE odd SET (engines = '" + String.join(",", ENGINES) + "')");
+    for (String query : queries) {
+      assertThat(rowsOfEach(query)).isNotEmpty();
+    }
+  }
+
+  @Test
+  void aRowTooWideForPostgresSurvives() throws SQLException {
+    String columns =
+        IntStream.range(0, 1500).mapToObj(i -> ", c" + i + " BIGINT").collect(Collectors.joining());
+    first.run("CREATE TABLE wide (id INTEGER PRIMARY KEY" + columns + ")" + IN_THEM);
+    first.run("UPSERT INTO wide VALUES (1" + ", 7".repeat(1500) + ")", "UPDATE wide SET c1499 = 8");
+    assertThat(rowsOfEach("SELECT c0, c1499 FROM wide FOR SYSTEM_TIME ALL ORDER BY 2"))
+        .containsExactly("7,7", "7,8");
+    assertThat(rowsOfEach("SELECT c0, c1499 FROM wide WHERE id = 1")).containsExactly("7,8");
+  }
+
+  @Test
+  void aRowChangedByHandIsFoundAndRepaired() throws SQLException {
+    first.run("CREATE TABLE edited (id INTEGER PRIMARY KEY, status TEXT)" + IN_THEM);
+    long delta = first.commit("UPSERT INTO edited VALUES (7, 'BOOKED')");
+    first.run("SELECT await_applied(" + delta + ")");
+    try (Client dba = new Client(postgres.connect())) {
+      String table =
+          dba.rows(
+                  "SELECT table_schema || '.' || table_name FROM information_schema.columns"
+                      + " WHERE column_name = 'status' AND table_name LIKE '%current'")
+              .getFirst();
+      assertThat(
+              dba.rows("UPDATE " + table + " SET status = 'LOST' WHERE id = 7 RETURNING sys_from"))
+          .containsExactly("" + delta);
+    }
+    assertThat(disagreeing("edited")).containsExactly("postgres");
+
+    // The scrub that the check starts looks only at released changes.
+    while (!disagreeing("edited").isEmpty()) {
+      LockSupport.parkNanos(100_000_000);
+    }
+    assertThat(rowsOfEach("SELECT status FROM edited WHERE id = 7")).containsExactly("BOOKED");
+  }
+
+  @Test
+  void aFlushBetweenTwoLookupsNeverShowsAsAMissingRow() throws Exception {
+    first.run(
+        "CREATE TABLE flushed (id INTEGER PRIMARY KEY)" + IN_THEM,
+        "UPSERT INTO flushed VALUES (1)");
+    first.run("SELECT await_applied(last_commit_delta())", "SET engine = 'valkey'");
+    for (int i = 0; i < 3; i++) {
+      valkey.run("FLUSHALL");
+      assertThat(first.rows("SELECT id FROM flushed WHERE id = 1")).containsExactly("1");
+    }
+  }
+
+  @Test
+  void valkeyIsNotOneOfATablesTwoDisks() throws SQLException {
+    first.refusal(
+        "55000", "CREATE TABLE frail (id INTEGER PRIMARY KEY) WITH (engines = 'postgres,valkey')");
+    first.run("CREATE TABLE usual (id INTEGER PRIMARY KEY)");
+    assertThat(first.rows("SELECT DISTINCT engine FROM sys.shards WHERE table_name = 'usual'"))
+        .containsExactlyInAnyOrderElementsOf(Client.ENGINES);
+  }
+
+  @Test
+  void aPasswordIsKeptOnlyInAPrivateFile() throws Exception {
+    String password = URI.create(postgres.url()).getUserInfo().split(":", -1)[1];
+    assertThat(
+            catchThrowable(
+                () -> cluster.add("postgres", postgres.url().replace("@", "x@"), it -> it)))
+        .hasMessageContaining("password authentication failed")
+        .hasMessageNotContaining(password);
+    assertThat(cluster.config().names()).doesNotContain("postgres-2");
+
+    Path secret = cluster.folder().resolve("secrets/postgres-1.url");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(secret)))
+        .isEqualTo("rw-------");
+    assertThat(
+            List.of(
+                Files.readString(cluster.logFile("postgres-1")),
+                Files.readString(cluster.folder().resolve("cluster.yaml")),
+                ProcessHandle.of(cluster.pids().get("postgres-1")).orElseThrow().info().toString(),
+                first.rows("SELECT * FROM sys.nodes").toString()))
+        .noneMatch(text -> text.contains(password));
+  }
+
+  private List<String> disagreeing(String table) throws SQLException {
+    return first.rows("CHECK TABLE " + table).stream()
+        .filter(row -> row.endsWith(",f"))
+        .map(row -> row.substring(0, row.indexOf(',')))
+        .toList();
+  }
+
+  private void awaitRows(String query, String row) throws SQLException {
+    while (!first.rows(query).equals(List.of(row))) {
+      LockSupport.parkNanos(100_000_000);
+    }
+  }
+
+  /** The rows of a query, which must be the same from each engine once it has applied all. */
+  private List<String> rowsOfEach(String query) throws SQLException {
+    first.run("SELECT await_applied(last_commit_delta())");
+    return first.rowsOfEach(ENGINES, query);
+  }
+}

@@ -1,0 +1,136 @@
+package io.isochron.testkit.tools;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Finds programs, installing them from conda-forge if the machine has none, and runs them. */
+public final class Tools {
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+  private Tools() {}
+
+  /**
+   * A program on the PATH, in one of some other folders, or from its package under {@code .tools}.
+   */
+  public static Path find(String program, String condaPackage, Path... others) throws IOException {
+    List<Path> folders = new ArrayList<>();
+    for (String entry : System.getenv().getOrDefault("PATH", "").split(File.pathSeparator, -1)) {
+      folders.add(Path.of(entry));
+    }
+    folders.addAll(List.of(others));
+    for (Path folder : folders) {
+      if (Files.isExecutable(folder.resolve(program))) {
+        return folder.resolve(program).toRealPath();
+      }
+    }
+    return install(program, condaPackage);
+  }
+
+  /** A program from its package under {@code .tools}, whatever else of that name there is. */
+  public static Path install(String program, String... condaPackages) throws IOException {
+    Installer micromamba =
+        folder -> {
+          try {
+            run(
+                checkout(),
+                Stream.concat(
+                        Stream.of(
+                            "micromamba",
+                            "create",
+                            "-y",
+                            "-p",
+                            folder.toString(),
+                            "-c",
+                            "conda-forge"),
+                        Stream.of(condaPackages))
+                    .toList());
+          } catch (IOException e) {
+            throw new IOException("these tests need " + program + ": install it, or micromamba", e);
+          }
+        };
+    return once(String.join("+", condaPackages), micromamba)
+        .resolve("bin")
+        .resolve(program)
+        .toRealPath();
+  }
+
+  /** Makes a folder and fills it. */
+  public interface Installer {
+    void fill(Path folder) throws IOException;
+  }
+
+  /**
+   * A folder under {@code .tools} that an installer has filled to the end. Test JVMs run side by
+   * side, and only one of them installs at a time.
+   */
+  public static synchronized Path once(String name, Installer installer) throws IOException {
+    Path tools = Files.createDirectories(checkout().resolve(".tools"));
+    Path folder = tools.resolve(name);
+    Path done = folder.resolve(".installed");
+    if (!Files.exists(done)) {
+      try (FileChannel turns = FileChannel.open(tools.resolve("install.lock"), CREATE, WRITE);
+          var _ = turns.lock()) {
+        if (!Files.exists(done)) {
+          // An attempt that was cut short may have left something.
+          run(tools, List.of("rm", "-rf", name));
+          installer.fill(folder);
+          Files.createFile(done);
+        }
+      }
+    }
+    return folder;
+  }
+
+  /** The root of the source tree. */
+  public static Path checkout() {
+    Path here = Path.of("").toAbsolutePath();
+    for (Path folder = here; folder != null; folder = folder.getParent()) {
+      if (Files.isDirectory(folder.resolve(".mvn"))) {
+        return folder;
+      }
+    }
+    return here;
+  }
+
+  /** Runs a command to its end and returns its output, or throws with that if it fails. */
+  public static String run(Path folder, List<String> command) throws IOException {
+    return run(folder, command, Map.of());
+  }
+
+  /** As {@link #run(Path, List)}, with some more environment variables. */
+  public static String run(Path folder, List<String> command, Map<String, String> variables)
+      throws IOException {
+    Path log = Files.createTempFile("isochron-tool", ".log");
+    try {
+      ProcessBuilder builder = new ProcessBuilder(command);
+      builder.environment().putAll(variables);
+      Process process =
+          builder
+              .directory(folder.toFile())
+              .redirectErrorStream(true)
+              .redirectOutput(log.toFile())
+              .start();
+      if (!process.waitFor(PATIENCE) || process.exitValue() != 0) {
+        process.destroyForcibly();
+        throw new IOException(command + " failed:\n" + Files.readString(log));
+      }
+      return Files.readString(log);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted while running " + command, e);
+    } finally {
+      Files.delete(log);
+    }
+  }
+}

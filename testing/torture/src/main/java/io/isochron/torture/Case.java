@@ -1,0 +1,53 @@
+package io.isochron.torture;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** The runs that {@code --case} names. */
+enum Case {
+  HALF_APPLIED(200_000, run -> new SlowEngines(run).halfApplied()),
+  DRAIN(10_000_000, run -> new SlowEngines(run).drain()),
+  GATEWAY_AT_COMMIT(0, run -> TimedFaults.play(run, TimedFaults::gatewayAtCommit)),
+  JOINED_STREAM(0, run -> TimedFaults.play(run, TimedFaults::joinedStream)),
+  SEALER_WIPED(0, run -> TimedFaults.play(run, TimedFaults::sealerWiped)),
+  DEPOSED_LEADER(0, run -> TimedFaults.play(run, TimedFaults::deposedLeader)),
+  HISTORY_MOVES(0, HistoryMoves::play),
+  MOVES(500_000, Moves::play),
+  BURSTS(750_000, run -> new Bursts(run).play()),
+  OVERLOAD(0, Endurance::overload),
+  CUT_LINK(0, Endurance::cutLink),
+  REAL_ENGINES(0, RealEngines::play),
+  STALLS(5_000_000, run -> new Stalls(run).measure()),
+  REBUILD(10_000_000, Rebuild::measure);
+
+  /** What a case does. */
+  interface Body {
+    void play(Run run) throws IOException, SQLException;
+  }
+
+  /** The size of its Kestrel table, if it has one. */
+  final long rows;
+
+  @SuppressWarnings("ImmutableEnumChecker") // No body has any state.
+  final Body body;
+
+  Case(long rows, Body body) {
+    this.rows = rows;
+    this.body = body;
+  }
+
+  static Case named(String name) {
+    return Stream.of(values())
+        .filter(each -> each.toString().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("the cases are " + List.of(values())));
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

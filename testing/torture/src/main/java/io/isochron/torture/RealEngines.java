@@ -1,0 +1,126 @@
+package io.isochron.torture;
+
+import io.isochron.cli.cluster.LocalCluster;
+import io.isochron.testkit.postgres.PostgresServer;
+import io.isochron.testkit.tools.RealServer;
+import io.isochron.testkit.tools.ValkeyServer;
+import io.isochron.torture.clients.Auditor;
+import io.isochron.torture.clients.Patience;
+import io.isochron.torture.clients.Traffic;
+import io.isochron.torture.clients.Trial;
+import io.isochron.torture.faults.Rig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Tables in the built-in engines, PostgreSQL and Valkey together, while the two servers are killed,
+ * paused, emptied and set back behind their nodes.
+ */
+final class RealEngines {
+  private static final List<String> ADDED = List.of("postgres", "valkey");
+
+  /** What is done to a server. */
+  private enum Blow {
+    KILL,
+    PAUSE,
+    EMPTY,
+    SET_BACK,
+    /** Its node starts while it is away. */
+    KILL_WITH_NODE
+  }
+
+  private final Run run;
+  private final Rig rig;
+
+  private RealEngines(Run run, Rig rig) {
+    this.run = run;
+    this.rig = rig;
+  }
+
+  static void play(Run run) throws IOException, SQLException {
+    Rig rig = run.start(run.options.nodes, false);
+    LocalCluster cluster = LocalCluster.open(run.folder.resolve("cluster"));
+    int port = cluster.config().withRole(Rig.GATEWAY).getFirst().sqlPort().listen().port();
+    try (RealServer postgres = new PostgresServer(port + 97, List.of());
+        RealServer valkey = new ValkeyServer(port + 98)) {
+      Map<String, RealServer> servers = new TreeMap<>();
+      for (String role : ADDED) {
+        RealServer server = role.equals("postgres") ? postgres : valkey;
+        servers.put(
+            cluster.add(role, server.url(), node -> node.withMemoryMb(run.options.memoryMb())),
+            server);
+      }
+      run.check(
+          rig.settings(),
+          rig.patience(),
+          Map.of("writes committed", 50, "reads on postgres", 20, "reads on valkey", 20),
+          (trial, auditor) -> new RealEngines(run, rig).play(trial, auditor, servers));
+    }
+  }
+
+  /** Each round deals every blow to both servers, and the first is played however long it takes. */
+  private void play(Trial trial, Auditor auditor, Map<String, RealServer> servers) {
+    auditor.addEngines(ADDED);
+    auditor.awaitHealed();
+    long end = System.nanoTime() + Duration.ofSeconds(run.options.seconds).toNanos();
+    try (var _ = Traffic.all(trial, run.random)) {
+      do {
+        List<Blow> blows = new ArrayList<>(List.of(Blow.values()));
+        Collections.shuffle(blows, run.random);
+        for (Blow blow : blows) {
+          for (var each : servers.entrySet()) {
+            run.note(blow + " the server of " + each.getKey());
+            deal(blow, each.getKey(), each.getValue());
+          }
+          // So that the next blow hits copies that serve, unless it is to hit their repair.
+          if (run.random.nextInt(4) > 0) {
+            auditor.awaitHealed();
+          }
+          linger(1000);
+        }
+      } while (System.nanoTime() - end < 0);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void deal(Blow blow, String node, RealServer server) throws IOException {
+    switch (blow) {
+      case KILL -> {
+        server.kill();
+        linger(1000);
+        server.start();
+      }
+      case PAUSE -> {
+        server.pause();
+        // In a long run, some pauses outlast the node's patience.
+        linger(Math.min(20_000, 200L * run.options.seconds + 1));
+        server.resume();
+      }
+      case EMPTY -> server.empty();
+      case SET_BACK -> {
+        server.backUp();
+        linger(1000);
+        server.restoreBackup();
+      }
+      case KILL_WITH_NODE -> {
+        server.kill();
+        rig.kill(node);
+        rig.start(node);
+        rig.awaitSeen(node, false);
+        server.start();
+      }
+    }
+  }
+
+  private void linger(long mostMillis) {
+    Patience.sleep(Duration.ofMillis(run.random.nextLong(mostMillis)));
+  }
+}

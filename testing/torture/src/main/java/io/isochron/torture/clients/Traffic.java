@@ -1,0 +1,80 @@
+package io.isochron.torture.clients;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Clients that run until this is closed. */
+public final class Traffic implements AutoCloseable {
+  private static final int WRITERS = 5;
+  private static final int READERS = Reader.LOOKERS + 3;
+
+  /** The least that a history of {@link #all} must hold to count as a test. */
+  public static final Map<String, Integer> MINIMUMS = minimums();
+
+  private final List<Client> clients = new ArrayList<>();
+
+  private Traffic() {}
+
+  public static Traffic readers(Trial trial, SplittableRandom random) {
+    Traffic traffic = new Traffic();
+    IntStream.range(0, READERS).forEach(i -> traffic.start(new Reader(trial, random.split(), i)));
+    return traffic;
+  }
+
+  public static Traffic all(Trial trial, SplittableRandom random) {
+    Traffic traffic = readers(trial, random);
+    IntStream.range(0, WRITERS).forEach(i -> traffic.start(new Writer(trial, random.split(), i)));
+    traffic.start(new Archivist(trial, random.split()));
+    traffic.start(new Designer(trial, random.split()));
+    return traffic;
+  }
+
+  /** Readers, and for each table a writer that never rests. */
+  public static Traffic flood(Trial trial, SplittableRandom random) {
+    Traffic traffic = readers(trial, random);
+    IntStream.range(0, trial.tables().size())
+        .forEach(i -> traffic.start(new Flooder(trial, random.split(), i)));
+    return traffic;
+  }
+
+  private static Map<String, Integer> minimums() {
+    Map<String, Integer> least = new TreeMap<>();
+    least.put("writes committed", 50);
+    least.put("reads of the latest delta", 1000);
+    least.put("reads of a named delta", 50);
+    Trial.ENGINES.forEach(engine -> least.put("reads on " + engine, 20));
+    Stream.of("point", "range", "totals", "scan", "check", "versions", "changes")
+        .forEach(kind -> least.put(kind + " reads", 5));
+    Stream.of(
+            "archivals",
+            "truncations",
+            "changes of columns",
+            "counts of changed rows",
+            "errors 72000",
+            "writes unknown",
+            "writes duplicate",
+            "writes not saved",
+            "errors 55P03",
+            "commits of several tables",
+            "commits after a read")
+        .forEach(what -> least.put(what, 1));
+    return Collections.unmodifiableMap(least);
+  }
+
+  private void start(Client client) {
+    clients.add(client);
+    client.start();
+  }
+
+  @Override
+  public void close() {
+    clients.forEach(Client::askToStop);
+    clients.forEach(Client::awaitEnd);
+  }
+}

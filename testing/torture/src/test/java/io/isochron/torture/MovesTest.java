@@ -1,0 +1,15 @@
+package io.isochron.torture;
+
+import org.junit.jupiter.api.Test;
+
+class MovesTest extends TortureRuns {
+  @Test
+  void historyMovesUnchangedPastALaggingEngineWhileNodesDie() {
+    assertPasses("--case=history-moves");
+  }
+
+  @Test
+  void noReadFailsWhileNodesAreReplacedAndMovesOutliveTheirNodes() {
+    assertPasses("--case=moves", SMALL_TABLE, FEW_READS);
+  }
+}

@@ -1,0 +1,57 @@
+package io.isochron.cli;
+
+import io.isochron.backup.Backup;
+import io.isochron.backup.BackupLocation;
+import io.isochron.backup.Contents;
+import io.isochron.backup.Restore;
+import io.isochron.client.ConnectionSettings;
+import io.isochron.config.ConfigFile;
+import io.isochron.core.error.SqlState;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    description = "Copies a running cluster, history included, as of its latest delta.",
+    footer = "%nWithout --dir or --config, the cluster is the one whose `env` was sourced.")
+final class BackupCommand implements Runnable {
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "PLACE",
+      description = "A new or empty folder, or s3://BUCKET/PATH.")
+  String to = "";
+
+  @Option(
+      names = "--resume",
+      description =
+          "Finishes the backup that was cut off in PLACE, as of the delta that it began at.")
+  boolean resume;
+
+  @ArgGroup ClusterCommand.@Nullable Place cluster;
+
+  @Override
+  public void run() {
+    BackupLocation place = BackupLocation.of(to, System.getenv());
+    ConfigFile source = cluster != null ? cluster.file() : sourced();
+    if (resume) {
+      Backup.resume(source, place);
+    } else {
+      Backup.take(source, place);
+    }
+    Contents readBack = Restore.verify(place);
+    System.out.println("backed up " + readBack.describe());
+    System.out.println("delta " + readBack.state().lastDelta());
+  }
+
+  private static ConfigFile sourced() {
+    String folder = System.getenv(ConnectionSettings.FOLDER);
+    if (folder == null) {
+      throw SqlState.BAD_CONFIGURATION.error(
+          "a backup needs the cluster's secret; give --dir or --config, or source its env");
+    }
+    return ConfigFile.in(Path.of(folder));
+  }
+}

@@ -1,0 +1,251 @@
+package io.isochron.cli;
+
+import io.isochron.catalog.raft.Recovery;
+import io.isochron.cli.cluster.Deployment;
+import io.isochron.cli.cluster.LocalCluster;
+import io.isochron.client.ConnectionSettings;
+import io.isochron.client.Operator;
+import io.isochron.config.ClusterConfig;
+import io.isochron.config.ConfigFile;
+import io.isochron.config.NodeConfig;
+import io.isochron.config.Servers;
+import io.isochron.core.error.SqlState;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(description = "Makes, starts, stops and changes a cluster.")
+final class ClusterCommand {
+  /** Long enough for someone to go and start the nodes that a command waits for. */
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+  static final class Folder {
+    @Option(
+        names = "--dir",
+        required = true,
+        paramLabel = "DIR",
+        description = "The cluster's folder.")
+    Path path = Path.of("");
+
+    LocalCluster open() {
+      return LocalCluster.open(path);
+    }
+  }
+
+  static final class Shape {
+    @Option(
+        names = "--port",
+        paramLabel = "P",
+        description = "A new cluster's first port (default: ${DEFAULT-VALUE}).")
+    int port = ConnectionSettings.DEFAULT_PORT;
+
+    @Option(
+        names = "--nodes",
+        paramLabel = "ROLE=N",
+        split = ",",
+        description =
+            "How many nodes of a role a new cluster has (default: 3 of catalog, 2 of the others).")
+    Map<String, Integer> counts = new LinkedHashMap<>();
+  }
+
+  /** A local cluster, or one of real machines. */
+  static final class Place {
+    @Option(
+        names = "--dir",
+        required = true,
+        paramLabel = "DIR",
+        description = "A local cluster's folder.")
+    @Nullable Path folder;
+
+    @Option(
+        names = "--config",
+        required = true,
+        paramLabel = "FILE",
+        description = "The cluster.yaml that `cluster init` wrote.")
+    Path config = Path.of("");
+
+    ConfigFile file() {
+      return folder != null ? ConfigFile.in(folder) : new ConfigFile(config);
+    }
+  }
+
+  @Command(
+      description =
+          "Starts a local cluster, or those of its nodes that are down, and waits until it serves.")
+  void up(@Mixin Folder folder, @Mixin Shape shape) {
+    LocalCluster cluster =
+        LocalCluster.existsIn(folder.path)
+            ? folder.open()
+            : LocalCluster.create(folder.path, ClusterConfig.local(shape.port, shape.counts));
+    cluster.telling(ClusterCommand::tell).up();
+    System.out.printf(
+        "%d nodes serve. To connect: source %s && psql%n",
+        cluster.config().nodes().size(), cluster.folder().resolve("env"));
+  }
+
+  @Command(description = "Starts one stopped node of a local cluster, and returns at once.")
+  void start(@Parameters(paramLabel = "NODE") String node, @Mixin Folder folder) {
+    folder.open().start(node);
+  }
+
+  @Command(
+      description = "Stops one node of a local cluster. A gateway lets its transactions finish.")
+  void stop(@Parameters(paramLabel = "NODE") String node, @Mixin Folder folder) {
+    folder.open().stop(node);
+  }
+
+  @Command(description = "Stops a local cluster. Its data stays.")
+  void down(@Mixin Folder folder) {
+    folder.open().down();
+  }
+
+  @Command(
+      description = "Writes the configuration, secrets and certificates for a cluster of machines.")
+  void init(
+      @Parameters(
+              arity = "1..*",
+              paramLabel = "HOST[=ROLE,...]",
+              description =
+                  "Each machine's name or address. Without roles, the nodes are dealt out over the machines.")
+          List<String> machines,
+      @Mixin Folder folder,
+      @Mixin Shape shape) {
+    Deployment deployment =
+        Deployment.create(folder.path, ClusterConfig.spread(machines, shape.port, shape.counts));
+    deployment.file().read().nodes().forEach(node -> explainStart(deployment, node));
+    System.out.println(
+        "Then, once: isochron cluster bootstrap --config " + deployment.file().path());
+  }
+
+  @Command(
+      description =
+          "Brings the machines' folders up to date with an edited cluster.yaml or new secrets.")
+  void refresh(
+      @Option(
+              names = "--config",
+              required = true,
+              paramLabel = "FILE",
+              description = "The cluster.yaml that `cluster init` wrote.")
+          Path config) {
+    new Deployment(new ConfigFile(config)).writeMachines();
+  }
+
+  private static void explainStart(Deployment deployment, NodeConfig node) {
+    System.out.printf(
+        "In a copy of %s on %s: isochron node --config cluster.yaml --name %s --data data/%3$s%n",
+        deployment.machineFolder(node), node.rpc().address().host(), node.name());
+  }
+
+  @Command(
+      description = "Forms a new cluster, once all its catalog members run with empty folders.")
+  void bootstrap(@ArgGroup(multiplicity = "1") Place place) {
+    try (Operator operator = new Operator(place.file())) {
+      System.out.println("formed cluster " + operator.bootstrap(Duration.ofMinutes(1)));
+    }
+  }
+
+  @Command(
+      description =
+          "Restarts a catalog that cannot safely restart by itself. It says first what could be lost.")
+  void recover(
+      @ArgGroup(multiplicity = "1") Place place,
+      @Option(names = "--yes", description = "Goes ahead. Without it, nothing changes.")
+          boolean agreed) {
+    try (Operator operator = new Operator(place.file())) {
+      Recovery plan = operator.planRecovery();
+      System.out.println(plan.describe());
+      if (!agreed) {
+        throw SqlState.CANCELLED.error("nothing was changed; add --yes to go ahead");
+      }
+      if (place.folder != null) {
+        LocalCluster.open(place.folder).telling(ClusterCommand::tell).recover(plan);
+      } else {
+        operator.recover(plan, PATIENCE);
+        new Deployment(place.file()).writeMachines();
+      }
+    }
+    System.out.println("recovered");
+  }
+
+  @Command(description = "Adds a node to a running cluster.")
+  void add(
+      @Parameters(paramLabel = "ROLE") String role,
+      @ArgGroup(multiplicity = "1") Place place,
+      @Option(
+              names = "--machine",
+              paramLabel = "HOST",
+              description = "Where it is to run, with --config.")
+          @Nullable String machine,
+      @Option(
+              names = "--zone",
+              paramLabel = "ZONE",
+              description = "Its machine's zone, if that is a new machine.")
+          @Nullable String zone,
+      @Option(
+              names = "--url",
+              paramLabel = "URL",
+              description =
+                  "The server of a postgres or valkey node. With -, it is read from standard input.")
+          @Nullable String given) {
+    String url = "-".equals(given) ? IO.readln() : given;
+    UnaryOperator<NodeConfig> zoned = node -> zone == null ? node : node.inZone(zone);
+    if ((place.folder == null) == (machine == null)) {
+      throw SqlState.INVALID_PARAMETER.error("give either --dir, or --config with --machine");
+    }
+    if (place.folder != null) {
+      System.out.println("added " + LocalCluster.open(place.folder).add(role, url, zoned));
+      return;
+    }
+    Deployment deployment = new Deployment(place.file());
+    try (Operator operator = new Operator(place.file())) {
+      NodeConfig node =
+          zoned.apply(place.file().read().next(role, machine, operator.formerNodes()::contains));
+      new Servers(place.file().secrets()).admit(node, url);
+      operator.add(
+          node,
+          () -> {
+            deployment.writeMachines();
+            explainStart(deployment, node);
+          },
+          PATIENCE);
+      System.out.println("added " + node.name());
+    }
+  }
+
+  @Command(
+      description = "Moves a node's copies to the others, and takes it out of a running cluster.")
+  void remove(
+      @Parameters(paramLabel = "NODE") String node,
+      @ArgGroup(multiplicity = "1") Place place,
+      @Option(
+              names = "--wait",
+              paramLabel = "TIME",
+              defaultValue = "1h",
+              description = "How long the copies may take to move (default: ${DEFAULT-VALUE}).")
+          String wait) {
+    Duration patience = TimeSpan.parse(wait);
+    if (place.folder != null) {
+      LocalCluster.open(place.folder).telling(ClusterCommand::tell).remove(node, patience);
+    } else {
+      try (Operator operator = new Operator(place.file(), ClusterCommand::tell)) {
+        operator.remove(node, patience);
+      }
+      new Deployment(place.file()).writeMachines();
+    }
+    System.out.println("removed " + node);
+  }
+
+  /** Progress goes to standard error, so that a script reads only the result. */
+  static void tell(String progress) {
+    System.err.println(progress);
+  }
+}

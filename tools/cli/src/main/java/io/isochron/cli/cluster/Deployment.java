@@ -1,0 +1,59 @@
+package io.isochron.cli.cluster;
+
+import io.isochron.catalog.state.Node;
+import io.isochron.client.ConnectionSettings;
+import io.isochron.config.Authority;
+import io.isochron.config.ClusterConfig;
+import io.isochron.config.ConfigFile;
+import io.isochron.config.NodeConfig;
+import io.isochron.config.Secrets;
+import io.isochron.config.Servers;
+import io.isochron.core.error.SqlState;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * The operator's folder for a cluster of real machines. Under {@code machines/} it holds what is to
+ * be copied to each of them.
+ */
+public record Deployment(ConfigFile file) {
+  /** Writes the configuration, secrets and certificates of a new cluster. */
+  public static Deployment create(Path folder, ClusterConfig config) {
+    config.check();
+    config.nodes().forEach(node -> Servers.refuseAtFirst(node.role()));
+    if (LocalCluster.existsIn(folder)) {
+      throw SqlState.BAD_CONFIGURATION.error(folder + " already holds a cluster");
+    }
+    Deployment deployment = new Deployment(ConfigFile.in(folder));
+    Secrets secrets = deployment.file.secrets();
+    secrets.generate();
+    Authority authority = new Authority(secrets);
+    authority.create();
+    authority.issue("operator.invalid", secrets);
+    deployment.file.write(config);
+    deployment.writeMachines();
+    return deployment;
+  }
+
+  public Path machineFolder(NodeConfig node) {
+    return file.folder().resolve("machines").resolve(node.rpc().address().host());
+  }
+
+  /**
+   * Brings {@code env} and each machine's folder up to date. Only those with a gateway get the
+   * password.
+   */
+  public void writeMachines() {
+    ClusterConfig config = file.read();
+    ConnectionSettings.of(config, file.secrets()).write(file.folder());
+    for (NodeConfig node : config.nodes()) {
+      ConfigFile machine = ConfigFile.in(machineFolder(node));
+      if (!Files.exists(machine.secrets().certificateFile())) {
+        new Authority(file.secrets()).issue(node.rpc().address().host(), machine.secrets());
+      }
+      file.secrets().shareWith(machine.secrets(), node.role().equals(Node.GATEWAY));
+      new Servers(file.secrets()).share(node, machine.secrets());
+      machine.write(config);
+    }
+  }
+}

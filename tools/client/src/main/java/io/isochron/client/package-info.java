@@ -1,0 +1,5 @@
+/** The command line's side of the PostgreSQL protocol. */
+@NullMarked
+package io.isochron.client;
+
+import org.jspecify.annotations.NullMarked;

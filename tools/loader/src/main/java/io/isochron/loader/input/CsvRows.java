@@ -1,0 +1,182 @@
+package io.isochron.loader.input;
+
+import io.isochron.client.wire.WireConnection.Field;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a CSV file, tidied: what a person would read in each cell, or an error. */
+final class CsvRows implements Rows {
+  private static final Set<String> LIKE_NULL =
+      Set.of("null", "\\n", "n/a", "#n/a", "na", "none", "nil", "nat", "-");
+
+  private final CsvFile file;
+  private final Dialect dialect;
+  private final CsvLayout layout;
+  private final Notation notation;
+  private final Lookalikes lookalikes;
+  private final Chunks chunks;
+  private final CsvRecords records;
+  private final @Nullable String[] values;
+  private final Numbers numbers;
+  private final boolean anyTyped;
+  private long line;
+
+  CsvRows(CsvFile file, Notation notation, LongConsumer progress) {
+    this.notation = notation;
+    lookalikes = new Lookalikes(file);
+    this.file = file;
+    dialect = file.dialect;
+    layout = file.layout;
+    values = new String[TableColumns.names(layout.fields()).size()];
+    numbers = new Numbers(dialect.decimal(), notation);
+    anyTyped = layout.fields().stream().anyMatch(it -> it != null && !TableColumns.isText(it));
+    chunks = new Chunks(file.source, 0, progress);
+    try {
+      records = file.records(chunks);
+    } catch (IsochronException e) {
+      chunks.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public @Nullable String @Nullable [] next() {
+    Cells row = records.next();
+    while (row != null && (isBlank(row) || repeatsHeader(row))) {
+      lookalikes.end();
+      row = records.next();
+    }
+    if (row == null) {
+      lookalikes.end();
+      return null;
+    }
+    line = row.line();
+    int count = 0;
+    for (int i = 0; i < Math.max(row.size(), layout.fields().size()); i++) {
+      Field field = i < layout.fields().size() ? layout.fields().get(i) : null;
+      if (field != null) {
+        values[count++] = value(row, i, field);
+      } else if (i < row.size() && !Cells.strip(row.get(i)).isEmpty() && !isLeftOut(i)) {
+        throw SqlState.BAD_COPY_FORMAT.error(
+            file.source.at(
+                place(),
+                String.valueOf(i + 1),
+                "no column is named for this cell; quote a cell that has the separator in it, or name every column with --columns, using - for one to leave out"));
+      }
+    }
+    if (!dialect.asWritten()) {
+      lookalikes.check(row, values);
+    }
+    return values;
+  }
+
+  private boolean isLeftOut(int index) {
+    return index < dialect.columns().size();
+  }
+
+  /** Blanks in quotes are text, and so are those in a full row of a file that is not padded. */
+  private boolean isBlank(Cells row) {
+    if (row.filled() > 0) {
+      return false;
+    }
+    boolean hasBlanks = !String.join("", row.values()).isEmpty();
+    return (row.quoted().isEmpty() || layout.quotesAll())
+        && (!hasBlanks || layout.trim() || row.size() != layout.fields().size());
+  }
+
+  /** As where files have been joined. With nothing but text, it could as well be a row. */
+  private boolean repeatsHeader(Cells row) {
+    List<String> header = layout.header();
+    return anyTyped
+        && row.size() == header.size()
+        && Cells.strip(row.get(0)).equalsIgnoreCase(Cells.strip(header.getFirst()))
+        && IntStream.range(1, row.size())
+            .allMatch(i -> TableColumns.fold(row.get(i)).equals(TableColumns.fold(header.get(i))));
+  }
+
+  private @Nullable String value(Cells row, int index, Field field) {
+    if (index >= row.size()) {
+      throw SqlState.BAD_COPY_FORMAT.error(
+          file.source.at(
+              place(),
+              field.name(),
+              "the row ends after %d of %d cells; complete it, or remove it if it is a note or a total"
+                  .formatted(row.size(), layout.fields().size())));
+    }
+    records.requireDecoded(row, index, field.name());
+    try {
+      if (!dialect.asWritten()) {
+        Numbers.requireUnrounded(Cells.strip(row.get(index)), field);
+      }
+      return TableColumns.isText(field)
+          ? text(row.get(index), row.quoted().get(index))
+          : typed(Cells.strip(row.get(index)), field);
+    } catch (IsochronException e) {
+      if (e.state() != SqlState.INVALID_TEXT && e.state() != SqlState.INVALID_DATETIME) {
+        throw e; // From the notation, and so with its own place.
+      }
+      throw e.state().error(file.source.at(place(), field.name(), e.getMessage()), e);
+    }
+  }
+
+  private @Nullable String text(String cell, boolean quoted) {
+    if (!quoted) {
+      String text = layout.trim() ? Cells.strip(cell) : cell;
+      return text.isEmpty() || text.equals(dialect.nullText()) ? null : text;
+    }
+    if (!cell.isEmpty()) {
+      return layout.quotesAll() && cell.equals(dialect.nullText()) ? null : cell;
+    }
+    if (dialect.emptyIsNull() == null && layout.quotesAll()) {
+      throw SqlState.INVALID_TEXT.error(
+          "every cell is quoted, so \"\" may be NULL or empty text; say which with --empty null or --empty text");
+    }
+    return Boolean.TRUE.equals(dialect.emptyIsNull()) ? null : cell;
+  }
+
+  private @Nullable String typed(String value, Field field) {
+    if (value.isEmpty() || value.equals(dialect.nullText())) {
+      return null;
+    }
+    if (isLikeNull(value)) {
+      // The same word in a column of text could not be told from a value.
+      throw SqlState.INVALID_TEXT.error(
+          "\"%1$s\" is not of type %2$s; if it stands for NULL in every column, use --null '%1$s'"
+              .formatted(value, field.type()));
+    }
+    notation.witness(field, value, () -> file.source.at(place(), field.name()));
+    return switch (field.type().kind()) {
+      case SMALLINT, INTEGER, BIGINT -> numbers.tidyWhole(value, field);
+      case DECIMAL, DOUBLE -> numbers.tidy(value, field);
+      case DATE, TIMESTAMP, TIMESTAMPTZ ->
+          Dates.tidy(
+              value, field.type().kind(), dialect.dateOrder(), () -> notation.orderFor(field));
+      default -> value;
+    };
+  }
+
+  static boolean isLikeNull(String value) {
+    return value.length() <= 4 && LIKE_NULL.contains(value.toLowerCase(Locale.ROOT));
+  }
+
+  @Override
+  public String place() {
+    return "line " + line;
+  }
+
+  @Override
+  public long digest() {
+    return chunks.digest();
+  }
+
+  @Override
+  public void close() {
+    chunks.close();
+  }
+}

@@ -1,0 +1,102 @@
+package io.isochron.loader.input;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Cuts a load's files into pieces that are worth sending side by side. */
+public final class Inputs {
+  private static final long LEAST_PIECE_BYTES = 4 << 20;
+
+  private final List<Source> sources;
+  private final long pieceBytes;
+  private final boolean whole;
+
+  /**
+   * Aims at no fewer pieces than {@code wanted}, of equal size.
+   *
+   * @param whole false where the load has further files, for other deltas
+   */
+  public Inputs(List<Source> sources, boolean whole, int wanted) {
+    this.sources = sources;
+    this.whole = whole;
+    pieceBytes = Math.max(LEAST_PIECE_BYTES, bytes() / wanted);
+  }
+
+  public List<Source> sources() {
+    return sources;
+  }
+
+  /** As the files are stored. */
+  public long bytes() {
+    long bytes = 0;
+    for (Source source : sources) {
+      bytes += source.size();
+    }
+    return bytes;
+  }
+
+  /** At most how many pieces there will be, which is known before the table's columns are. */
+  public int mostPieces() {
+    int pieces = 0;
+    for (Source source : sources) {
+      pieces += share(source);
+    }
+    return pieces;
+  }
+
+  private int share(Source source) {
+    return source.isCompressed()
+        ? 1
+        : (int) Math.max(1, (source.size() + pieceBytes / 2) / pieceBytes);
+  }
+
+  /**
+   * The pieces of each file, in order. A file with nothing in it has none.
+   *
+   * @param tidy whether to read every CSV file cell by cell, even one that looks plain
+   * @param notes is told what has been concluded about a file
+   */
+  public List<List<Piece>> pieces(
+      TableColumns table, Dialect dialect, boolean tidy, Consumer<String> notes) {
+    CsvFile[] files = new CsvFile[sources.size()];
+    List<CsvFile> csv = new ArrayList<>();
+    boolean plain = !tidy;
+    for (int i = 0; i < files.length; i++) {
+      Source source = sources.get(i);
+      CsvLayout layout =
+          source.kind() == Source.Kind.PARQUET
+              ? null
+              : new CsvHead(source, table, dialect, notes).layout();
+      if (layout != null) {
+        files[i] = new CsvFile(source, dialect, layout);
+        csv.add(files[i]);
+        plain &= files[i].mayBePlain();
+      }
+    }
+    // A file that is sent unread is taken to have decimal points, which another may contradict.
+    Notation notation = plain ? null : notation(csv, dialect, notes);
+    List<List<Piece>> pieces = new ArrayList<>();
+    for (int i = 0; i < files.length; i++) {
+      Source source = sources.get(i);
+      if (source.kind() == Source.Kind.PARQUET) {
+        pieces.add(ParquetRows.pieces(source, table, dialect, share(source)));
+      } else if (files[i] == null) {
+        pieces.add(List.of());
+      } else {
+        pieces.add(
+            notation == null ? files[i].unread(share(source)) : List.of(files[i].tidied(notation)));
+      }
+    }
+    return pieces;
+  }
+
+  private Notation notation(List<CsvFile> files, Dialect dialect, Consumer<String> notes) {
+    return new Notation(
+        dialect,
+        whole,
+        files.stream().allMatch(CsvFile::pointIsUsual),
+        sink -> files.forEach(file -> file.survey(sink)),
+        notes);
+  }
+}

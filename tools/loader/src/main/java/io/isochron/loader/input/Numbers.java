@@ -1,0 +1,188 @@
+package io.isochron.loader.input;
+
+import io.isochron.client.wire.WireConnection.Field;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.DataType;
+import io.isochron.loader.input.Dialect.DecimalMark;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Respells the numbers of a load for COPY: with groups of digits, a decimal comma, a currency sign,
+ * or an accountant's minus. What is none of these is left for COPY to judge.
+ */
+final class Numbers {
+  private static final int LONGEST = 100;
+  private static final Pattern AROUND =
+      Pattern.compile(
+          "(\\()?([-+\u2212])?(\\p{Sc})?\\h?([-\u2212])?([\\d.,][\\d.,'\u2019\\h]*?)([eE][-+]?\\d+)?\\h?(\\p{Sc})?([-\u2212])?(\\))?");
+
+  /** A dash in place of the cents, as in 450,- */
+  private static final Pattern NO_CENTS =
+      Pattern.compile("(?<=\\d[.,])\\h?[-\u2010-\u2015\u2212]{1,2}(?=\\h?\\p{Sc}?\\)?$)");
+
+  private static final Pattern SHORTENED = Pattern.compile("-?\\d(?:[.,](\\d+))?E\\+(\\d\\d)");
+  private static final int LEAST_SHORTENED_EXPONENT = 11;
+  private static final Pattern WITH_POINT = digits(',', '.');
+  private static final Pattern WITH_COMMA = digits('.', ',');
+
+  private final @Nullable DecimalMark stated;
+  private final Notation notation;
+
+  Numbers(@Nullable DecimalMark stated, Notation notation) {
+    this.stated = stated;
+    this.notation = notation;
+  }
+
+  /** Groups are of three digits, or of two before the last as in India. */
+  private static Pattern digits(char grouping, char mark) {
+    return Pattern.compile(
+        "(?<whole>\\d*|[1-9]\\d{0,2}(?<gap>[%c'\u2019\\h])(?:(?:\\d{3}\\k<gap>)*|(?:\\d\\d\\k<gap>)*)\\d{3})(?:[%c](?<fraction>\\d*))?"
+            .formatted(grouping, mark));
+  }
+
+  private static @Nullable String read(String digits, DecimalMark mark) {
+    Matcher parts = (mark == DecimalMark.POINT ? WITH_POINT : WITH_COMMA).matcher(digits);
+    if (!parts.matches()) {
+      return null;
+    }
+    String whole =
+        parts.group("gap") == null
+            ? parts.group("whole")
+            : parts.group("whole").replace(parts.group("gap"), "");
+    return parts.group("fraction") == null ? whole : whole + "." + parts.group("fraction");
+  }
+
+  private static Matcher around(String value) {
+    return AROUND.matcher(NO_CENTS.matcher(value).replaceFirst("00"));
+  }
+
+  /** The mark, if the number can be read under only one. */
+  static @Nullable DecimalMark markShown(String value) {
+    int at = value.indexOf('.');
+    if (value.length() > LONGEST || at < 0 && value.indexOf(',') < 0) {
+      return null;
+    }
+    if (isDigits(value, at) && value.length() - at != 4) {
+      return DecimalMark.POINT;
+    }
+    Matcher around = around(value);
+    boolean matches = around.matches();
+    boolean point = matches && read(around.group(5), DecimalMark.POINT) != null;
+    boolean comma = matches && read(around.group(5), DecimalMark.COMMA) != null;
+    return point == comma ? null : point ? DecimalMark.POINT : DecimalMark.COMMA;
+  }
+
+  /** Refuses a long number that a spreadsheet has cut to its first digits, such as 3.40123E+17. */
+  static void requireUnrounded(String value, Field column) {
+    if (!value.startsWith("E+", value.length() - 4)
+        || column.type().kind() == DataType.Kind.DOUBLE) {
+      return;
+    }
+    Matcher parts = SHORTENED.matcher(value);
+    int exponent = parts.matches() ? Integer.parseInt(parts.group(2)) : 0;
+    if (exponent >= LEAST_SHORTENED_EXPONENT
+        && Objects.toString(parts.group(1), "").length() < exponent) {
+      throw SqlState.INVALID_TEXT.error(
+          "\"%s\" has lost its last digits, as in a spreadsheet; export it as text, or %s"
+              .formatted(value, Lookalikes.WAY_OUT));
+    }
+  }
+
+  /**
+   * As {@link #tidy}, and drops a fraction of zeros, as programs that hold numbers as doubles
+   * write.
+   */
+  String tidyWhole(String value, Field column) {
+    String number = tidy(value, column);
+    int point = number.indexOf('.');
+    if (point <= 0 || !number.substring(point + 1).chars().allMatch(digit -> digit == '0')) {
+      return number;
+    }
+    if (stated == null && value.endsWith(".000") && markShown(value) == null) {
+      throw ambiguous(value);
+    }
+    return number.substring(0, point);
+  }
+
+  String tidy(String value, Field column) {
+    Matcher around = isPlain(value) || value.length() > LONGEST ? null : around(value);
+    if (around == null
+        || !around.matches()
+        || (around.group(1) == null) != (around.group(9) == null)) {
+      return value;
+    }
+    List<String> signs = Stream.of(1, 2, 4, 8).map(around::group).filter(Objects::nonNull).toList();
+    boolean dangling = around.group(8) != null && around.group(5).matches(".*[.,]\\h*");
+    String number = signs.size() > 1 || dangling ? null : respell(around.group(5), value, column);
+    if (number == null) {
+      return value;
+    }
+    requireOneCurrency(around.group(3), value, column);
+    requireOneCurrency(around.group(7), value, column);
+    return (signs.isEmpty() || signs.contains("+") ? "" : "-")
+        + number
+        + Objects.toString(around.group(6), "");
+  }
+
+  /** Digits, with at most a point that cannot be taken for anything else. */
+  private boolean isPlain(String value) {
+    int point = value.indexOf('.');
+    return isDigits(value, point)
+        && (point < 0
+            || stated == DecimalMark.POINT
+            || stated == null && value.length() - point != 4);
+  }
+
+  private static boolean isDigits(String value, int point) {
+    for (int at = value.startsWith("-") ? 1 : 0; at < value.length(); at++) {
+      if (at != point && (value.charAt(at) < '0' || value.charAt(at) > '9')) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private @Nullable String respell(String digits, String value, Field column) {
+    String point = read(digits, DecimalMark.POINT);
+    String comma = read(digits, DecimalMark.COMMA);
+    if (stated != null) {
+      String number = stated == DecimalMark.POINT ? point : comma;
+      if (number == null) {
+        throw SqlState.INVALID_TEXT.error(
+            "\"%s\" is not a number under --decimal %s"
+                .formatted(value, stated.name().toLowerCase(Locale.ROOT)));
+      }
+      return number;
+    }
+    if (point == null || comma == null || point.equals(comma)) {
+      return point == null ? comma : point;
+    }
+    DecimalMark mark = notation.markFor(column, digits);
+    if (mark == null) {
+      throw ambiguous(value);
+    }
+    return mark == DecimalMark.POINT ? point : comma;
+  }
+
+  private static IsochronException ambiguous(String value) {
+    return SqlState.INVALID_TEXT.error(
+        "\"%s\" may have a fraction or be in thousands; name the decimal mark with --decimal point or --decimal comma"
+            .formatted(value));
+  }
+
+  private void requireOneCurrency(@Nullable String sign, String value, Field column) {
+    String currency = sign == null ? null : notation.currency(column, sign);
+    if (sign != null && !sign.equals(currency)) {
+      throw SqlState.INVALID_TEXT.error(
+          "\"%s\" follows amounts in %s; give the currency a column of its own"
+              .formatted(value, currency));
+    }
+  }
+}

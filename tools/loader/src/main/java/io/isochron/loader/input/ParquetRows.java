@@ -1,0 +1,194 @@
+package io.isochron.loader.input;
+
+import dev.hardwood.InputFile;
+import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowReader;
+import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.ColumnSchema;
+import io.isochron.client.wire.WireConnection.Field;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Some row groups of a Parquet file. Its columns are matched with the table's by name. */
+final class ParquetRows implements Rows {
+  /** Rows from {@code first}, counted from 0, which take about {@code bytes} in the file. */
+  private record Range(long first, long rows, long bytes) {}
+
+  private final Source source;
+  private final Range range;
+  private final LongConsumer progress;
+  private final ParquetFileReader file;
+  private final List<ParquetColumn> columns = new ArrayList<>();
+  private final ColumnProjection projection;
+  private final @Nullable String[] values;
+  private @Nullable RowReader reader;
+  private long read;
+  private long reported;
+
+  private ParquetRows(
+      Source source,
+      Dialect dialect,
+      List<@Nullable Field> fields,
+      Range range,
+      LongConsumer progress) {
+    this.source = source;
+    this.range = range;
+    this.progress = progress;
+    values = new String[TableColumns.names(fields).size()];
+    file = open(source);
+    List<String> names = new ArrayList<>();
+    for (int i = 0; i < fields.size(); i++) {
+      Field field = fields.get(i);
+      if (field != null) {
+        ColumnSchema stored = file.getFileSchema().getColumns().get(i);
+        columns.add(new ParquetColumn(stored, field, dialect));
+        names.add(stored.name());
+      }
+    }
+    projection =
+        names.size() == fields.size()
+            ? ColumnProjection.all()
+            : ColumnProjection.columns(names.toArray(String[]::new));
+  }
+
+  /** The library reports a damaged file, or a codec that it lacks, by unchecked exceptions too. */
+  private static ParquetFileReader open(Source source) {
+    try {
+      return ParquetFileReader.open(InputFile.of(source.path()));
+    } catch (IOException | RuntimeException e) {
+      throw source.unreadable(e);
+    }
+  }
+
+  /** Up to about {@code wanted} pieces, and at least one. */
+  static List<Piece> pieces(Source source, TableColumns table, Dialect dialect, int wanted) {
+    List<@Nullable Field> fields;
+    List<RowGroup> groups;
+    try (ParquetFileReader file = open(source)) {
+      fields = fields(source, file, table, dialect);
+      groups = file.getFileMetaData().rowGroups();
+    } catch (IOException e) {
+      throw source.unreadable(e);
+    }
+    requireCodecs(source, groups);
+    List<Piece> pieces = new ArrayList<>();
+    int count = Math.clamp(groups.size(), 1, wanted);
+    long first = 0;
+    for (int i = 0; i < count; i++) {
+      long rows =
+          groups.subList(groups.size() * i / count, groups.size() * (i + 1) / count).stream()
+              .mapToLong(RowGroup::numRows)
+              .sum();
+      Range range = new Range(first, rows, source.size() / count);
+      if (rows > 0 || first == 0 && i == count - 1) {
+        pieces.add(
+            new RowPiece(
+                source,
+                Piece.Form.text(TableColumns.names(fields)),
+                progress -> new ParquetRows(source, dialect, fields, range, progress)));
+      }
+      first += rows;
+    }
+    return pieces;
+  }
+
+  private static void requireCodecs(Source source, List<RowGroup> groups) {
+    for (RowGroup group : groups) {
+      for (ColumnChunk chunk : group.columns()) {
+        CompressionCodec codec = chunk.metaData().codec();
+        if (codec == CompressionCodec.BROTLI || codec == CompressionCodec.LZO) {
+          throw SqlState.NOT_SUPPORTED.error(
+              "%s is compressed with %s; write it with zstd, Snappy, LZ4 or gzip"
+                  .formatted(source.name(), codec));
+        }
+      }
+    }
+  }
+
+  private static List<@Nullable Field> fields(
+      Source source, ParquetFileReader file, TableColumns table, Dialect dialect) {
+    if (!file.getFileSchema().isFlatSchema()) {
+      throw SqlState.NOT_SUPPORTED.error(
+          source.name() + " has lists, maps or structs, which no column can hold");
+    }
+    List<String> names =
+        file.getFileSchema().getColumns().stream().map(ColumnSchema::name).toList();
+    if (!dialect.columns().isEmpty() && dialect.columns().size() != names.size()) {
+      throw SqlState.BAD_COPY_FORMAT.error(
+          source.name() + " has the columns " + names + "; --columns must name as many");
+    }
+    return table.resolve(
+        dialect.columns().isEmpty() ? names : dialect.columns(),
+        (name, problem) -> SqlState.BAD_COPY_FORMAT.error(source.at("schema", name, problem)));
+  }
+
+  @Override
+  public @Nullable String @Nullable [] next() {
+    if (read == range.rows) {
+      return null;
+    }
+    try {
+      reader =
+          reader != null
+              ? reader
+              : file.buildRowReader()
+                  .projection(projection)
+                  .skip(range.first)
+                  .head(range.rows)
+                  .build();
+      if (!reader.hasNext()) {
+        throw new IOException("it has fewer rows than its footer says");
+      }
+      reader.next();
+      read++;
+      for (int i = 0; i < values.length; i++) {
+        values[i] = reader.isNull(i) ? null : value(reader, i, columns.get(i));
+      }
+    } catch (IsochronException e) {
+      throw e;
+    } catch (IOException | RuntimeException e) {
+      throw source.unreadable(e);
+    }
+    if (read % 4096 == 0 || read == range.rows) {
+      long due = (long) ((double) range.bytes * read / range.rows);
+      progress.accept(due - reported);
+      reported = due;
+    }
+    return values;
+  }
+
+  private @Nullable String value(RowReader row, int index, ParquetColumn column) {
+    try {
+      return column.text(row, index);
+    } catch (IsochronException e) {
+      throw e.state().error(source.at(place(), column.name(), e.getMessage()), e);
+    }
+  }
+
+  @Override
+  public String place() {
+    return "row " + (range.first + read);
+  }
+
+  @Override
+  public long digest() {
+    return range.first == 0 ? source.digest() : 0;
+  }
+
+  @Override
+  public void close() {
+    try {
+      file.close();
+    } catch (IOException e) {
+      throw source.unreadable(e);
+    }
+  }
+}

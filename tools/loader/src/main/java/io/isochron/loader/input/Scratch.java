@@ -1,0 +1,49 @@
+package io.isochron.loader.input;
+
+import io.isochron.config.TextFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Temporary files in a private folder under TMPDIR, made when first needed. Thread-safe. */
+public final class Scratch implements AutoCloseable {
+  private @Nullable Path folder;
+  private long files;
+
+  /** The name for a new file. */
+  public synchronized Path newFile() {
+    if (folder == null) {
+      Path parent =
+          Path.of(
+              Objects.requireNonNullElse(
+                  System.getenv("TMPDIR"), System.getProperty("java.io.tmpdir")));
+      try {
+        folder = Files.createTempDirectory(parent, "isochron-load-");
+      } catch (IOException e) {
+        throw TextFiles.failure("create a folder in", parent, e);
+      }
+      Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    }
+    return folder.resolve(String.valueOf(files++));
+  }
+
+  Path keep(InputStream in) throws IOException {
+    Path file = newFile();
+    Files.copy(in, file);
+    return file;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (folder != null) {
+      for (long file = 0; file < files; file++) {
+        TextFiles.delete(folder.resolve(String.valueOf(file)));
+      }
+      TextFiles.delete(folder);
+      folder = null;
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package io.isochron.loader.input;
+
+import io.isochron.config.TextFiles;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/**
+ * A file that can be read again and again.
+ *
+ * @param name what the user calls it
+ * @param size in bytes, as it is stored
+ */
+public record Source(String name, Path path, Kind kind, long size) {
+  private static final byte[] GZIP = {0x1f, (byte) 0x8b};
+  private static final byte[] ZSTD = {0x28, (byte) 0xb5, 0x2f, (byte) 0xfd};
+
+  /** A frame that holds no content, with which pzstd begins. */
+  private static final byte[] ZSTD_INDEX = {0x50, 0x2a, 0x4d, 0x18};
+
+  private static final byte[] ZIP = {'P', 'K', 3, 4};
+  private static final byte[] PARQUET = {'P', 'A', 'R', '1'};
+
+  /** The first bytes tell, whatever the name says. */
+  public enum Kind {
+    PLAIN,
+    GZIP,
+    ZSTD,
+    PARQUET
+  }
+
+  /**
+   * Standard input, named {@code -}, and pipes are copied aside, since a retry reads them again.
+   */
+  public static Source of(Path given, Scratch scratch) {
+    try {
+      if (given.toString().equals("-")) {
+        return of("standard input", scratch.keep(System.in));
+      }
+      if (Files.isRegularFile(given)) {
+        return of(given.toString(), given);
+      }
+      try (InputStream pipe = Files.newInputStream(given)) {
+        return of(given.toString(), scratch.keep(pipe));
+      }
+    } catch (IOException e) {
+      throw TextFiles.failure("read", given, e);
+    }
+  }
+
+  private static Source of(String name, Path path) throws IOException {
+    byte[] start;
+    try (InputStream in = Files.newInputStream(path)) {
+      start = in.readNBytes(PARQUET.length + 1);
+    }
+    if (begins(start, ZIP)) {
+      throw SqlState.NOT_SUPPORTED.error(
+          name + " is a zip archive or a workbook; unpack it, or save it as CSV");
+    }
+    // A Parquet file goes on with a Thrift field, which is a control character; a CSV would not.
+    boolean parquet =
+        begins(start, PARQUET) && start.length > PARQUET.length && start[PARQUET.length] == 0x15;
+    boolean zstd = begins(start, ZSTD) || begins(start, ZSTD_INDEX);
+    Kind kind =
+        parquet ? Kind.PARQUET : begins(start, GZIP) ? Kind.GZIP : zstd ? Kind.ZSTD : Kind.PLAIN;
+    return new Source(name, path, kind, Files.size(path));
+  }
+
+  private static boolean begins(byte[] bytes, byte[] magic) {
+    return Arrays.equals(Arrays.copyOf(bytes, magic.length), magic);
+  }
+
+  boolean isCompressed() {
+    return kind == Kind.GZIP || kind == Kind.ZSTD;
+  }
+
+  /** The content, from where the file stands. */
+  InputStream decompress(FileChannel file) throws IOException {
+    return switch (kind) {
+      case GZIP -> new WholeGzip(file);
+      case ZSTD -> Channels.newInputStream(new WholeZstd(file));
+      case PLAIN, PARQUET -> Channels.newInputStream(file);
+    };
+  }
+
+  IsochronException unreadable(Exception cause) {
+    return SqlState.IO_ERROR.error("cannot read " + name + ": " + cause, cause);
+  }
+
+  /** The message of an error at a place, such as {@code line 7}. The column may be empty. */
+  String at(String place, String column, String problem) {
+    return at(place, column) + ": " + problem;
+  }
+
+  String at(String place, String column) {
+    return name + ", " + place + (column.isEmpty() ? "" : ", column " + column);
+  }
+
+  /** A digest of the whole content, which is the sum of those that its pieces give. */
+  public long digest() {
+    try (Chunks chunks = new Chunks(this, 0, _ -> {})) {
+      while (chunks.next().hasRemaining()) {}
+      return chunks.digest();
+    }
+  }
+}

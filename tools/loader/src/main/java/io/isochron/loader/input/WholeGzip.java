@@ -1,0 +1,36 @@
+package io.isochron.loader.input;
+
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.util.zip.GZIPInputStream;
+
+/** A gzip file that must end with its last member. The JDK ignores whatever follows one. */
+final class WholeGzip extends GZIPInputStream {
+  private static final int TRAILER_BYTES = 8;
+
+  private final FileChannel file;
+  private long filledTo;
+
+  WholeGzip(FileChannel file) throws IOException {
+    super(Channels.newInputStream(file), 64 << 10);
+    this.file = file;
+  }
+
+  @Override
+  protected void fill() throws IOException {
+    super.fill();
+    filledTo = file.position();
+  }
+
+  @Override
+  public int read(byte[] into, int offset, int length) throws IOException {
+    int count = super.read(into, offset, length);
+    long stray = count < 0 ? file.size() - (filledTo - inf.getRemaining() + TRAILER_BYTES) : 0;
+    if (stray != 0) {
+      throw new IOException(
+          "its last " + stray + " bytes are not gzip data; it was cut short, or appended to");
+    }
+    return count;
+  }
+}

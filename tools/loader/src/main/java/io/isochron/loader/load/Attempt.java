@@ -1,0 +1,165 @@
+package io.isochron.loader.load;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.client.Sql;
+import io.isochron.client.wire.Connections;
+import io.isochron.client.wire.WireConnection;
+import io.isochron.core.error.SqlState;
+import io.isochron.loader.input.Inputs;
+import io.isochron.loader.input.Piece;
+import io.isochron.loader.input.Scratch;
+import io.isochron.loader.input.TableColumns;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One try at a load: a write on one connection, and its files on connections that join it. */
+final class Attempt implements AutoCloseable {
+  /** Well over the 30 s that a gateway waits for the cluster before it answers with an error. */
+  static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private final Connections connections;
+  private final int turn;
+  private final Load load;
+  private final Inputs inputs;
+  private final Progress progress;
+  private final Watchdog watchdog;
+  private final Streams streams;
+  private final Scratch scratch = new Scratch();
+  private boolean connected;
+  private boolean opened;
+  private boolean commitSent;
+
+  /** The load has a label. */
+  Attempt(Connections connections, int turn, Load load, Inputs inputs, int mostStreams) {
+    this.connections = connections;
+    this.turn = turn;
+    this.load = load;
+    this.inputs = inputs;
+    progress = new Progress(inputs.bytes());
+    watchdog = new Watchdog(connections, turn, progress);
+    streams =
+        new Streams(
+            connections,
+            turn,
+            load.replace() ? mostStreams : Math.min(mostStreams, inputs.mostPieces()),
+            load.tableName(),
+            progress);
+  }
+
+  /** Whether the write was opened, which shows that its label had not committed before. */
+  boolean wasOpened() {
+    return opened;
+  }
+
+  boolean connected() {
+    return connected;
+  }
+
+  boolean commitSent() {
+    return commitSent;
+  }
+
+  /**
+   * Returns the write's delta.
+   *
+   * @param tidy whether to read every CSV file cell by cell
+   */
+  long run(boolean tidy, Consumer<String> notes) throws SQLException {
+    WireConnection owner = connections.open(turn, PATIENCE);
+    connected = true;
+    TableColumns columns = open(owner);
+    // Opens the write to other connections, while the files' heads are being read.
+    owner.ask("SELECT write_id()");
+    List<List<Piece>> files = inputs.pieces(columns, load.dialect(), tidy, notes);
+    String setUp = "SET write = " + Sql.literal(owner.answer().getFirst()) + "; " + setZone();
+    long[] shares;
+    if (load.replace()) {
+      shares = replace(owner, setUp, columns, files);
+
+    } else {
+      shares = streams.send(setUp, joined(files));
+    }
+
+    long[] digests = new long[files.size()];
+    for (int file = 0, piece = 0; file < digests.length; file++) {
+      digests[file] = files.get(file).isEmpty() ? inputs.sources().get(file).digest() : 0;
+      for (int left = files.get(file).size(); left > 0; left--) {
+        digests[file] += shares[piece++];
+      }
+    }
+    return commit(owner, Loader.fingerprint(load, digests));
+  }
+
+  /** Takes the label and the table, whose columns then cannot change. */
+  private TableColumns open(WireConnection owner) throws SQLException {
+    String label = requireNonNull(load.label());
+    String table = Sql.identifier(load.tableName());
+    owner.run("BEGIN; SET LOCAL label = " + Sql.literal(label) + "; LOCK TABLE " + table);
+    opened = true;
+    watchdog.watch(label);
+    return new TableColumns(load.tableName(), owner.describe("SELECT * FROM " + table));
+  }
+
+  private static List<Piece> joined(List<List<Piece>> files) {
+    List<Piece> pieces = new ArrayList<>();
+    files.forEach(pieces::addAll);
+    return pieces;
+  }
+
+  private String setZone() {
+    String zone = load.dialect().zone().getId();
+    return "SET TimeZone = " + Sql.literal(zone.equals("Z") ? "UTC" : zone) + "; ";
+  }
+
+  private long[] replace(
+      WireConnection owner, String setUp, TableColumns columns, List<List<Piece>> files)
+      throws SQLException {
+    int empty = files.indexOf(List.<Piece>of());
+    if (empty >= 0 && load.dialect().header()) {
+      throw SqlState.BAD_COPY_FORMAT.error(
+          inputs.sources().get(empty).name()
+              + " is empty, without even a header, so --replace does not trust it");
+    }
+    // Comparing takes as long as it takes. If this process dies, the connection closes.
+    owner.run("SET idle_in_transaction_session_timeout = 0");
+    List<String> key =
+        owner.run(
+            "SELECT column_name FROM information_schema.key_column_usage WHERE table_name = "
+                + Sql.literal(load.tableName()));
+    List<String> required =
+        owner.run(
+            "SELECT column_name FROM information_schema.columns WHERE table_schema = 'public' AND is_nullable = 'NO' AND table_name = "
+                + Sql.literal(load.tableName()));
+    Differences differences = new Differences(connections, columns, key, required, scratch);
+    long[] digests = differences.read(joined(files), load.dialect().zone(), turn, progress);
+    streams.send(setUp, differences.changes());
+    return digests;
+  }
+
+  private long commit(WireConnection owner, String fingerprint) throws SQLException {
+    commitSent = true;
+    owner.ask("SET LOCAL fingerprint = " + Sql.literal(fingerprint) + "; COMMIT");
+    owner.ask("SELECT last_commit_delta()");
+    owner.answer();
+    try {
+      return Long.parseLong(owner.answer().getFirst());
+    } catch (SQLException e) {
+      throw new SQLException(
+          "the load's delta did not arrive: " + e.getMessage(), SqlState.OUTCOME_UNKNOWN.code(), e);
+    }
+  }
+
+  /** Closing the connections rolls back a write that is still open. */
+  @Override
+  public void close() {
+    streams.abandon();
+    watchdog.stop();
+    connections.close();
+    progress.close();
+    scratch.close();
+  }
+}

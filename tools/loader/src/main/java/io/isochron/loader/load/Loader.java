@@ -1,0 +1,253 @@
+package io.isochron.loader.load;
+
+import static io.isochron.client.wire.ServerError.is;
+import static io.isochron.client.wire.ServerError.isPassing;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.isochron.client.ConnectionSettings;
+import io.isochron.client.Gateways;
+import io.isochron.client.Sql;
+import io.isochron.client.wire.Connections;
+import io.isochron.client.wire.Login;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.loader.input.Inputs;
+import io.isochron.loader.input.Piece;
+import io.isochron.loader.input.Scratch;
+import io.isochron.loader.input.Source;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/** Loads files as one write. It retries under one label, so they are saved at most once. */
+public final class Loader {
+  /**
+   * How long the cluster gets to recover from a failure. It needs 10 s to notice a dead gateway.
+   */
+  private static final Duration RECOVERY = Duration.ofSeconds(45);
+
+  private static final Duration PAUSE = Duration.ofMillis(200);
+  private static final int MOST_SETBACKS = 5;
+
+  private static final int LEAST_STREAMS = 8;
+  private static final int MOST_STREAMS = 128;
+
+  private final Connections gateways;
+  private final Load load;
+  private final boolean labelGiven;
+  private final String label;
+  private final Inputs inputs;
+  private final int streams;
+  private final Consumer<String> notes;
+  private int turn = ThreadLocalRandom.current().nextInt(1 << 20);
+
+  /** Attempts that reached a gateway and were then cut short, rather than turned away. */
+  private int setbacks;
+
+  /** A COMMIT was sent, and nothing has shown since that it failed. */
+  private boolean inDoubt;
+
+  /** A file that looked plain was not, so all are read cell by cell. */
+  private boolean tidy;
+
+  private Loader(Connections gateways, Load given, List<Source> sources, Consumer<String> notes) {
+    this.gateways = gateways;
+    Set<String> told = ConcurrentHashMap.newKeySet();
+    this.notes =
+        note -> {
+          if (told.add(note)) {
+            notes.accept(note);
+          }
+        };
+    labelGiven = given.label() != null;
+    label = given.label() != null ? given.label() : "load-" + UUID.randomUUID();
+    load = given.labelled(label);
+    int pieces =
+        given.streams() > 0
+            ? given.streams()
+            : Math.clamp(2L * gateways.gatewayCount(), LEAST_STREAMS, MOST_STREAMS);
+    // Files that cannot be cut, or are of unequal size, are better off with streams to spare.
+    streams = given.streams() > 0 ? pieces : Math.max(pieces, 2 * LEAST_STREAMS);
+    inputs = new Inputs(sources, sources.size() == given.files().size(), pieces);
+  }
+
+  /**
+   * Returns the delta that holds the files, or the last of them.
+   *
+   * @param notes is told what was concluded about a file, and why the load tries again
+   * @throws SQLException with SQLSTATE 40003 if the outcome is unknown, and any other if nothing
+   *     was saved
+   */
+  public static long load(ConnectionSettings settings, Load load, Consumer<String> notes)
+      throws SQLException {
+    try (Scratch scratch = new Scratch()) {
+      Connections gateways = new Connections(new Gateways(settings), new Login(settings));
+      List<Source> sources = new ArrayList<>();
+      for (Path file : load.files()) {
+        sources.add(Source.of(file, scratch));
+      }
+      return load.deltaBytes() > 0
+          ? loadInParts(gateways, load, sources, notes)
+          : new Loader(gateways, load, sources, notes).run();
+    } catch (IsochronException e) {
+      throw asSql(e);
+    }
+  }
+
+  /** Each part has a label of its own, so a second run passes over those that have committed. */
+  private static long loadInParts(
+      Connections gateways, Load load, List<Source> sources, Consumer<String> notes)
+      throws SQLException {
+    long delta = 0;
+    for (int from = 0, part = 1; from < sources.size(); part++) {
+      int to = from;
+      long bytes = 0;
+      do {
+        bytes += sources.get(to++).size();
+      } while (to < sources.size() && bytes + sources.get(to).size() <= load.deltaBytes());
+      String label = load.label() + "/" + part;
+      try {
+        delta = new Loader(gateways, load.labelled(label), sources.subList(from, to), notes).run();
+      } catch (SQLException e) {
+        String advice =
+            "\n  This was %s. The %d files before it are saved; the same command goes on from there."
+                .formatted(label, from);
+        throw new SQLException(e.getMessage() + advice, e.getSQLState(), e);
+      }
+      notes.accept(
+          "%s, files %d to %d of %d, is delta %d"
+              .formatted(label, from + 1, to, sources.size(), delta));
+      from = to;
+    }
+    return delta;
+  }
+
+  private long run() throws SQLException {
+    try {
+      return retry();
+    } catch (SQLException e) {
+      throw verdict(e);
+    } catch (IsochronException e) {
+      throw verdict(asSql(e));
+    }
+  }
+
+  private static SQLException asSql(IsochronException failure) {
+    return new SQLException(failure.getMessage(), failure.state().code(), failure);
+  }
+
+  private SQLException verdict(SQLException failure) {
+    if (!inDoubt) {
+      return failure;
+    }
+    return new SQLException(
+        "the outcome is unknown; to learn it, run the load again%s. The last error was: %s"
+            .formatted(labelGiven ? "" : " with --label " + label, Sql.message(failure)),
+        SqlState.OUTCOME_UNKNOWN.code(),
+        failure);
+  }
+
+  private long retry() throws SQLException {
+    long giveUpAt = System.nanoTime() + load.patience().toNanos();
+    for (String noted = ""; ; turn++) {
+      int before = setbacks;
+      try {
+        return tryOnce();
+      } catch (Piece.NotPlain e) {
+        tidy = true;
+        // Its own first write may hold the table for a moment yet.
+        giveUpAt = Math.max(giveUpAt, System.nanoTime() + RECOVERY.toNanos());
+      } catch (SQLException e) {
+        long now = System.nanoTime();
+        if (setbacks > before) {
+          giveUpAt = Math.max(giveUpAt, now + RECOVERY.toNanos());
+        }
+        if (!isPassing(e) || now >= giveUpAt || setbacks == MOST_SETBACKS) {
+          throw e;
+        }
+        if (!noted.equals(e.getSQLState())) {
+          noted = String.valueOf(e.getSQLState());
+          notes.accept("trying again under the label " + label + ": " + Sql.describe(e));
+        }
+        LockSupport.parkNanos(PAUSE.toNanos());
+      }
+    }
+  }
+
+  private long tryOnce() throws SQLException {
+    Attempt attempt = new Attempt(gateways.another(), turn, load, inputs, streams);
+    try (attempt) {
+      return attempt.run(tidy, notes);
+    } catch (SQLException e) {
+      if (attempt.wasOpened() || (attempt.connected() && !is(e, SqlState.TABLE_BUSY))) {
+        setbacks++;
+      }
+      if (attempt.wasOpened()) {
+        inDoubt =
+            attempt.commitSent()
+                && (Gateways.isGatewayTrouble(e) || is(e, SqlState.OUTCOME_UNKNOWN));
+      } else if (is(e, SqlState.UNIQUE_VIOLATION)) {
+        return earlierDelta();
+      }
+      throw e;
+    } catch (IsochronException e) {
+      inDoubt &= !attempt.wasOpened();
+      throw e;
+    }
+  }
+
+  /** The delta at which the label has committed, provided that it was for the same input. */
+  private long earlierDelta() throws SQLException {
+    List<String> row;
+    try (Connections own = gateways.another()) {
+      row =
+          own.open(turn, RECOVERY)
+              .run("SELECT delta, fingerprint FROM sys.deltas WHERE label = " + Sql.literal(label));
+    }
+    long delta = Long.parseLong(row.getFirst());
+    if (labelGiven
+        && !fingerprint(load, inputs.sources().parallelStream().mapToLong(Source::digest).toArray())
+            .equals(row.getLast())) {
+      inDoubt = false;
+      throw new SQLException(
+          "the label %s was committed as delta %d with other input; use a new label"
+              .formatted(label, delta),
+          SqlState.UNIQUE_VIOLATION.code());
+    }
+    if (!inDoubt) {
+      notes.accept(
+          "nothing was loaded now: the label %s committed these files as delta %d, which later deltas may have changed or reverted; to load them again, use a new label"
+              .formatted(label, delta));
+    }
+    return delta;
+  }
+
+  /** Equal for loads of the same content, in the same order, read alike into the same table. */
+  static String fingerprint(Load load, long[] fileDigests) {
+    String input =
+        String.join(
+            "\n",
+            load.tableName(),
+            load.dialect().signature(),
+            String.valueOf(load.replace()),
+            Arrays.toString(fileDigests));
+    try {
+      byte[] digest = MessageDigest.getInstance("SHA-256").digest(input.getBytes(UTF_8));
+      return HexFormat.of().formatHex(digest, 0, 16);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+}

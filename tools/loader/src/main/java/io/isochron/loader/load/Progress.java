@@ -1,0 +1,68 @@
+package io.isochron.loader.load;
+
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** How much of the input has been read, shown on one line of a terminal. Thread-safe. */
+final class Progress implements AutoCloseable {
+  private static final Duration PERIOD = Duration.ofMillis(250);
+  private static final String ERASE_LINE = "\r\033[K";
+  private static final double MEGABYTE = 1e6;
+
+  private final long total;
+  private final long started = System.nanoTime();
+  private final AtomicLong done = new AtomicLong();
+  private final @Nullable PrintStream terminal;
+  private boolean closed;
+
+  /** The launcher says whether standard error is a terminal, since Java cannot tell. */
+  Progress(long total) {
+    this.total = total;
+    terminal = Boolean.getBoolean("isochron.terminal") ? System.err : null;
+    if (terminal != null) {
+      Thread.ofPlatform()
+          .daemon()
+          .start(
+              () -> {
+                do {
+                  LockSupport.parkNanos(PERIOD.toNanos());
+                } while (show());
+              });
+    }
+  }
+
+  void add(long bytes) {
+    done.addAndGet(bytes);
+  }
+
+  long done() {
+    return done.get();
+  }
+
+  private synchronized boolean show() {
+    if (terminal != null && !closed) {
+      long read = Math.min(done(), total);
+      terminal.printf(
+          Locale.ROOT,
+          "%s%3d%% of %,.0f MB, %,.0f MB/s%s\r",
+          ERASE_LINE,
+          100 * read / Math.max(1, total),
+          total / MEGABYTE,
+          read / MEGABYTE / ((System.nanoTime() - started) / 1e9),
+          read == total ? ", saving" : "");
+    }
+    return !closed;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    if (terminal != null) {
+      terminal.print(ERASE_LINE);
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package io.isochron.loader.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hardwood.OutputFile;
+import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.RepetitionType;
+import dev.hardwood.schema.FileSchema;
+import dev.hardwood.writer.ParquetFileWriter;
+import dev.hardwood.writer.WriterConfig;
+import io.isochron.client.wire.WireConnection.Field;
+import io.isochron.core.schema.DataType;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A Parquet file follows the rules for CSV: no value is changed on its way in. */
+class ParquetTest {
+  private static final LogicalType NANOS = LogicalType.timestamp(false, LogicalType.TimeUnit.NANOS);
+  private static final LogicalType INSTANTS =
+      LogicalType.timestamp(true, LogicalType.TimeUnit.MICROS);
+
+  @TempDir Path folder;
+  private ZoneId zone = ZoneOffset.UTC;
+  private Dialect.DecimalMark mark;
+
+  @Test
+  void nanosecondsAreRefusedAndNotRounded() throws IOException {
+    assertThat(read(NANOS, 86_399_999_999_000L, DataType.TIMESTAMP))
+        .isEqualTo("1970-01-01 23:59:59.999999");
+    assertThat(read(NANOS, 1L, DataType.TEXT)).isEqualTo("1970-01-01 00:00:00.000000001");
+    for (DataType type : List.of(DataType.TIMESTAMP, DataType.TIMESTAMPTZ, DataType.DATE)) {
+      assertThatThrownBy(() -> read(NANOS, 86_399_999_999_999L, type))
+          .hasMessageContaining("row 1, column c")
+          .hasMessageContaining("nanoseconds");
+    }
+  }
+
+  @Test
+  void anInstantInAColumnWithoutZoneIsWhatTheClocksOfTheLoadShowed() throws IOException {
+    long newYear = micros("2026-12-31T23:00:00Z");
+    assertThat(read(INSTANTS, newYear, DataType.TIMESTAMP)).isEqualTo("2026-12-31 23:00:00");
+    assertThatThrownBy(() -> read(INSTANTS, newYear, DataType.DATE))
+        .hasMessageContaining("has a time");
+    zone = ZoneId.of("Europe/Warsaw");
+    assertThat(read(INSTANTS, newYear, DataType.TIMESTAMP)).isEqualTo("2027-01-01 00:00:00");
+    assertThat(read(INSTANTS, newYear, DataType.DATE)).startsWith("2027-01-01");
+    assertThat(read(INSTANTS, newYear, DataType.TIMESTAMPTZ)).isEqualTo("2026-12-31 23:00:00+00");
+    assertThatThrownBy(() -> read(INSTANTS, micros("2026-10-25T00:30:00Z"), DataType.TIMESTAMP))
+        .hasMessageContaining("twice");
+  }
+
+  @Test
+  void bytesStayBytesAndTextStaysText() throws IOException {
+    byte[] sixteen = "0123456789abcdef".getBytes(UTF_8);
+    String hex = HexFormat.of().formatHex(sixteen);
+    assertThat(read(LogicalType.uuid(), sixteen, DataType.BYTEA)).isEqualTo("\\x" + hex);
+    assertThat(read(null, sixteen, DataType.UUID)).isEqualTo(hex);
+    assertThat(read(LogicalType.string(), sixteen, DataType.UUID)).isEqualTo("0123456789abcdef");
+    assertThat(read(LogicalType.string(), "\\x01".getBytes(UTF_8), DataType.BYTEA))
+        .isEqualTo("\\x01");
+  }
+
+  @Test
+  void numbersAreReadAsInACsvFile() throws IOException {
+    assertThat(read(LogicalType.decimal(5, 2), 300L, DataType.INTEGER)).isEqualTo("3");
+    assertThat(read(LogicalType.decimal(5, 2), 300L, DataType.TEXT)).isEqualTo("3.00");
+    assertThat(read(LogicalType.string(), new byte[0], DataType.INTEGER)).isNull();
+    mark = Dialect.DecimalMark.COMMA;
+    assertThat(read(LogicalType.string(), " 1.234".getBytes(UTF_8), DataType.DOUBLE))
+        .isEqualTo("1234");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"UNCOMPRESSED", "SNAPPY", "GZIP", "ZSTD", "LZ4_RAW"})
+  void eachCodecIsReadAndAColumnThatIsLeftOutIsNot(CompressionCodec codec) throws Exception {
+    Path path = folder.resolve("wide.parquet");
+    FileSchema.Builder schema = FileSchema.builder("t");
+    List.of("skipped", "key no.", "price")
+        .forEach(name -> schema.addColumn(name, PhysicalType.INT64, RepetitionType.REQUIRED));
+    WriterConfig config = WriterConfig.builder().codec(codec).build();
+    try (ParquetFileWriter file =
+        ParquetFileWriter.create(OutputFile.of(path), schema.build(), config)) {
+      file.columnWriter()
+          .writeBatch(
+              batch ->
+                  batch.longs(0, new long[] {9}).longs(1, new long[] {1}).longs(2, new long[] {5}));
+    }
+    byte[] bytes = Files.readAllBytes(path);
+    Arrays.fill(bytes, 5, 16, (byte) -1); // The first column's first page.
+    Files.write(path, bytes);
+    List<String> columns = List.of("-", "id", "net_price");
+    Dialect dialect =
+        new Dialect(true, columns, 0, UTF_8, null, null, null, null, null, null, zone, false);
+    assertThat(Reading.of(path, dialect).rows()).isEqualTo("1\t5.000\n");
+  }
+
+  private static long micros(String instant) {
+    return Instant.parse(instant).getEpochSecond() * 1_000_000;
+  }
+
+  /** What COPY is sent for a file of one value. */
+  private String read(LogicalType logical, Object value, DataType type) throws IOException {
+    Path path = folder.resolve(UUID.randomUUID() + ".parquet");
+    FileSchema.Builder schema = FileSchema.builder("t");
+    boolean fixed = logical instanceof LogicalType.UuidType;
+    if (fixed) {
+      schema.addColumn(
+          "c", PhysicalType.FIXED_LEN_BYTE_ARRAY, RepetitionType.OPTIONAL, 16, logical);
+    } else {
+      schema.addColumn(
+          "c",
+          value instanceof Long ? PhysicalType.INT64 : PhysicalType.BYTE_ARRAY,
+          RepetitionType.OPTIONAL,
+          logical);
+    }
+    boolean[] nulls = {false};
+    try (ParquetFileWriter file = ParquetFileWriter.create(OutputFile.of(path), schema.build())) {
+      file.columnWriter()
+          .writeBatch(
+              batch -> {
+                switch (value) {
+                  case Long number -> batch.longs(0, new long[] {number}, nulls);
+                  case byte[] bytes when fixed -> batch.fixed(0, new byte[][] {bytes}, nulls);
+                  default -> batch.bytes(0, new byte[][] {(byte[]) value}, nulls);
+                }
+              });
+    }
+    Dialect dialect =
+        new Dialect(true, List.of(), 0, UTF_8, null, null, null, null, mark, null, zone, false);
+    TableColumns table = new TableColumns("t", List.of(new Field("c", type)));
+    RowPiece piece =
+        (RowPiece) ParquetRows.pieces(Source.of(path, new Scratch()), table, dialect, 1).getFirst();
+    try (Rows rows = piece.opener().apply(_ -> {})) {
+      return rows.next()[0];
+    }
+  }
+}
