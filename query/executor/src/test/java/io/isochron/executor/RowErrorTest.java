@@ -113,4 +113,17 @@ class RowErrorTest {
     assertThat(agreedOutcome(table, new Plan.Join(Plan.JoinKind.SEMI, scan, few, condition)))
         .hasSize(2000);
   }
+
+  @Test
+  void aValueOfAnInListThatFailsIsAnErrorWhereverItStands() {
+    Expr bad = call("/", integer(1), integer(0));
+    for (List<Expr> list : List.of(List.of(bad, integer(3)), List.of(integer(3), bad))) {
+      Expr notIn = Exprs.not(Exprs.in(column(scan, 1), list));
+      for (Plan rows : List.of(scan, limit(scan, 0, 1500))) {
+        assertThat(agreedOutcome(table, where(rows, notIn))).containsExactly(DIVISION);
+        assertThat(agreedOutcome(table, total(where(rows, notIn), aggregate("count"))))
+            .containsExactly(DIVISION);
+      }
+    }
+  }
 }

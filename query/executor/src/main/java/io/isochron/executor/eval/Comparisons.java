@@ -8,13 +8,12 @@ import io.isochron.executor.function.Casts;
 import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
-import io.isochron.executor.rows.KeyTable;
 import io.isochron.executor.rows.Rows;
 import io.isochron.executor.rows.Selection;
 import io.isochron.executor.value.ShortStrings;
 import io.isochron.executor.value.SmallDecimals;
 import io.isochron.executor.value.ValueOrder;
-import java.util.List;
+import java.util.function.Supplier;
 
 /** Comparisons and IN. */
 final class Comparisons {
@@ -185,24 +184,12 @@ final class Comparisons {
                       it -> new Expr.Compare(Comparison.EQUAL, first, ExprTrees.shift(it, 1)))));
       return rows -> any.evaluate(new Rows(rows.count(), operand.evaluate(rows)).beside(rows));
     }
-    KeyTable set = new KeyTable(List.of(type));
-    Vector candidates = type.newVector(in.candidates().size());
-    return rows -> {
-      if (rows.count() > 0 && candidates.size() == 0) {
-        in.candidates().forEach(it -> candidates.append(evaluators.value(it), 0));
-        int[] _ = set.add(new Rows(candidates.size(), candidates));
-        evaluators.keep(set.byteSize() + candidates.byteSize());
-      }
-      Vector values = operand.evaluate(rows);
-      int[] found = set.find(new Rows(rows.count(), values));
-      LongVector answers = new LongVector(new long[found.length], found.length);
-      for (int row = 0; row < found.length; row++) {
-        answers.values()[row] = found[row] == KeyTable.ABSENT ? 0 : 1;
-        if (candidates.mayHaveNulls() && found[row] == KeyTable.ABSENT) {
-          answers.markNull(row);
-        }
-      }
-      return Logic.unknownWhereNull(answers, values);
-    };
+    Supplier<Vector> candidates =
+        () -> {
+          Vector values = type.newVector(in.candidates().size());
+          in.candidates().forEach(it -> values.append(evaluators.value(it), 0));
+          return values;
+        };
+    return new InConstants(operand, type, candidates, evaluators);
   }
 }

@@ -1,0 +1,59 @@
+package io.isochron.executor.eval;
+
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.Vector;
+import io.isochron.core.schema.DataType;
+import io.isochron.executor.rows.KeyTable;
+import io.isochron.executor.rows.Rows;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** IN with constant candidates, which are computed when a row first needs them. */
+final class InConstants implements Evaluator {
+  private record Candidates(KeyTable set, boolean haveNull) {}
+
+  private final Evaluator operand;
+  private final DataType type;
+  private final Supplier<Vector> compute;
+  private final Evaluators evaluators;
+
+  /** Set only once it is whole, since a batch that fails is tried again. */
+  private @Nullable Candidates candidates;
+
+  InConstants(Evaluator operand, DataType type, Supplier<Vector> compute, Evaluators evaluators) {
+    this.operand = operand;
+    this.type = type;
+    this.compute = compute;
+    this.evaluators = evaluators;
+  }
+
+  private Candidates candidates() {
+    if (candidates == null) {
+      Vector values = compute.get();
+      KeyTable set = new KeyTable(List.of(type));
+      int[] _ = set.add(new Rows(values.size(), values));
+      evaluators.keep(set.byteSize() + values.byteSize());
+      candidates = new Candidates(set, values.mayHaveNulls());
+    }
+    return candidates;
+  }
+
+  @Override
+  public Vector evaluate(Rows rows) {
+    if (rows.count() == 0) {
+      return new LongVector(0);
+    }
+    Candidates all = candidates();
+    Vector values = operand.evaluate(rows);
+    int[] found = all.set.find(new Rows(rows.count(), values));
+    LongVector answers = new LongVector(new long[found.length], found.length);
+    for (int row = 0; row < found.length; row++) {
+      answers.values()[row] = found[row] == KeyTable.ABSENT ? 0 : 1;
+      if (all.haveNull && found[row] == KeyTable.ABSENT) {
+        answers.markNull(row);
+      }
+    }
+    return Logic.unknownWhereNull(answers, values);
+  }
+}
