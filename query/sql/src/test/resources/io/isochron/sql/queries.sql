@@ -153,6 +153,27 @@ select percentile_cont(0.5) within group (order by a) from t
 select a from t group by rollup (a)
 select a from t group by grouping sets ((a), ())
 select status, b, sum(value), grouping(status, b), count(*) from t group by cube (status, b) having grouping(b) = 1 or b > 1
+select cast(a as bigint), t.a + 1, a::int, UPPER(label) collate "C" from t group by rollup (a::bigint, a + 1, a, upper(label))
+select x, y, count(*) from (select a as x, a as y from t) s group by cube (x, y)
+select x, y, grouping(x), grouping(y) from (select a + 1 as x, a + 1 as y from t group by a) s group by rollup (x, y)
+with s as (select status as x, status as y from t) select x, y from s group by grouping sets (x, y)
+select coalesce(s.c1, null), coalesce(s.c5, null), max(distinct day) filter (where s.c3::int::boolean) from t right join (select u.a as c1, max(u.id) as c3, u.a as c5, day from u group by day, u.a order by 1, 2 limit 3) s on t.id = s.c3 group by cube (s.c1, s.c5) order by 1, 2 nulls first, 3 offset 3
+select a, +a from t group by cube (a, +a)
+select a, coalesce(a) from t group by cube (a, coalesce(a))
+select a, coalesce(a, null) from t group by cube (a, coalesce(a, null))
+select a, greatest(a) from t group by cube (a, greatest(a))
+select a, a::bigint from t group by cube (a, a::bigint)
+select status, status::text from t group by cube (status, status::text)
+select label, label::varchar from t group by cube (label, label::varchar)
+select value, value::numeric from t group by cube (value, value::numeric)
+select a, case when true then a end from t group by cube (a, case when true then a end)
+select a > 5, 5 < a from t group by cube (a > 5, 5 < a)
+select a > 5, not not a > 5 from t group by cube (a > 5, not not a > 5)
+select a % 2, mod(a, 2) from t group by cube (a % 2, mod(a, 2))
+select length(label), char_length(label) from t group by cube (length(label), char_length(label))
+select a, t.a, u.a from t join u using (a) group by cube (a, t.a, u.a)
+select a, t.a, u.a from t full join u using (a) group by cube (a, t.a, u.a)
+select +a, coalesce(a, null), count(*) from t group by rollup (a)
 select status, a + 1, max(id) from t group by grouping sets ((status, a + 1), rollup (status), ()), b order by 1, 2, 3
 select * from (select a, grouping(a) g, sum(a) from t group by rollup (1)) x where a is null
 select count(*), grouping(a) from t where false group by rollup (a)

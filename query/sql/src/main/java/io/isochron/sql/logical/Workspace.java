@@ -12,6 +12,7 @@ import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Plan;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -85,11 +86,30 @@ public final class Workspace {
     return SqlState.TOO_COMPLEX.error("the statement is too complex; split it up");
   }
 
-  /** The relation with each value in a column of its own node. */
+  /**
+   * The relation with each value in a column of its own node. Equal values get a column each, since
+   * a grouping set can make one of them NULL and not the other.
+   */
   public Relation materialize(Relation relation) {
-    BitSet own = Nodes.columns(relation.node());
-    return materialize(
-        relation, it -> !(it instanceof Expr.Input column && own.get(column.index())));
+    BitSet unused = Nodes.columns(relation.node());
+    List<Definition<Expr>> definitions = new ArrayList<>();
+    List<Expr> values = new ArrayList<>();
+    Map<Expr, Expr.Input> computed = new HashMap<>();
+    List<Definition<Expr>> copies = new ArrayList<>();
+    for (Expr value : relation.values()) {
+      if (value instanceof Expr.Input column && unused.get(column.index())) {
+        unused.clear(column.index());
+        values.add(column);
+        continue;
+      }
+      Expr.Input first = computed.get(value);
+      Definition<Expr> definition = define(first == null ? value : first);
+      (first == null ? definitions : copies).add(definition);
+      computed.putIfAbsent(value, definition.column());
+      values.add(definition.column());
+    }
+    Node node = Node.extend(Node.extend(relation.node(), definitions), copies);
+    return new Relation(node, relation.names(), values);
   }
 
   /** The relation with some of its values in new columns. */
