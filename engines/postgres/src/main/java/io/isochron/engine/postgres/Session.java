@@ -15,14 +15,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
+import org.postgresql.copy.CopyOperation;
 import org.postgresql.copy.CopyOut;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One connection, on which every statement ends in time. */
-record Session(Connection connection, Duration patience) {
+final class Session {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
   /** A binary COPY's signature, flags and empty extension. */
@@ -36,6 +38,17 @@ record Session(Connection connection, Duration patience) {
   /** Writes one tuple of a binary COPY. */
   interface Tuples {
     void write(int row, ByteSink out);
+  }
+
+  private final Connection connection;
+  private final Duration patience;
+
+  /** The last COPY, which holds the connection for as long as it is active. */
+  private @Nullable CopyOperation lastCopy;
+
+  Session(Connection connection, Duration patience) {
+    this.connection = connection;
+    this.patience = patience;
   }
 
   void execute(String sql) throws SQLException {
@@ -83,6 +96,7 @@ record Session(Connection connection, Duration patience) {
               .unwrap(PGConnection.class)
               .getCopyAPI()
               .copyIn("COPY " + target + " FROM STDIN (FORMAT binary)");
+      lastCopy = copy;
       ByteSink out = new ByteSink();
       out.write(HEADER);
       for (int row = 0; row < rows; row++) {
@@ -106,6 +120,7 @@ record Session(Connection connection, Duration patience) {
               .unwrap(PGConnection.class)
               .getCopyAPI()
               .copyOut("COPY (" + query + ") TO STDOUT (FORMAT binary)");
+      lastCopy = copy;
       // The protocol has one message for each row. The first begins with the header.
       int skipped = HEADER.length;
       for (byte[] message = copy.readFromCopy(); message != null; message = copy.readFromCopy()) {
@@ -121,6 +136,22 @@ record Session(Connection connection, Duration patience) {
   void commit() throws SQLException {
     try (var _ = cutoff()) {
       connection.commit();
+    }
+  }
+
+  /** Undoes what failed work has left. False if the connection is not fit for more. */
+  boolean reset() {
+    if (lastCopy != null && lastCopy.isActive()) {
+      return false;
+    }
+    try (var _ = cutoff()) {
+      if (!connection.getAutoCommit()) {
+        connection.rollback();
+      }
+      return true;
+    } catch (SQLException e) {
+      LOG.debug("a connection is given up: {}", e.getMessage());
+      return false;
     }
   }
 

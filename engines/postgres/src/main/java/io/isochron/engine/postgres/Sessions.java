@@ -147,10 +147,11 @@ final class Sessions implements AutoCloseable {
         Session session = new Session(connection, patience);
         try {
           return work.run(session);
-        } catch (SQLException | IsochronException e) {
-          // After a loss every copy's next read fails so, and a new connection is dear.
-          if (!(connection.getAutoCommit() && e instanceof SQLException sql && isLoss(sql))) {
-            // It may be in the middle of a COPY. Ending it also rolls its transaction back.
+        } catch (SQLException | RuntimeException e) {
+          // After a loss every copy's next request fails so, and a new connection is dear.
+          boolean isSound =
+              e instanceof IsochronException || e instanceof SQLException sql && isLoss(sql);
+          if (!isSound || !session.reset()) {
             session.abort();
             connections.evictConnection(connection);
           }

@@ -19,11 +19,13 @@ import io.isochron.testkit.postgres.PostgresServer;
 import io.isochron.testkit.sim.SimDisk;
 import java.io.IOException;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -60,7 +62,9 @@ class PostgresContractTest extends ServerContract {
     return List.of(
         schema -> execute("DROP SCHEMA " + schema + " CASCADE"),
         schema -> forTables(schema, "current", "TRUNCATE " + schema + ".%I"),
-        schema -> forTables(schema, "history", "DELETE FROM " + schema + ".%I"));
+        schema -> forTables(schema, "history", "DELETE FROM " + schema + ".%I"),
+        schema ->
+            forTables(schema, "current", "ALTER TABLE " + schema + ".%I ALTER sys_from TYPE text"));
   }
 
   @Override
@@ -132,6 +136,42 @@ class PostgresContractTest extends ServerContract {
     } finally {
       execute("ALTER SYSTEM RESET synchronous_standby_names");
       reload();
+    }
+  }
+
+  @Test
+  void anEmptiedServerCostsNoLoginForEachCopy() {
+    String namespace = "isochron_emptied";
+    Server client = plugin().client(ServerUrl.parse(url() + "?connections=1"), namespace);
+    try (Engine engine = new ServerEngine(client, new SimDisk(0).mount())) {
+      List<Copy> copies =
+          IntStream.range(0, 6).mapToObj(it -> engine.open(new CopyId(1, it))).toList();
+      copies.forEach(copy -> NumberedRows.apply(copy, NumberedRows.upserts(LongStream.of(1))));
+      String backends = backendsOf(namespace);
+      forTables(namespace, "s0[0-2].*", "DROP TABLE " + namespace + ".%I");
+      forTables(namespace, "", "TRUNCATE " + namespace + ".%I");
+      for (Copy copy : copies) {
+        assertThatThrownBy(copy::verify).isInstanceOf(IsochronException.class);
+        assertThatThrownBy(() -> NumberedRows.apply(copy, NumberedRows.upserts(LongStream.of(2))))
+            .isInstanceOf(IsochronException.class);
+      }
+      try (Copy fresh = engine.open(new CopyId(2, 0))) {
+        NumberedRows.apply(fresh, NumberedRows.upserts(LongStream.of(1)));
+      }
+      assertThat(backendsOf(namespace)).isEqualTo(backends);
+    }
+  }
+
+  private static String backendsOf(String application) {
+    String pids =
+        "SELECT array_agg(pid ORDER BY pid) FROM pg_stat_activity WHERE application_name = '%s'";
+    try (Connection connection = server.connect();
+        Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(pids.formatted(application))) {
+      assertThat(rows.next()).isTrue();
+      return rows.getString(1);
+    } catch (SQLException e) {
+      throw new AssertionError(e);
     }
   }
 
