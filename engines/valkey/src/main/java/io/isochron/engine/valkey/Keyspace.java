@@ -2,6 +2,7 @@ package io.isochron.engine.valkey;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Schema;
 import io.isochron.engine.server.Generation;
@@ -14,6 +15,16 @@ import redis.clients.jedis.Protocol.Command;
 
 /** The keys that a node has in the server: one for each copy, all with the same prefix. */
 final class Keyspace implements Server {
+  /** Each command that {@code store.lua} uses, in a form that changes nothing. */
+  private static final String TRIAL =
+      """
+      redis.call('ZADD', KEYS[1], 'XX', 0, '')
+      redis.call('ZREM', KEYS[1], '')
+      redis.call('ZRANGE', KEYS[1], '-', '+', 'BYLEX')
+      redis.call('ZLEXCOUNT', KEYS[1], '-', '+')
+      return redis.call('ZCARD', KEYS[1])
+      """;
+
   private final Connections connections;
   private final String prefix;
 
@@ -28,6 +39,17 @@ final class Keyspace implements Server {
     if (info.contains("cluster_enabled:1") || !info.contains("role:master")) {
       throw SqlState.BAD_CONFIGURATION.error(
           "the server is unfit: it must be a primary, and not part of a Valkey cluster");
+    }
+    String absent = prefix + "absent";
+    try {
+      connections.pipeline(
+          List.of(
+              new CommandArguments(Command.PING),
+              new CommandArguments(Command.SCAN).addObjects(0, "MATCH", absent, "COUNT", 1),
+              new CommandArguments(Command.UNLINK).add(absent),
+              new CommandArguments(Command.EVAL).addObjects(TRIAL, 1, absent)));
+    } catch (IsochronException e) {
+      throw SqlState.BAD_CONFIGURATION.error("the server is unfit: " + e.getMessage(), e);
     }
   }
 

@@ -138,6 +138,18 @@ class ValkeyContractTest extends ServerContract {
     }
   }
 
+  @Test
+  void aUserWhoLacksARightIsRefusedAtOnce() {
+    String url = "valkey://lacking:lacking@127.0.0.1:" + ServerUrl.parse(url()).port();
+    for (String lack : List.of("-eval", "-scan", "-unlink", "-zadd", "-zlexcount", "resetkeys")) {
+      try (Jedis admin = connect();
+          Server client = plugin().client(ServerUrl.parse(url), "isochron_lacking")) {
+        admin.aclSetUser("lacking", "reset", "on", ">lacking", "~*", "+@all", lack);
+        assertThatThrownBy(client::check, lack).hasMessageContaining("unfit");
+      }
+    }
+  }
+
   private static void forKeys(String namespace, BiConsumer<Jedis, String> action) {
     try (Jedis client = connect()) {
       client.keys(namespace + ":*").forEach(key -> action.accept(client, key));
