@@ -31,8 +31,8 @@ failed a seed: a move took longer than the five seconds after which the final ch
 
 ## What it cannot do
 
-Snapshots of stopped machines are identical to those machines, so whichever start first own the store. A copy also shares the
-original's schema in a `postgres` node's server, and nothing guards that.
+Snapshots of stopped machines are identical to those machines, so whichever start first own the store. [PostgreSQL and Valkey](bugs/11-copied-cluster-shares-server.md)
+have a guard of their own.
 
 ## The owner locked itself out
 

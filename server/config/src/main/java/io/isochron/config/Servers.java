@@ -1,6 +1,7 @@
 package io.isochron.config;
 
 import io.isochron.core.disk.Disk;
+import io.isochron.core.disk.LocalDisk;
 import io.isochron.core.error.SqlState;
 import io.isochron.engine.Engine;
 import io.isochron.engine.server.Server;
@@ -52,7 +53,7 @@ public record Servers(Secrets secrets) {
               .formatted(String.join(" and ", roles())));
     }
     if (url != null) {
-      try (Server server = client(node, url, "isochron")) {
+      try (Server server = client(node, url, "isochron_trial")) {
         server.check();
       }
       TextFiles.write(file(node), url.strip() + "\n");
@@ -62,8 +63,8 @@ public record Servers(Secrets secrets) {
   /** The engine of a node that has a server behind it. */
   public Engine open(NodeConfig node, Disk disk) {
     String url = TextFiles.read(Secrets.checkPrivate(file(node)));
-    return new ServerEngine(
-        client(node, url, ServerEngine.namespace(disk.clusterId(), node.name())), disk);
+    long place = new LocalDisk(secrets.folder(), disk.clusterId()).identity();
+    return ServerEngine.ofNode(namespace -> client(node, url, namespace), disk, node.name(), place);
   }
 
   /** Gives a node's machine its URL, if it has one. */

@@ -51,6 +51,11 @@ public final class WriteBackDisk implements Disk {
   }
 
   @Override
+  public long identity() {
+    return below.identity();
+  }
+
+  @Override
   public Disk folder(String name) {
     return new WriteBackDisk(below.folder(name), shared, path + name + "/");
   }

@@ -14,6 +14,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
@@ -38,10 +39,29 @@ public final class ServerEngine implements Engine {
     claims = new Claims(disk);
   }
 
+  /**
+   * The engine of a node's folder. In a copy of the node it never touches the server.
+   *
+   * @param clients makes a client for a namespace
+   * @param secretsFolder the {@link Disk#identity} of the folder that has the server's URL
+   */
+  public static ServerEngine ofNode(
+      Function<String, Server> clients, Disk disk, String node, long secretsFolder) {
+    Home home = Home.settle(disk, node, secretsFolder);
+    String foreign = home.foreign();
+    return new ServerEngine(
+        foreign == null ? clients.apply(home.namespace()) : new ForeignServer(foreign), disk);
+  }
+
   /** A namespace that no other node of any cluster has. */
   public static String namespace(UUID cluster, String node) {
+    return namespace(cluster, node, "");
+  }
+
+  static String namespace(UUID cluster, String node, String place) {
     String plain = node.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
-    return "isochron_%.30s_%016x".formatted(plain, Hash.of((cluster + node).getBytes(UTF_8)));
+    return "isochron_%.30s_%016x"
+        .formatted(plain, Hash.of((cluster + node + place).getBytes(UTF_8)));
   }
 
   @Override

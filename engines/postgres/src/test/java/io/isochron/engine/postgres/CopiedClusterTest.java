@@ -1,0 +1,138 @@
+package io.isochron.engine.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isochron.core.disk.Disk;
+import io.isochron.core.disk.LocalDisk;
+import io.isochron.core.disk.WriteBackDisk;
+import io.isochron.engine.Copy;
+import io.isochron.engine.CopyId;
+import io.isochron.engine.Scan;
+import io.isochron.engine.server.Server;
+import io.isochron.engine.server.ServerEngine;
+import io.isochron.engine.server.ServerUrl;
+import io.isochron.testkit.engine.NumberedRows;
+import io.isochron.testkit.postgres.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A copy of a cluster's folders has the original's URL, and must leave its server alone. */
+class CopiedClusterTest {
+  private static final CopyId ID = new CopyId(1, 0);
+  private static final long SECRETS = 1;
+  private static final long COPIED_SECRETS = 2;
+  private static PostgresServer server;
+
+  private final UUID cluster = UUID.randomUUID();
+  @TempDir Path folder;
+
+  @BeforeAll
+  static void start() throws IOException {
+    server = new PostgresServer(0, List.of());
+  }
+
+  @AfterAll
+  static void stop() {
+    server.close();
+  }
+
+  @BeforeEach
+  void fillAndCopy() throws IOException {
+    try (ServerEngine engine = open("original", SECRETS)) {
+      addRows(engine, 10);
+    }
+    copyTo("copy");
+  }
+
+  @Test
+  void aCopyNeitherChangesNorDropsWhatTheOriginalHas() {
+    try (ServerEngine copy = open("copy", COPIED_SECRETS)) {
+      assertThatThrownBy(() -> addRows(copy, 20)).hasMessageContaining("belongs to the original");
+      copy.drop(ID);
+      assertThatThrownBy(copy::sweep).hasMessageContaining("belongs to the original");
+    }
+    assertThat(rows("original", SECRETS)).isEqualTo(10);
+  }
+
+  @Test
+  void aCopyWhoseDataFolderIsEmptiedGetsANamespaceOfItsOwn() {
+    try (ServerEngine emptied = open("emptied", COPIED_SECRETS)) {
+      emptied.sweep();
+      addRows(emptied, 20);
+    }
+    assertThat(rows("original", SECRETS)).isEqualTo(10);
+  }
+
+  @Test
+  void theOriginalClearsItsNamespaceOnceItsDataFolderIsEmptied() {
+    try (ServerEngine emptied = open("emptied", SECRETS)) {
+      emptied.sweep();
+    }
+    assertThatThrownBy(() -> rows("original", SECRETS)).hasMessageContaining("does not exist");
+  }
+
+  @Test
+  void aNodeKeepsItsServerWhenOneOfItsTwoFoldersIsReplaced() {
+    assertThat(rows("copy", SECRETS)).isEqualTo(10);
+    assertThat(rows("copy", COPIED_SECRETS)).isEqualTo(10);
+  }
+
+  @Test
+  void anOperatorCanSayThatAFolderWasMoved() {
+    Disk moved = disk("copy");
+    moved.list().stream().filter(name -> name.startsWith("home.")).forEach(moved::delete);
+    assertThat(rows("copy", COPIED_SECRETS)).isEqualTo(10);
+  }
+
+  @Test
+  void aFolderOfFormatOneKeepsItsNamespace() {
+    Server client = client(ServerEngine.namespace(cluster, "postgres-1"));
+    try (ServerEngine engine = new ServerEngine(client, disk("old"))) {
+      addRows(engine, 30);
+    }
+    assertThat(rows("old", SECRETS)).isEqualTo(30);
+  }
+
+  private void copyTo(String name) throws IOException {
+    Path target = Files.createDirectory(folder.resolve(name));
+    for (String file : disk("original").list()) {
+      Files.copy(folder.resolve("original").resolve(file), target.resolve(file));
+    }
+  }
+
+  private long rows(String name, long secrets) {
+    try (ServerEngine engine = open(name, secrets);
+        Copy copy = engine.open(ID)) {
+      return NumberedRows.count(copy, Scan.at(copy.applied()));
+    }
+  }
+
+  private static void addRows(ServerEngine engine, int rows) {
+    try (Copy copy = engine.open(ID)) {
+      NumberedRows.apply(copy, NumberedRows.upserts(LongStream.range(0, rows)));
+    }
+  }
+
+  private ServerEngine open(String name, long secrets) {
+    Disk disk = WriteBackDisk.over(disk(name), 1 << 20);
+    return ServerEngine.ofNode(CopiedClusterTest::client, disk, "postgres-1", secrets);
+  }
+
+  private Disk disk(String name) {
+    return new LocalDisk(folder.resolve(name), cluster);
+  }
+
+  private static Server client(String namespace) {
+    return new PostgresProvider().client(ServerUrl.parse(server.url()), namespace);
+  }
+}

@@ -1,0 +1,66 @@
+package io.isochron.engine.server;
+
+import io.isochron.core.disk.Disk;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which namespace in the server is a data folder's, and whether the folder is where it was. A copy
+ * of a cluster has the original's id, claims and URL, so nothing else tells the two apart.
+ *
+ * <p>A node's place is its data folder together with its folder of secrets. Either may be replaced,
+ * as when a disk is. If both have been, this is a copy. Both facts are kept as the names of empty
+ * files, which no damaged byte can change.
+ *
+ * @param foreign the file that shows this folder to be a copy; null if it is none
+ */
+record Home(String namespace, @Nullable String foreign) {
+  private static final Pattern NAMESPACE = Pattern.compile("namespace\\.(isochron_[a-z0-9_]+)");
+  private static final Pattern PLACE = Pattern.compile("home\\.([0-9a-f]+)\\.([0-9a-f]+)");
+
+  /** Looks at a folder and, unless it is a copy, records where it is now. */
+  static Home settle(Disk disk, String node, long secretsFolder) {
+    String namespace = namespace(disk, node, secretsFolder);
+    String data = Long.toHexString(disk.identity());
+    String secrets = Long.toHexString(secretsFolder);
+    List<Matcher> places = matching(disk, PLACE);
+    if (!places.isEmpty()
+        && places.stream()
+            .noneMatch(it -> it.group(1).equals(data) || it.group(2).equals(secrets))) {
+      return new Home(namespace, disk.describe(places.getFirst().group()));
+    }
+    String place = "home." + data + "." + secrets;
+    record(disk, "namespace." + namespace);
+    record(disk, place);
+    places.stream().map(Matcher::group).filter(it -> !it.equals(place)).forEach(disk::delete);
+    disk.sync();
+    return new Home(namespace, null);
+  }
+
+  /**
+   * An empty folder takes the namespace of its secrets. So it clears what its node had before it
+   * was emptied, but in a copy of the cluster not what the original has.
+   */
+  private static String namespace(Disk disk, String node, long secretsFolder) {
+    List<Matcher> recorded = matching(disk, NAMESPACE);
+    if (!recorded.isEmpty()) {
+      return recorded.getFirst().group(1);
+    }
+    boolean isOfFormatOne = !new Claims(disk).copies().isEmpty();
+    return ServerEngine.namespace(disk.clusterId(), node, isOfFormatOne ? "" : "/" + secretsFolder);
+  }
+
+  private static List<Matcher> matching(Disk disk, Pattern name) {
+    return disk.list().stream().map(name::matcher).filter(Matcher::matches).toList();
+  }
+
+  private static void record(Disk disk, String name) {
+    if (!disk.list().contains(name)) {
+      try (Disk.Output file = disk.create(name)) {
+        file.sync();
+      }
+    }
+  }
+}
