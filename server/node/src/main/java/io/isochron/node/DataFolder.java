@@ -35,6 +35,7 @@ final class DataFolder implements AutoCloseable {
     this.node = node;
     lock = FolderLock.take(path, patience);
     TextFiles.restrict(path);
+    LocalDisk.syncPathTo(path);
     file =
         new SmallFile<>(
             new LocalDisk(path, NO_CLUSTER), "identity", KIND, Codec.of(Identity.class));

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,5 +50,27 @@ class DataFolderTest {
         assertThat(folder.cluster()).contains(CLUSTER);
       }
     }
+  }
+
+  @Test
+  void theNamesThatLeadToADataFolderAreSyncedWhoeverMadeThem(@TempDir Path scratch)
+      throws IOException {
+    Path data = path.resolve("a/b/c/data");
+    assertThat(syncsOfOpening(data, scratch)).isGreaterThanOrEqualTo(4);
+    assertThat(syncsOfOpening(data, scratch)).isGreaterThanOrEqualTo(4);
+  }
+
+  private static long syncsOfOpening(Path data, Path scratch) throws IOException {
+    Path events = scratch.resolve("events.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      new DataFolder(data, "row-1", Duration.ZERO).close();
+      recording.stop();
+      recording.dump(events);
+    }
+    return RecordingFile.readAllEvents(events).stream()
+        .filter(event -> event.getThread().getJavaThreadId() == Thread.currentThread().threadId())
+        .count();
   }
 }

@@ -62,6 +62,7 @@ public final class Host {
       Engine engine,
       ColdStore coldStore,
       Fragments fragments) {
+    disk.sync(); // A run that was killed may have left its folders visible and not yet durable.
     Peers peers = new Peers(catalog, network, scheduler);
     MemoryBudget memory = new MemoryBudget(settings.memoryBytes(), "engine node");
     Stages stages = new Stages(catalog, scheduler, disk.folder("stage"), settings.stage(), memory);

@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A folder of the real file system. Never interrupt a thread that uses it: that closes the file.
@@ -33,16 +34,32 @@ public final class LocalDisk implements Disk {
   public LocalDisk(Path folder, UUID clusterId) {
     this.folder = folder.toAbsolutePath();
     this.clusterId = clusterId;
-    run(this.folder, () -> createDurably(this.folder));
+    run(this.folder, () -> OwnerOnly.createFolder(this.folder));
   }
 
-  private static void createDurably(Path folder) throws IOException {
+  /**
+   * Makes the path to a folder durable, and the names in it, whoever made them and however they
+   * ended. It stops at a folder that this user could not have changed.
+   */
+  public static void syncPathTo(Path folder) {
+    run(
+        folder,
+        () -> {
+          Path at = folder.toRealPath();
+          for (;
+              at != null && Files.isWritable(at) && Files.isReadable(at);
+              at = parentOnSameDevice(at)) {
+            syncFolder(at);
+          }
+        });
+  }
+
+  private static @Nullable Path parentOnSameDevice(Path folder) throws IOException {
     Path parent = folder.getParent();
-    if (parent != null && !Files.isDirectory(folder)) {
-      createDurably(parent);
-      OwnerOnly.createFolder(folder);
-      syncFolder(parent);
-    }
+    return parent != null
+            && Files.getAttribute(parent, "unix:dev").equals(Files.getAttribute(folder, "unix:dev"))
+        ? parent
+        : null;
   }
 
   @Override
@@ -145,7 +162,7 @@ public final class LocalDisk implements Disk {
   }
 
   /** Unlike a FileChannel, this one ignores interrupts, which Ratis sends when an election ends. */
-  private static void syncFolder(Path folder) throws IOException {
+  static void syncFolder(Path folder) throws IOException {
     try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(folder)) {
       channel.force(true);
     }

@@ -29,9 +29,15 @@ public final class OwnerOnly {
         PosixFilePermissions.asFileAttribute(FILE));
   }
 
-  /** Creates a folder and its missing parents. One that exists is left as it is. */
+  /** Creates a folder and its missing parents, durably. One that exists is left as it is. */
   public static Path createFolder(Path folder) throws IOException {
-    return Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(FOLDER));
+    Path parent = folder.toAbsolutePath().getParent();
+    if (parent != null && !Files.isDirectory(folder)) {
+      createFolder(parent);
+      Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(FOLDER));
+      LocalDisk.syncFolder(parent);
+    }
+    return folder;
   }
 
   /** Closes a folder that this user owns to all others, and with it all that it holds. */
