@@ -9,6 +9,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * successful {@link #retain}. So a scan can outlive the merge that deletes its files.
  */
 public final class BlockReader implements AutoCloseable {
+  /** The most that is allocated on the word of a length which no checksum has vouched for. */
+  private static final int UNCHECKED_BYTES = 2 << 20;
+
   private final Disk.Input file;
   private final String description;
   private final AtomicInteger users = new AtomicInteger(1);
@@ -103,7 +107,9 @@ public final class BlockReader implements AutoCloseable {
     while (size - position >= BlockRef.FRAMING_BYTES) {
       file.read(position, length, 0, length.length);
       BlockRef block = new BlockRef(position, Bytes.getInt(length, 0));
-      ByteSource payload = block.end() <= size ? readIfIntact(block, Bytes.EMPTY) : null;
+      boolean isPlausible =
+          block.end() <= size && (block.length() <= UNCHECKED_BYTES || checksInPieces(block));
+      ByteSource payload = isPlausible ? readIfIntact(block, Bytes.EMPTY) : null;
       if (payload == null) {
         break;
       }
@@ -111,6 +117,19 @@ public final class BlockReader implements AutoCloseable {
       position = block.end();
     }
     return position == size;
+  }
+
+  private boolean checksInPieces(BlockRef block) {
+    byte[] piece = new byte[UNCHECKED_BYTES];
+    CRC32C crc = new CRC32C();
+    long end = block.end() - Integer.BYTES;
+    for (long at = block.position(); at < end; at += piece.length) {
+      int length = (int) Math.min(piece.length, end - at);
+      file.read(at, piece, 0, length);
+      crc.update(piece, 0, length);
+    }
+    file.read(end, piece, 0, Integer.BYTES);
+    return Bytes.getInt(piece, 0) == block.checksum(crc);
   }
 
   private @Nullable ByteSource readIfIntact(BlockRef block, byte[] buffer) {

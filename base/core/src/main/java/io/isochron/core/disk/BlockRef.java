@@ -22,6 +22,11 @@ public record BlockRef(long position, int length) {
     CRC32C crc = new CRC32C();
     crc.update(lengthBytes, lengthAt, Integer.BYTES);
     crc.update(payload, from, length);
+    return checksum(crc);
+  }
+
+  /** The same, where length and payload have been summed already. */
+  int checksum(CRC32C crc) {
     return (int) crc.getValue() ^ Long.hashCode(position);
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Bytes;
@@ -13,6 +14,8 @@ import io.isochron.core.bytes.Since;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -159,5 +162,30 @@ class BlockFileTest {
     assertThat(text(reader.read(blocks.getFirst()))).isEqualTo("first");
     reader.close();
     assertThat(reader.retain()).isFalse();
+  }
+
+  @Test
+  void aDamagedLengthIsFoundOutBeforeItsBytesAreAllocated() throws IOException {
+    BlockRef second;
+    try (BlockWriter writer = new BlockWriter(disk, "log", KIND)) {
+      writer.append(new byte[3 << 20]);
+      second = writer.append(new byte[10]);
+      writer.flush();
+    }
+    try (RandomAccessFile file = new RandomAccessFile(folder.resolve("log").toFile(), "rw")) {
+      file.setLength(300 << 20);
+      file.seek(second.position());
+      byte[] length = new byte[Integer.BYTES];
+      Bytes.setInt(length, 0, 256 << 20);
+      file.write(length);
+    }
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long before = threads.getCurrentThreadAllocatedBytes();
+    List<Integer> lengths = new ArrayList<>();
+    try (BlockReader reader = BlockReader.open(disk, "log", KIND)) {
+      assertThat(reader.forEachIntact((block, _) -> lengths.add(block.length()))).isFalse();
+    }
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(32 << 20);
+    assertThat(lengths).containsExactly(3 << 20);
   }
 }

@@ -115,7 +115,11 @@ public final class RedoLog {
         Scheduler.Pool.SYNC,
         () -> {
           disk.delete(LogFile.UNFINISHED);
-          disk.list().stream().map(Long::valueOf).sorted().forEach(this::recover);
+          disk.list().stream()
+              .filter(this::isPart)
+              .map(Long::valueOf)
+              .sorted()
+              .forEach(this::recover);
           disk.sync();
         });
   }
@@ -316,6 +320,14 @@ public final class RedoLog {
     }
     part.weight += added;
     weight += added;
+  }
+
+  private boolean isPart(String file) {
+    boolean isPart = file.matches("[1-9][0-9]{0,17}");
+    if (!isPart) {
+      LOG.warn("{} is no part of the redo log, and is left alone", disk.describe(file));
+    }
+    return isPart;
   }
 
   private void recover(long number) {

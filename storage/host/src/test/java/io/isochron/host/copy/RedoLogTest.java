@@ -57,6 +57,20 @@ class RedoLogTest {
         });
   }
 
+  @Test
+  void aStrayFileIsLeftAlone() {
+    world.run(
+        Duration.ofMinutes(1),
+        clock -> {
+          List<String> strays = List.of(".DS_Store", "1.bak", "99999999999999999999");
+          strays.forEach(name -> disk.mount().create(name).close());
+          open(clock, List.of()).offer(COPY, List.of(CHANGE));
+          clock.sleep(Duration.ofSeconds(1));
+          assertThat(open(clock, List.of()).after(COPY, 0)).hasSize(1);
+          assertThat(disk.mount().list()).containsAll(strays);
+        });
+  }
+
   private RedoLog open(Scheduler scheduler, List<Long> recoveries) {
     return new RedoLog(recoveries, scheduler, disk.mount(), 1 << 20, SYNC_DELAY);
   }
