@@ -103,9 +103,9 @@ class StatementFuzzTest {
           statement.execute(sql);
           assertThat(Footprint.of(sql)).isPositive();
         } catch (SQLException e) {
-          assertThat(SmallCluster.HALTS).as(sql).isEmpty();
           assertThat(e.getSQLState()).as(sql).isNotEqualTo(SqlState.INTERNAL.code());
         }
+        assertThat(SmallCluster.HALTS).as(sql).isEmpty();
         new Sql(connection, "").run("ROLLBACK; RESET ALL");
       }
     }

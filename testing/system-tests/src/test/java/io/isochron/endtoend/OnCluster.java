@@ -2,10 +2,12 @@ package io.isochron.endtoend;
 
 import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.config.ClusterConfig;
+import io.isochron.testkit.tools.LogTails;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Random;
@@ -16,7 +18,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
 import org.junit.jupiter.api.io.TempDir;
+import org.opentest4j.TestAbortedException;
 
 /**
  * Tests against real processes in the default shape: a cluster a class, and a client a gateway. The
@@ -27,6 +32,12 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(600)
 abstract class OnCluster {
   private static final int PORTS = 100;
+
+  /** An interrupt does not end a read of a socket, so a test's own timeout would not. */
+  private static final int SOCKET_PATIENCE_MILLIS = 600_000;
+
+  @RegisterExtension
+  final TestExecutionExceptionHandler withLogs = (_, failure) -> throwWithLogs(failure);
 
   LocalCluster cluster;
   Client first;
@@ -76,7 +87,16 @@ abstract class OnCluster {
   }
 
   Client connectTo(int gateway) throws SQLException {
-    return new Client(cluster.connection().connect(gateway));
+    Connection connection = cluster.connection().connect(gateway);
+    connection.setNetworkTimeout(Runnable::run, SOCKET_PATIENCE_MILLIS);
+    return new Client(connection);
+  }
+
+  private void throwWithLogs(Throwable failure) throws Throwable {
+    throw failure instanceof TestAbortedException
+        ? failure
+        : new AssertionError(
+            LogTails.of(cluster.config().names(), cluster::logFile) + failure, failure);
   }
 
   /**

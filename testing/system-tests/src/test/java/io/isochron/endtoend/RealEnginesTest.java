@@ -61,6 +61,7 @@ class RealEnginesTest extends OnCluster {
     }
     System.out.println(findings);
     assertThat(findings.differences()).isEmpty();
+    assertThat(findings.share(Findings.Outcome.REFUSED)).as("seed " + firstSeed).isLessThan(0.1);
   }
 
   @Test

@@ -93,10 +93,14 @@ final class Run implements AutoCloseable {
     }
   }
 
-  /** Adds the history and the nodes' threads to the logs and disks that the folder has. */
+  /**
+   * Adds the history and the nodes' threads to the logs and disks that the folder has, and prints
+   * the end of each log.
+   */
   void keepEvidence() throws IOException {
     history.write(folder.resolve("history.txt"));
     if (rig != null) {
+      System.out.print(rig.logTails());
       rig.dumpThreads();
     }
   }

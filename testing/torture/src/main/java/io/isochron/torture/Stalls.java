@@ -33,6 +33,7 @@ final class Stalls {
   private static final Duration OUTAGE = Duration.ofSeconds(8);
   private static final Duration SETTLE = Duration.ofSeconds(3);
   private static final Duration WRITE_INTERVAL = Duration.ofMillis(20);
+  private static final String OVER = "OVER THE LIMIT";
   private static final String ROW = "%-26s %12s %13s %14s %14s  %s";
 
   private final Run run;
@@ -69,6 +70,8 @@ final class Stalls {
         Broken.unless(readers.firstFailure() == null, "a read failed: " + readers.firstFailure());
       }
       freight.verify();
+      Broken.unless(
+          report.stream().noneMatch(row -> row.endsWith(OVER)), "a stall was over its limit");
     }
   }
 
@@ -120,7 +123,7 @@ final class Stalls {
             seconds(readStall),
             seconds(writeStall),
             holdsTable ? seconds(release) : "",
-            over ? "OVER THE LIMIT" : ""));
+            over ? OVER : ""));
     run.note(report.getLast());
     rig.mend();
     rig.patience()

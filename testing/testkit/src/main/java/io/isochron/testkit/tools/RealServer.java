@@ -4,16 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,10 +20,6 @@ import org.jspecify.annotations.Nullable;
  * be made to suffer. It ends with this process at the latest.
  */
 public abstract class RealServer implements AutoCloseable {
-  /** Below the ports that the kernel hands to clients, so that none is taken while we start. */
-  private static final int FIRST_PORT = Integer.getInteger("isochron.servers.port", 11_300);
-
-  private static final int PORTS = 100;
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final String DATA = "data";
   private static final String BACKUP = "backup";
@@ -36,12 +28,14 @@ public abstract class RealServer implements AutoCloseable {
   protected final String password = UUID.randomUUID().toString();
   protected final int port;
 
+  private final @Nullable ServerPort claimed;
   private final Thread cleaner = new Thread(this::destroy);
   private @Nullable Process process;
 
   /** Takes this port, or any free one if it is 0. */
   protected RealServer(int port) throws IOException {
-    this.port = port != 0 ? port : freePort();
+    claimed = port == 0 ? ServerPort.claim() : null;
+    this.port = claimed == null ? port : claimed.number();
     Runtime.getRuntime().addShutdownHook(cleaner);
   }
 
@@ -56,21 +50,6 @@ public abstract class RealServer implements AutoCloseable {
 
   /** What the server logs once it takes clients. */
   protected abstract String readyLine();
-
-  /** Starts at a random port, so that test runs side by side seldom try the same one. */
-  private static int freePort() throws IOException {
-    int first = ThreadLocalRandom.current().nextInt(PORTS);
-    IOException taken = new IOException("no port is free from " + FIRST_PORT + " on");
-    for (int i = 0; i < PORTS; i++) {
-      int port = FIRST_PORT + (first + i) % PORTS;
-      try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        return socket.getLocalPort();
-      } catch (BindException e) {
-        taken.addSuppressed(e);
-      }
-    }
-    throw taken;
-  }
 
   /** Starts it on whatever its folder holds, and waits until it serves. */
   public final void start() throws IOException {
@@ -108,23 +87,26 @@ public abstract class RealServer implements AutoCloseable {
     }
   }
 
+  /** Returns once none of its processes runs, or is inside a system call. */
   public final void pause() throws IOException {
-    signal("STOP");
+    signal("kill -STOP $p; while ps -o stat= -p $p | grep -qv '^[TtZX]'; do sleep 0.01; done");
   }
 
   public final void resume() throws IOException {
-    signal("CONT");
+    signal("kill -CONT $p");
   }
 
   /** The parent comes first, so that it starts no child that would be missed. */
-  private void signal(String name) throws IOException {
+  private void signal(String script) throws IOException {
     Process running = requireNonNull(process);
-    String kill = "kill -" + name + " ";
-    Tools.run(folder, List.of("sh", "-c", kill + running.pid()));
-    // A child may have ended since it was listed.
-    String children =
-        running.descendants().map(child -> kill + child.pid() + "; ").collect(Collectors.joining());
-    Tools.run(folder, List.of("sh", "-c", children + "true"));
+    forEach(Stream.of(running.toHandle()), script);
+    forEach(running.descendants(), script);
+  }
+
+  /** Runs a script with each id as {@code $p}. A process may have ended since it was listed. */
+  private void forEach(Stream<ProcessHandle> processes, String script) throws IOException {
+    String ids = processes.map(it -> Long.toString(it.pid())).collect(Collectors.joining(" "));
+    Tools.run(folder, List.of("sh", "-c", "for p in " + ids + "; do " + script + "; done; true"));
   }
 
   /** Kills it, and starts a new and empty one in its place. */
@@ -168,6 +150,9 @@ public abstract class RealServer implements AutoCloseable {
         stop();
       }
       delete(folder);
+      if (claimed != null) {
+        claimed.close();
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

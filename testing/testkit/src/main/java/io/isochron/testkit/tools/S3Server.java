@@ -2,8 +2,6 @@ package io.isochron.testkit.tools;
 
 import java.io.IOException;
 import java.net.HttpURLConnection;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,18 +17,15 @@ public final class S3Server implements AutoCloseable {
 
   private final String accessKey = UUID.randomUUID().toString().replace("-", "").substring(12);
   private final String secretKey = UUID.randomUUID().toString();
+  private final ServerPort port = ServerPort.claim();
   private final URI endpoint;
   private final ProcessBuilder builder;
   private final Path log;
   private volatile Process process;
   private final Thread cleaner = new Thread(this::stop);
 
-  /** Starts a server, on the port in the property {@code s3.port} or else on any that is free. */
   public S3Server(Path folder) throws IOException, InterruptedException {
-    try (ServerSocket free =
-        new ServerSocket(Integer.getInteger("s3.port", 0), 1, InetAddress.getLoopbackAddress())) {
-      endpoint = URI.create("http://127.0.0.1:" + free.getLocalPort());
-    }
+    endpoint = URI.create("http://127.0.0.1:" + port.number());
     Files.createDirectories(folder.resolve("data").resolve(BUCKET));
     log = folder.resolve("server.log");
     builder =
@@ -103,6 +98,7 @@ public final class S3Server implements AutoCloseable {
   @Override
   public void close() {
     stop();
+    port.close();
     Runtime.getRuntime().removeShutdownHook(cleaner);
   }
 }

@@ -2,6 +2,7 @@ package io.isochron.testkit.tools;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import java.io.File;
 import java.io.IOException;
@@ -17,6 +18,23 @@ import java.util.stream.Stream;
 /** Finds programs, installing them from conda-forge if the machine has none, and runs them. */
 public final class Tools {
   private static final Duration PATIENCE = Duration.ofMinutes(10);
+  private static final int DOWNLOAD_TRIES = 3;
+
+  /** A new release of one of these changes no test until it is named here. */
+  private static final Map<String, String> VERSIONS =
+      Map.ofEntries(
+          Map.entry("alsa-lib", "1.2"),
+          Map.entry("duckdb-cli", "1.5"),
+          Map.entry("firefox", "157"),
+          Map.entry("geckodriver", "0.37"),
+          Map.entry("gtk3", "3.24"),
+          Map.entry("minio-server", "2025.01"),
+          Map.entry("nodejs", "22"),
+          Map.entry("postgresql", "18"),
+          Map.entry("psycopg", "3.3"),
+          Map.entry("psycopg2", "2.9"),
+          Map.entry("sqlalchemy", "2.0"),
+          Map.entry("valkey-server", "9.1"));
 
   private Tools() {}
 
@@ -53,7 +71,7 @@ public final class Tools {
                             folder.toString(),
                             "-c",
                             "conda-forge"),
-                        Stream.of(condaPackages))
+                        Stream.of(condaPackages).map(Tools::pinned))
                     .toList());
           } catch (IOException e) {
             throw new IOException("these tests need " + program + ": install it, or micromamba", e);
@@ -63,6 +81,10 @@ public final class Tools {
         .resolve("bin")
         .resolve(program)
         .toRealPath();
+  }
+
+  private static String pinned(String condaPackage) {
+    return condaPackage + "=" + requireNonNull(VERSIONS.get(condaPackage), condaPackage);
   }
 
   /** Makes a folder and fills it. */
@@ -82,14 +104,28 @@ public final class Tools {
       try (FileChannel turns = FileChannel.open(tools.resolve("install.lock"), CREATE, WRITE);
           var _ = turns.lock()) {
         if (!Files.exists(done)) {
-          // An attempt that was cut short may have left something.
-          run(tools, List.of("rm", "-rf", name));
-          installer.fill(folder);
+          download(tools, name, installer);
           Files.createFile(done);
         }
       }
     }
     return folder;
+  }
+
+  private static void download(Path tools, String name, Installer installer) throws IOException {
+    for (int tries = 1; ; tries++) {
+      // An attempt that was cut short may have left something.
+      run(tools, List.of("rm", "-rf", name));
+      try {
+        installer.fill(tools.resolve(name));
+        return;
+      } catch (IOException e) {
+        if (tries == DOWNLOAD_TRIES) {
+          throw e;
+        }
+        System.err.println("installing " + name + " again, after " + e);
+      }
+    }
   }
 
   /** The root of the source tree. */

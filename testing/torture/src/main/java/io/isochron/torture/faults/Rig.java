@@ -9,6 +9,7 @@ import io.isochron.client.Sql;
 import io.isochron.config.ClusterConfig;
 import io.isochron.config.NodeConfig;
 import io.isochron.rpc.Address;
+import io.isochron.testkit.tools.LogTails;
 import io.isochron.torture.clients.Broken;
 import io.isochron.torture.clients.Patience;
 import java.io.IOException;
@@ -325,6 +326,10 @@ public final class Rig implements AutoCloseable {
     switchboard.liftAll();
     List.copyOf(paused).forEach(this::resume);
     nodes().stream().filter(killed::contains).forEach(this::start);
+  }
+
+  public String logTails() {
+    return LogTails.of(nodes(), cluster::logFile);
   }
 
   /** Has each node that still runs write its threads to its log, as evidence of a hang. */
