@@ -48,7 +48,9 @@ import io.netty.handler.ssl.SslContext;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -128,7 +130,7 @@ public final class Wiring {
     if (node.role().equals(Node.CATALOG)) {
       member =
           CatalogMember.start(
-              new MemberSettings(node.name(), members, folder.path().resolve("catalog")),
+              new MemberSettings(node.name(), listedMembers(), folder.path().resolve("catalog")),
               network,
               scheduler);
       health.consult(member::trouble);
@@ -163,6 +165,12 @@ public final class Wiring {
     if (WarmUp.pays(size) && Sizing.servesLookups(node)) {
       rehearse(disk, catalog);
     }
+  }
+
+  private Map<String, String> listedMembers() {
+    Map<String, String> listed = new TreeMap<>();
+    config.withRole(Node.CATALOG).forEach(it -> listed.put(it.name(), it.toNode().address()));
+    return listed;
   }
 
   private void rehearse(Disk disk, Catalog catalog) {

@@ -117,6 +117,8 @@ public final class CatalogAdmin {
     String source = Gate.addressOf(best, statuses);
     Preview preview = peers.call(source, MemberMethods.PREVIEW, Done.DONE);
 
+    Roll roll = Roll.of(peers.copy(source, false));
+    statuses.values().forEach(status -> roll.requireKnows(best.name(), status));
     Voters before = best.requireLog().voters();
     Map<String, String> voters = new TreeMap<>(Map.of(best.name(), source));
     Set<String> unheard = new TreeSet<>();
@@ -132,6 +134,9 @@ public final class CatalogAdmin {
                 unheard.add(name);
               }
             });
+    Set<String> unknown = roll.missingFrom(statuses.values());
+    unknown.removeAll(before.all().keySet());
+    unheard.addAll(unknown);
     long highestTerm = statuses.values().stream().mapToLong(MemberStatus::term).max().orElseThrow();
     return new Recovery(
         clusterId,
@@ -142,7 +147,7 @@ public final class CatalogAdmin {
         unheard,
         preview.lastDelta(),
         seenLater(preview),
-        before.couldCommitAlone(unheard));
+        !unknown.isEmpty() || before.couldCommitAlone(unheard));
   }
 
   private Map<String, Long> seenLater(Preview preview) {
@@ -161,11 +166,18 @@ public final class CatalogAdmin {
 
   /** Carries out a plan, unless the catalog has moved on since, and waits for a leader. */
   public void recover(Recovery plan, Deadline deadline) {
-    leaderless();
+    Set<String> givenUp = new TreeSet<>();
+    leaderless().values().forEach(status -> givenUp.addAll(status.acquaintances().keySet()));
+    givenUp.removeAll(plan.voters().keySet());
     peers.call(
         requireNonNull(plan.voters().get(plan.source())),
         MemberMethods.FORCE,
-        new Force(plan.clusterId(), plan.last(), plan.highestTerm(), plan.voters()));
+        new Force(
+            plan.clusterId(),
+            plan.last(),
+            plan.highestTerm(),
+            plan.voters(),
+            List.copyOf(givenUp)));
     persist(this::leader, deadline);
   }
 

@@ -183,7 +183,8 @@ public final class CatalogMember implements AutoCloseable {
         waiting.stored().term(),
         waiting.log(),
         false,
-        waitingFor);
+        waitingFor,
+        settings.listed());
   }
 
   private RatisLog running() {
@@ -198,7 +199,7 @@ public final class CatalogMember implements AutoCloseable {
   }
 
   private void waitAtGate() {
-    Gate gate = new Gate(settings.name(), peers, settings.peers());
+    Gate gate = new Gate(settings.name(), peers);
     while (phase instanceof Waiting waiting) {
       try {
         RaftImage image = gate.pass(status(waiting), waiting.stored().image());
@@ -259,7 +260,7 @@ public final class CatalogMember implements AutoCloseable {
   private byte[] fetchSegment(RaftImage image, History.File file) {
     Voters voters =
         phase instanceof Running(RatisLog log) ? log.voters() : image.describe().voters();
-    Set<String> addresses = new TreeSet<>(settings.peers());
+    Set<String> addresses = new TreeSet<>(settings.listed().values());
     addresses.addAll(voters.all().values());
     return peers.segment(addresses, settings.name(), new SegmentOf(image.clusterId(), file));
   }

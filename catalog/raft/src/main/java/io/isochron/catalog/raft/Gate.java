@@ -18,17 +18,20 @@ import org.jspecify.annotations.Nullable;
  * acknowledged.
  *
  * <p>There are two ways through, and {@code docs/start-gate.md} argues each: a leader commits a new
- * entry without this member, or every other voter says how far it has got.
+ * entry without this member, or every other member says how far it has got.
  */
 final class Gate {
   private final String self;
   private final Peers peers;
-  private final List<String> seeds;
 
-  Gate(String self, Peers peers, List<String> seeds) {
+  /** The best log at the last attempt, so that a long wait does not copy it each time. */
+  private @Nullable RaftImage lastBest;
+
+  private @Nullable Roll lastRoll;
+
+  Gate(String self, Peers peers) {
     this.self = self;
     this.peers = peers;
-    this.seeds = seeds;
   }
 
   /**
@@ -38,11 +41,7 @@ final class Gate {
    *     otherwise what the member has to wait for
    */
   RaftImage pass(MemberStatus own, @Nullable RaftImage stored) {
-    Set<String> addresses = new TreeSet<>(seeds);
-    if (own.log() != null) {
-      addresses.addAll(own.log().voters().all().values());
-    }
-    Map<String, MemberStatus> others = peers.survey(addresses);
+    Map<String, MemberStatus> others = peers.survey(own.acquaintances().values());
     others.values().removeIf(status -> status.name().equals(self));
 
     for (Map.Entry<String, MemberStatus> other : others.entrySet()) {
@@ -71,6 +70,7 @@ final class Gate {
               .formatted(self, own.clusterId(), leader.name(), leader.clusterId()));
     }
     RaftImage copy = peers.copy(address, true);
+    Roll.of(copy).requireKnows(leader.name(), own);
     if (stored != null && copy.last().isBefore(stored.last())) {
       throw waiting(
           "%s to be stopped: it leads a catalog from before a recovery".formatted(leader.name()));
@@ -90,8 +90,17 @@ final class Gate {
             .orElseThrow(() -> waiting("`cluster bootstrap`, or a member that has the catalog"));
     MemberStatus.Log log = best.requireLog();
 
-    Set<String> silent = new TreeSet<>(log.voters().all().keySet());
-    statuses.forEach(status -> silent.remove(status.name()));
+    RaftImage image =
+        stored != null && !stored.last().isBefore(log.last()) ? stored : copy(best, others);
+    if (lastRoll == null || !lastRoll.last().equals(image.last())) {
+      lastRoll = Roll.of(image);
+    }
+    for (MemberStatus status : statuses) {
+      lastRoll.requireKnows(best.name(), status);
+    }
+    // Old disks may not know of the latest voters, whom only a configuration then names.
+    Set<String> silent = lastRoll.missingFrom(statuses);
+
     if (!silent.isEmpty()) {
       throw waiting("%s to answer; if gone for good, run `cluster recover`".formatted(silent));
     }
@@ -106,14 +115,20 @@ final class Gate {
               .formatted(empty));
     }
 
-    RaftImage image = stored;
-    if (image == null || image.last().isBefore(log.last())) {
-      image = peers.copy(addressOf(best, others), false);
-      if (image.last().isBefore(log.last())) {
-        throw waiting("the log of %s to settle".formatted(best.name()));
-      }
-    }
     return image.inTermAtLeast(statuses.stream().mapToLong(MemberStatus::term).max().orElseThrow());
+  }
+
+  private RaftImage copy(MemberStatus best, Map<String, MemberStatus> others) {
+    Position last = best.requireLog().last();
+    if (lastBest == null
+        || !lastBest.last().equals(last)
+        || !lastBest.clusterId().equals(best.clusterId())) {
+      lastBest = peers.copy(addressOf(best, others), false);
+    }
+    if (lastBest.last().isBefore(last)) {
+      throw waiting("the log of %s to settle".formatted(best.name()));
+    }
+    return lastBest;
   }
 
   static String addressOf(MemberStatus member, Map<String, MemberStatus> statuses) {

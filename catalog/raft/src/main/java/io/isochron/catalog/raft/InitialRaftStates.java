@@ -63,7 +63,7 @@ final class InitialRaftStates {
   static RaftImage recovered(Replica replica, Force force) {
     Position position =
         new Position(force.highestTerm() + RECOVERY_GAP, force.expected().index() + RECOVERY_GAP);
-    Request recover = new Request.Recover(List.copyOf(force.voters().keySet()));
+    Request recover = new Request.Recover(List.copyOf(force.voters().keySet()), force.givenUp());
     replica.apply(position.index(), Entry.untimed(recover).encode()).accepted();
     return seed(position, force.voters(), replica);
   }

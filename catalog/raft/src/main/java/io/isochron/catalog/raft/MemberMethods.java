@@ -75,6 +75,12 @@ final class MemberMethods {
    *
    * @param expected where its log ended when the operator was told what could be lost
    * @param highestTerm of all the members that answered
+   * @param givenUp every other member that any of them knows of
    */
-  record Force(UUID clusterId, Position expected, long highestTerm, Map<String, String> voters) {}
+  record Force(
+      UUID clusterId,
+      Position expected,
+      long highestTerm,
+      Map<String, String> voters,
+      List<String> givenUp) {}
 }

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId null if its folder is empty
  * @param log null if its folder is empty or damaged beyond use
  * @param waitingFor why its Raft has not started; null once it has
+ * @param listed as in its {@link MemberSettings}
  */
 public record MemberStatus(
     String name,
@@ -21,7 +24,8 @@ public record MemberStatus(
     long term,
     @Nullable Log log,
     boolean leads,
-    @Nullable String waitingFor) {
+    @Nullable String waitingFor,
+    Map<String, String> listed) {
 
   /**
    * Where a log ends.
@@ -35,6 +39,15 @@ public record MemberStatus(
     return statuses.stream()
         .filter(status -> status.log() != null)
         .max(Comparator.comparing(status -> status.requireLog().last()));
+  }
+
+  /** The members that it knows of, from its configuration or its log. */
+  Map<String, String> acquaintances() {
+    Map<String, String> all = new TreeMap<>(listed);
+    if (log != null) {
+      all.putAll(log.voters().all());
+    }
+    return all;
   }
 
   Log requireLog() {

@@ -49,7 +49,7 @@ record Peers(Network network, Scheduler scheduler) {
   }
 
   /**
-   * The statuses of the members at these addresses, and of every voter that they name, by address.
+   * The statuses of the members at these addresses, and of every member that they name, by address.
    */
   Map<String, MemberStatus> survey(Collection<String> addresses) {
     Map<String, MemberStatus> statuses = new TreeMap<>();
@@ -59,8 +59,7 @@ record Peers(Network network, Scheduler scheduler) {
       statuses.putAll(askAll(next, MemberMethods.STATUS));
       next =
           statuses.values().stream()
-              .filter(status -> status.log() != null)
-              .flatMap(status -> status.requireLog().voters().all().values().stream())
+              .flatMap(status -> status.acquaintances().values().stream())
               .filter(address -> !asked.contains(address))
               .toList();
     }

@@ -66,6 +66,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
 
   private final Scheduler scheduler;
+  private final Map<String, String> listed;
   private final Replica replica;
   private final RatisMachine machine;
   private final NetworkRpc rpc;
@@ -86,6 +87,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
       Scheduler scheduler) {
     this.scheduler = scheduler;
     this.replica = replica;
+    listed = settings.listed();
     UUID clusterId = replica.clusterId();
     RaftGroupId group = RaftGroupId.valueOf(clusterId);
     Path folder = storage.resolve(clusterId.toString());
@@ -345,7 +347,8 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
         term(),
         new MemberStatus.Log(last, voters(), machine.isSeed(last)),
         isLeader(),
-        null);
+        null,
+        listed);
   }
 
   /** This member's Raft state at one moment. May wait for the disk. */

@@ -143,6 +143,89 @@ class GateTest {
     }
   }
 
+  /**
+   * Grows to five while catalog-3 is down, and stops all. Then catalog-1 has a disk from before,
+   * and catalog-2 none.
+   */
+  private static long growAndSpoilTwoDisks(Members members) throws IOException {
+    Catalog catalog = members.join("gateway-1");
+    members.commit(catalog, 5);
+    members.stop("catalog-1");
+    members.copyFolder("catalog-1", "backup");
+    members.start("catalog-1");
+    members.awaitRunning("catalog-1");
+    members.stop("catalog-3");
+    for (String name : List.of("catalog-4", "catalog-5")) {
+      members.startBeside(name, FIVE);
+      members.admin().addMember(members.node(name), members.deadline());
+    }
+    long deltas = members.commit(catalog, 5);
+    members.stop("gateway-1");
+    members.stopAll(FIVE);
+    members.copyFolder("backup", "catalog-1");
+    members.wipe("catalog-2");
+    return deltas;
+  }
+
+  /** It is enough that one member's configuration lists the newcomers. */
+  @Test
+  void twoBadDisksOfFiveWaitForTheMembersThatTheirLogsDoNotName() throws IOException {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      long deltas = growAndSpoilTwoDisks(members);
+      members.startBeside("catalog-2", FIVE);
+      members.start("catalog-1");
+      members.start("catalog-3");
+      THREE.forEach(name -> members.awaitWaitingFor(name, "[catalog-4, catalog-5] to answer"));
+
+      members.startBeside("catalog-4", FIVE);
+      members.startBeside("catalog-5", FIVE);
+      FIVE.forEach(members::awaitRunning);
+      members.assertHolds(members.join("gateway-1"), deltas);
+    }
+  }
+
+  /** Nothing tells the first three of the others, so they go on alone until their log is longer. */
+  @Test
+  void aLogIsNotOverwrittenByACatalogThatNeverHeardOfItsVoters() throws IOException {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      long deltas = growAndSpoilTwoDisks(members);
+      THREE.forEach(members::start);
+      members.commit(members.join("gateway-1"), 40);
+      members.stop("gateway-1");
+      for (int election = 0; election < 3; election++) {
+        members.stopAll(THREE);
+        THREE.forEach(members::start);
+        members.leaderAmong(THREE);
+      }
+
+      members.startBeside("catalog-4", FIVE);
+      members.awaitWaitingFor("catalog-4", "has never had");
+      members.stopAll(THREE);
+      members.startBeside("catalog-5", FIVE);
+      THREE.forEach(name -> members.startBeside(name, FIVE));
+      FIVE.forEach(name -> members.awaitWaitingFor(name, "has never had"));
+      assertThatThrownBy(() -> members.admin().planRecovery())
+          .hasMessageContaining("has never had");
+
+      members.stopAll(THREE);
+      assertThat(members.adminThrough("catalog-4").planRecovery().lastDelta()).isEqualTo(deltas);
+    }
+  }
+
+  @Test
+  void aMemberThatWasRemovedIsNotWaitedForThoughTheConfigurationListsIt() {
+    try (Members members = new Members(root, THREE, 10_000).form()) {
+      long deltas = members.commit(members.join("gateway-1"), 3);
+      members.stop("catalog-3");
+      members.admin().removeMember("catalog-3", members.deadline());
+      List<String> left = without(THREE, "catalog-3");
+      members.stopAll(left);
+
+      left.forEach(members::start);
+      members.assertHolds(members.join("gateway-1"), deltas);
+    }
+  }
+
   @Test
   void aFlippedBitInAnyFileIsHealedFromTheOtherMembers() throws IOException {
     long seed = 20270105;

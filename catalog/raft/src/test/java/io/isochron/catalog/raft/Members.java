@@ -38,6 +38,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -203,7 +204,7 @@ final class Members implements AutoCloseable {
         CatalogMember.start(
             new MemberSettings(
                 name,
-                others.stream().map(this::address).toList(),
+                others.stream().collect(Collectors.toMap(it -> it, this::address)),
                 folder(name),
                 snapshotEntries,
                 segmentDeltas),

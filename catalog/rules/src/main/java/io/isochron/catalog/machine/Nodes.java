@@ -42,7 +42,9 @@ final class Nodes {
     draft.put(node.withRun(draft.index, up));
   }
 
-  static void recover(Draft draft, List<String> members) {
+  static void recover(Draft draft, Request.Recover recover) {
+    List<String> members = recover.members();
+    recover.givenUp().forEach(draft.recorder::left);
     draft.recoveries =
         Stream.concat(draft.recoveries.stream(), Stream.of(draft.before.lastDelta())).toList();
     draft.recorder.addOnceTimed(

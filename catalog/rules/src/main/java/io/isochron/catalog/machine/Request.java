@@ -43,6 +43,11 @@ public sealed interface Request {
   /** Takes a catalog member off that list. */
   record Unseat(String member) implements Request {}
 
-  /** After a recovery: keeps only these catalog members, and ends every run of every node. */
-  record Recover(List<String> members) implements Request {}
+  /**
+   * After a recovery: keeps only these catalog members, and ends every run of every node.
+   *
+   * @param givenUp members that count as having left, though only the lost entries may have listed
+   *     them
+   */
+  record Recover(List<String> members, @Since(2) List<String> givenUp) implements Request {}
 }

@@ -33,7 +33,7 @@ public final class Rules {
       case Request.Start start -> Nodes.start(draft, start);
       case Request.Seat seat -> Nodes.join(draft, seat.member());
       case Request.Unseat unseat -> Nodes.forget(draft, unseat.member());
-      case Request.Recover recover -> Nodes.recover(draft, recover.members());
+      case Request.Recover recover -> Nodes.recover(draft, recover);
       case Request.Submit submit -> {
         run(draft, submit.boot(), submit.command());
         if (submit.command() instanceof Command.RaiseFloor raise) {

@@ -1,0 +1,69 @@
+package io.isochron.catalog.raft;
+
+import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.Request;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Node;
+import io.isochron.core.error.SqlState;
+import java.util.Collection;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+
+/**
+ * Every node that a log has heard of. A member is listed in the catalog before it gets a vote and
+ * until it has lost it, and its name is never used again.
+ *
+ * @param last where that log ends
+ * @param left the nodes that have been removed, or given up by a recovery
+ */
+record Roll(Position last, Set<String> present, Set<String> left) {
+  static Roll of(RaftImage image) {
+    CatalogState state = image.snapshot().replica().machine().state();
+    Set<String> present = new TreeSet<>(state.nodes().keySet());
+    Set<String> left = new TreeSet<>(state.audit().formerNodes());
+    image
+        .decodedEntries()
+        .filter(LogEntryProto::hasStateMachineLogEntry)
+        .map(entry -> Entry.decode(entry.getStateMachineLogEntry().getLogData().toByteArray()))
+        .forEach(
+            entry -> {
+              if (entry.request() instanceof Request.Seat(Node member)) {
+                present.add(member.name());
+              } else if (entry.request() instanceof Request.Unseat(String member)) {
+                present.remove(member);
+                left.add(member);
+              }
+            });
+    present.addAll(image.describe().voters().all().keySet());
+    left.removeAll(present);
+    return new Roll(image.last(), present, left);
+  }
+
+  /**
+   * Refuses if another log has voters that this one never had. Then neither continues the other,
+   * whichever is longer.
+   *
+   * @param owner the member whose log this is
+   */
+  void requireKnows(String owner, MemberStatus other) {
+    Set<String> strangers =
+        new TreeSet<>(other.log() == null ? Set.of() : other.log().voters().all().keySet());
+    strangers.removeAll(present);
+    strangers.removeAll(left);
+    if (!strangers.isEmpty()) {
+      throw SqlState.UNAVAILABLE.error(
+          "one of two catalogs to be stopped: that of %s has never had the members %s, who vote in that of %s; set aside the folders of the one that you give up"
+              .formatted(owner, strangers, other.name()));
+    }
+  }
+
+  /** The members that some of these know of, and that have neither answered nor left. */
+  Set<String> missingFrom(Collection<MemberStatus> statuses) {
+    Set<String> missing = new TreeSet<>();
+    statuses.forEach(status -> missing.addAll(status.acquaintances().keySet()));
+    statuses.forEach(status -> missing.remove(status.name()));
+    missing.removeAll(left);
+    return missing;
+  }
+}
