@@ -12,6 +12,7 @@ import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
 import io.isochron.core.bytes.Since;
+import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
 import java.time.Instant;
 import java.util.List;
@@ -26,8 +27,17 @@ public sealed interface Command {
   /** A command that a user's statement may make, outside any open write. */
   sealed interface Definition extends Command {}
 
-  /** Runs a command if a user has the right to it, and gives them what it creates. */
-  record As(String user, Definition command) implements Command {}
+  /**
+   * Runs a command if a user has the right to it, and gives them what it creates.
+   *
+   * @param knownAt the stamp of a state that had the user, who must be no younger
+   */
+  record As(String user, Definition command, @Since(2) @Nullable Instant knownAt)
+      implements Command {
+    public As(String user, Definition command) {
+      this(user, command, null);
+    }
+  }
 
   /**
    * A supervisor's command. {@code ROLLED_BACK} if another has run since the state that it was
@@ -166,8 +176,18 @@ public sealed interface Command {
 
   record DropIndexes(List<String> names) implements Definition {}
 
-  /** Keeps a view, under an id that the catalog chooses. */
-  record CreateView(View view, boolean replace) implements Definition {}
+  /**
+   * Keeps a view, under an id that the catalog chooses.
+   *
+   * @param planned the columns that it takes the views that it reads to have; {@code ROLLED_BACK}
+   *     if one has lost any
+   */
+  record CreateView(View view, boolean replace, @Since(2) Map<String, List<Column>> planned)
+      implements Definition {
+    public CreateView(View view, boolean replace) {
+      this(view, replace, Map.of());
+    }
+  }
 
   /** Drops those of the views that exist, and with {@code cascade} those that read them. */
   record DropViews(List<String> names, boolean cascade) implements Definition {}
@@ -191,11 +211,26 @@ public sealed interface Command {
   /** Drops users with their rights, and rolls back their writes. */
   record DropUsers(List<String> names, boolean ifExists) implements Definition {}
 
-  /** Gives or takes rights. A write that loses the right to one of its tables is rolled back. */
-  record Grant(boolean revoke, List<Right> rights, List<Securable> things, List<String> users)
+  /**
+   * Gives or takes rights. A write that loses the right to one of its tables is rolled back.
+   *
+   * @param names what the things were called, since a dropped view's id may pass to another
+   */
+  record Grant(
+      boolean revoke,
+      List<Right> rights,
+      List<Securable> things,
+      List<String> users,
+      @Since(2) Map<Securable, String> names)
       implements Definition {}
 
-  record SetOwner(Securable thing, String owner) implements Definition {}
+  /**
+   * Gives a thing to another user.
+   *
+   * @param names as in a {@link Grant}
+   */
+  record SetOwner(Securable thing, String owner, @Since(2) Map<Securable, String> names)
+      implements Definition {}
 
   /** For each shard of a table, lets go of the stages of the changes up to a delta. */
   record Release(int table, long[] through) implements Command {}
@@ -203,12 +238,35 @@ public sealed interface Command {
   /** The releases of many tables. */
   record ReleaseAll(List<Release> releases) implements Command {}
 
-  /** Sets how long a table's history stays hot, and how long it is kept; null is for ever. */
-  record SetPolicies(int table, @Nullable Age hotFor, @Nullable Age retainFor)
-      implements Definition {}
+  /**
+   * Sets how long a table's history stays hot, and how long it is kept; null is for ever.
+   *
+   * @param leavesHot ignores {@code hotFor}, and leaves that policy as it is
+   * @param leavesRetain the same for {@code retainFor}
+   */
+  record SetPolicies(
+      int table,
+      @Nullable Age hotFor,
+      @Nullable Age retainFor,
+      @Since(2) boolean leavesHot,
+      @Since(2) boolean leavesRetain)
+      implements Definition {
+    public SetPolicies(int table, @Nullable Age hotFor, @Nullable Age retainFor) {
+      this(table, hotFor, retainFor, false, false);
+    }
+  }
 
-  /** Makes a table's deltas before {@code floor} unreadable. A floor never falls. */
-  record RaiseFloor(int table, long floor) implements Definition {}
+  /**
+   * Makes a table's deltas before {@code floor} unreadable. A floor never falls.
+   *
+   * @param byPolicy the {@code retain_history} that the floor follows from, if any; {@code
+   *     ROLLED_BACK} unless the table still has it
+   */
+  record RaiseFloor(int table, long floor, @Since(2) @Nullable Age byPolicy) implements Definition {
+    public RaiseFloor(int table, long floor) {
+      this(table, floor, null);
+    }
+  }
 
   /**
    * Records verified cold files, in place of any that they cover, and raises the horizon to their

@@ -12,6 +12,7 @@ import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.Tag;
 import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
@@ -41,8 +42,11 @@ final class Deeds {
               one("alter_table", table(before, it.table()), words(it.change()));
           case Command.SetEngines it ->
               one("set_engines", table(before, it.table()), EngineList.print(it.engines()));
-          case Command.SetPolicies it ->
-              one("set_policy", table(before, it.table()), policies(it.hotFor(), it.retainFor()));
+          case Command.SetPolicies it -> {
+            TableHistory now = draft.table(it.table()).history();
+            yield one(
+                "set_policy", table(before, it.table()), policies(now.hotFor(), now.retainFor()));
+          }
           case Command.RaiseFloor it -> Stream.of(truncation(draft.table(it.table())));
           case Command.CreateTag it ->
               one(
@@ -51,7 +55,7 @@ final class Deeds {
                   words(requireNonNull(draft.tags.get(it.name())), before));
           case Command.DropTag it ->
               one("drop_tag", it.name(), words(before.tag(it.name()), before));
-          case Command.CreateView(View view, _) ->
+          case Command.CreateView(View view, _, _) ->
               one(
                   before.views().containsKey(view.name()) ? "replace_view" : "create_view",
                   view.name(),

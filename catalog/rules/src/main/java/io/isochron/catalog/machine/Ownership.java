@@ -53,7 +53,7 @@ final class Ownership {
   }
 
   static void setOwner(Draft draft, Command.SetOwner set) {
-    var _ = draft.before.nameOf(set.thing());
+    requireSame(draft, set.thing(), set.names());
     String owner = draft.access.user(set.owner()).name();
     put(draft, set.thing(), new Grants(owner, draft.access.on(set.thing()).given()));
     Writes.endUnpermitted(draft);
@@ -68,7 +68,7 @@ final class Ownership {
           "there can be at most %d grants; revoke some, or grant to PUBLIC".formatted(MOST_GRANTS));
     }
     for (Securable thing : grant.things()) {
-      var _ = draft.before.nameOf(thing);
+      requireSame(draft, thing, grant.names());
       Grants old = draft.access.on(thing);
       PSortedMap<String, List<Right>> given = Draft.persistent(old.given());
       for (String user : grant.users()) {
@@ -79,6 +79,15 @@ final class Ownership {
     }
     if (grant.revoke()) {
       Writes.endUnpermitted(draft);
+    }
+  }
+
+  private static void requireSame(Draft draft, Securable thing, Map<Securable, String> names) {
+    String name = draft.before.nameOf(thing);
+    String meant = names.getOrDefault(thing, name);
+    if (!meant.equals(name)) {
+      throw SqlState.ROLLED_BACK.error(
+          "\"%s\" has been dropped meanwhile; try again".formatted(meant));
     }
   }
 

@@ -5,9 +5,12 @@ import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Tag;
+import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
 import io.isochron.core.error.SqlState;
+import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The right that each of a user's commands needs. It is checked in the entry that acts, so no
@@ -17,6 +20,7 @@ final class Permits {
   private Permits() {}
 
   static void require(Draft draft, Command.As as) {
+    requireSameUser(draft, as.user(), as.knownAt());
     Rights rights = draft.before.rights(as.user());
     switch (as.command()) {
       case Command.CreateTable _ -> rights.require(Right.CREATE, Securable.SCHEMA);
@@ -68,6 +72,14 @@ final class Permits {
           rights.requireSuperuser("give a view to another user");
         }
       }
+    }
+  }
+
+  /** Refuses if the name has passed to another user since a state of this stamp. */
+  static void requireSameUser(Draft draft, String name, @Nullable Instant knownAt) {
+    User user = draft.access.users().get(name);
+    if (user != null && knownAt != null && user.createdAt().isAfter(knownAt)) {
+      throw SqlState.NOT_PERMITTED.error("user \"%s\" has been dropped".formatted(name));
     }
   }
 

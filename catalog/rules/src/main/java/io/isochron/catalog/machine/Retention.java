@@ -27,8 +27,8 @@ final class Retention {
                 old.floor(),
                 old.epoch(),
                 old.cold(),
-                set.hotFor(),
-                set.retainFor())));
+                set.leavesHot() ? old.hotFor() : set.hotFor(),
+                set.leavesRetain() ? old.retainFor() : set.retainFor())));
   }
 
   static void raiseFloor(Draft draft, Command.RaiseFloor raise) {
@@ -36,6 +36,10 @@ final class Retention {
     draft.before.requireCommitted(raise.floor());
     Tags.requireNoneBefore(draft, table, raise.floor());
     TableHistory old = table.history();
+    if (raise.byPolicy() != null && !raise.byPolicy().equals(old.retainFor())) {
+      throw SqlState.ROLLED_BACK.error(
+          "the retain_history of \"%s\" has changed meanwhile".formatted(table.name()));
+    }
     long floor = Math.max(old.floor(), raise.floor());
     put(draft, table, old.horizon(), floor, old.epoch(), old.cold().stream());
   }

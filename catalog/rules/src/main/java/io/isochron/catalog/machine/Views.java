@@ -6,6 +6,7 @@ import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Column;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -30,14 +31,17 @@ final class Views {
       throw SqlState.INVALID_TABLE_DEFINITION.error(
           "view \"%s\" would read itself".formatted(view.name()));
     }
-    if (old != null
-        && !view.columns().stream().limit(old.columns().size()).toList().equals(old.columns())) {
+    if (old != null && !beginsWith(view, old.columns())) {
       throw SqlState.INVALID_TABLE_DEFINITION.error(
           "a view's columns must keep their names, types and order, and can only be added to; drop \"%s\" first"
               .formatted(view.name()));
     }
     boolean overtaken =
         !draft.views.keySet().containsAll(view.views().keySet())
+            || draft.views.values().stream()
+                .anyMatch(
+                    read ->
+                        !beginsWith(read, create.planned().getOrDefault(read.name(), List.of())))
             || view.tables().values().stream()
                 .map(draft::livingTable)
                 .anyMatch(table -> table.schemas().getLast().since() > view.madeAt());
@@ -64,6 +68,10 @@ final class Views {
       throw SqlState.LIMIT_EXCEEDED.error(
           "all views together can take at most %d MB; drop some first".formatted(MAX_BYTES >> 20));
     }
+  }
+
+  private static boolean beginsWith(View view, List<Column> columns) {
+    return view.columns().stream().limit(columns.size()).toList().equals(columns);
   }
 
   private static long bytes(View view) {

@@ -16,7 +16,6 @@ import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
-import io.isochron.catalog.state.User;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.util.Comparator;
@@ -69,10 +68,7 @@ final class Writes {
   }
 
   static void openLate(Draft draft, Boot sender, Command.OpenLate late) {
-    User user = draft.access.users().get(late.open().user());
-    if (user != null && late.knownAt() != null && user.createdAt().isAfter(late.knownAt())) {
-      throw SqlState.NOT_PERMITTED.error("user \"%s\" has been dropped".formatted(user.name()));
-    }
+    Permits.requireSameUser(draft, late.open().user(), late.knownAt());
     open(draft, sender, late.open());
     for (int id : late.open().claim().tables()) {
       Table table = draft.table(id);

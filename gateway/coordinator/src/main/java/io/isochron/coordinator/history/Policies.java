@@ -81,7 +81,7 @@ public final class Policies {
   private void truncate(Table table) {
     long floor = targetFloor(table);
     if (floor > table.floor()) {
-      archiver.submit(new Command.RaiseFloor(table.id(), floor));
+      archiver.submit(new Command.RaiseFloor(table.id(), floor, table.history().retainFor()));
     }
   }
 

@@ -59,8 +59,8 @@ public final class Definitions {
             statement.table().name(),
             schema(statement, session.settings().zone()),
             engines(session.cluster(), statement.options()),
-            HistoryStatements.age(statement.options(), HistoryStatements.HOT, null),
-            HistoryStatements.age(statement.options(), HistoryStatements.RETAIN, null),
+            HistoryStatements.age(statement.options(), HistoryStatements.HOT),
+            HistoryStatements.age(statement.options(), HistoryStatements.RETAIN),
             session.user(),
             session.settings().ifSet(Setting.LABEL));
     try {
@@ -126,9 +126,10 @@ public final class Definitions {
    * catalog checks the user's right to it.
    */
   static Accepted submit(SessionState session, String what, Command.Definition command) {
-    var _ = session.rights(session.cluster().catalog().state());
+    CatalogState known = session.cluster().catalog().state();
+    var _ = session.rights(known);
     Writes writes = session.cluster().writes();
-    Command permitted = new Command.As(session.user(), command);
+    Command permitted = new Command.As(session.user(), command, known.stampedAt());
     Accepted accepted =
         writes
             .queues()

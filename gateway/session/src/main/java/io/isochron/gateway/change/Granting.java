@@ -18,8 +18,10 @@ import io.isochron.sql.statement.Statement.Privilege;
 import io.isochron.sql.statement.TableName;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +41,10 @@ public final class Granting {
     CatalogState state = session.fresh();
     List<Securable> things = things(statement, state, session.rights(state)).distinct().toList();
     List<String> users = statement.users().stream().distinct().toList();
-    Definitions.submit(session, tag, new Command.Grant(statement.revoke(), rights, things, users));
+    Definitions.submit(
+        session,
+        tag,
+        new Command.Grant(statement.revoke(), rights, things, users, names(state, things)));
     return new Result.Completed(tag, warning(statement.privileges()));
   }
 
@@ -50,9 +55,18 @@ public final class Granting {
     Optional<Securable> thing = find(state, statement.name());
     if (thing.isPresent() || !statement.ifExists()) {
       Securable found = thing.orElseThrow(() -> ReadRules.undefined(statement.name().toString()));
-      Definitions.submit(session, tag, new Command.SetOwner(found, statement.owner()));
+      Definitions.submit(
+          session,
+          tag,
+          new Command.SetOwner(found, statement.owner(), names(state, List.of(found))));
     }
     return new Result.Completed(tag);
+  }
+
+  private static Map<Securable, String> names(CatalogState state, List<Securable> things) {
+    Map<Securable, String> names = new TreeMap<>();
+    things.forEach(thing -> names.put(thing, state.nameOf(thing)));
+    return names;
   }
 
   private static Stream<Right> rights(Privilege privilege, Statement.Grant statement) {

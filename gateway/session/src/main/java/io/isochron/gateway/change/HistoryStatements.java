@@ -50,13 +50,15 @@ final class HistoryStatements {
       Table table, Map<String, String> set, Collection<String> reset) {
     return new Command.SetPolicies(
         table.id(),
-        age(set, HOT, reset.contains(HOT) ? null : table.history().hotFor()),
-        age(set, RETAIN, reset.contains(RETAIN) ? null : table.history().retainFor()));
+        age(set, HOT),
+        age(set, RETAIN),
+        !set.containsKey(HOT) && !reset.contains(HOT),
+        !set.containsKey(RETAIN) && !reset.contains(RETAIN));
   }
 
   /** The age that some options give a policy, if they name it. */
-  static @Nullable Age age(Map<String, String> options, String name, @Nullable Age otherwise) {
+  static @Nullable Age age(Map<String, String> options, String name) {
     String text = options.get(name);
-    return text != null ? Age.parse(text) : otherwise;
+    return text != null ? Age.parse(text) : null;
   }
 }

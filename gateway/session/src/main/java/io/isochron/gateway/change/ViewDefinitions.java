@@ -1,5 +1,7 @@
 package io.isochron.gateway.change;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.View;
@@ -71,7 +73,13 @@ public final class ViewDefinitions {
             tables,
             Planner.namedColumns(statement.query(), snapshot),
             views);
-    Definitions.submit(session, what, new Command.CreateView(view, statement.replace()));
+    Map<String, List<Column>> planned = new TreeMap<>();
+    views
+        .keySet()
+        .forEach(
+            name ->
+                planned.put(name, requireNonNull(snapshot.state().views().get(name)).columns()));
+    Definitions.submit(session, what, new Command.CreateView(view, statement.replace(), planned));
     return new Result.Completed(what);
   }
 
