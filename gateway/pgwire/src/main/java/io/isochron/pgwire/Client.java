@@ -22,6 +22,12 @@ public interface Client {
     return false;
   }
 
+  /**
+   * Throws if the end of the connection reached this machine before the call. Blocks, so it is not
+   * for the event loop.
+   */
+  default void requireConnected() {}
+
   /** Sends a warning at once, while a statement is running. Any thread may call it. */
   void warn(IsochronException warning);
 

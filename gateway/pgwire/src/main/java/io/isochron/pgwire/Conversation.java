@@ -18,6 +18,7 @@ import io.netty.channel.EventLoop;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -50,6 +51,7 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
   private boolean flushWanted;
   private boolean leaving;
   private boolean closed;
+  private boolean sessionClosed;
 
   /** Its number among the {@link Seats} of readers; null before a point read, and after a COPY. */
   private @Nullable Integer reader;
@@ -133,7 +135,14 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
     }
     if (waiting) {
       session.cancel();
-    } else {
+    }
+    closeSession();
+  }
+
+  /** Waits for its last call, which may be the rollback after an error. */
+  private void closeSession() {
+    if (!waiting && !sessionClosed) {
+      sessionClosed = true;
       queries.close();
     }
   }
@@ -156,6 +165,27 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
   @Override
   public int processId() {
     return processId;
+  }
+
+  @Override
+  public void requireConnected() {
+    CompletableFuture<Boolean> open = new CompletableFuture<>();
+    ChannelFutureListener closing = _ -> open.complete(false);
+    channel.closeFuture().addListener(closing);
+    // A loop looks at its sockets before it runs what one of its own tasks has scheduled.
+    advance(
+        () -> {
+          var _ =
+              channel
+                  .eventLoop()
+                  .schedule(
+                      () -> open.complete(!closed && channel.isActive()), 0, TimeUnit.NANOSECONDS);
+        });
+    boolean isOpen = Futures.join(open);
+    channel.closeFuture().removeListener(closing);
+    if (!isOpen) {
+      throw connectionLost();
+    }
   }
 
   @Override
@@ -215,8 +245,8 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
                   try {
                     next.accept(Futures.join(future));
                   } finally {
-                    if (closed && !waiting) {
-                      advance(queries::close);
+                    if (closed) {
+                      advance(this::closeSession);
                     }
                   }
                 }));
@@ -286,6 +316,9 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
         if (replies.isFull()) {
           send();
         }
+      }
+      if (!closed && !waiting) {
+        queries.rest();
       }
       if (!closed && mayLeave()) {
         closed = true;

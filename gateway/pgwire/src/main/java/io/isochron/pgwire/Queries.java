@@ -45,6 +45,10 @@ final class Queries {
   private @Nullable Hold pending;
 
   private boolean atRest;
+
+  /** Whether a message has come since the session last knew it to be the client's turn. */
+  private boolean awaitsSync;
+
   private Mode mode = Mode.EXTENDED;
   private Iterator<Session.Step> script = Collections.emptyIterator();
   private Map<String, String> reported = Map.of();
@@ -85,6 +89,7 @@ final class Queries {
 
   void handle(Message message) {
     atRest = false;
+    awaitsSync = true;
     char type = message.type();
     if (mode == Mode.SKIPPING && type != 'S' && type != 'X') {
       return;
@@ -113,14 +118,25 @@ final class Queries {
   }
 
   void fail(IsochronException error) {
-    session.notUndone().ifPresent(replies::warning);
-    replies.error(error);
-    conversation.flush();
     dropPending();
     names.closePortals();
-    session.sent(error);
-    session.fail();
     mode = isMidway() ? Mode.SYNCING : Mode.SKIPPING;
+    conversation.await(
+        session.fail(error),
+        told -> {
+          session.notUndone().ifPresent(replies::warning);
+          replies.error(told);
+          conversation.flush();
+          session.sent(told);
+        });
+  }
+
+  /** There is nothing to do until the client sends or reads more. */
+  void rest() {
+    if (awaitsSync) {
+      awaitsSync = false;
+      session.awaitClient();
+    }
   }
 
   void close() {
@@ -132,6 +148,7 @@ final class Queries {
   @SuppressWarnings("ReferenceEquality") // The session keeps its map until a setting changes.
   void readyForQuery() {
     mode = Mode.EXTENDED;
+    awaitsSync = false;
     script = Collections.emptyIterator();
     dropPending();
     Map<String, String> settings = session.reportedSettings();

@@ -63,8 +63,15 @@ public interface Session {
   /** Tells which error the client has been sent, for statistics. */
   default void sent(IsochronException error) {}
 
-  /** The client has been sent an error, so the transaction can no longer commit. */
-  void fail();
+  /**
+   * The transaction has met an error, and gives up what it holds before the client hears of that.
+   *
+   * @return the error to send; the future itself must not fail
+   */
+  CompletableFuture<IsochronException> fail(IsochronException error);
+
+  /** All that the client has sent is done, and its Sync is still to come. */
+  default void awaitClient() {}
 
   /**
    * Ends the transaction, unless the client began it explicitly. If this fails, {@link #fail} and a

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import io.isochron.core.schema.DataType;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -37,6 +39,9 @@ final class FakeBackend implements Backend {
   final AtomicLong rowsMade = new AtomicLong();
   final List<String> threads = new CopyOnWriteArrayList<>();
   final AtomicLong cancels = new AtomicLong();
+  final CompletableFuture<Done> awaitingClient = new CompletableFuture<>();
+  volatile Function<IsochronException, CompletableFuture<IsochronException>> rollingBack =
+      CompletableFuture::completedFuture;
 
   @Override
   public CompletableFuture<ScramVerifier> verifier(String user) {
@@ -189,9 +194,15 @@ final class FakeBackend implements Backend {
     }
 
     @Override
-    public void fail() {
+    public CompletableFuture<IsochronException> fail(IsochronException error) {
       status = status == Status.IDLE ? status : Status.FAILED;
       doomed = false;
+      return rollingBack.apply(error);
+    }
+
+    @Override
+    public void awaitClient() {
+      awaitingClient.complete(Done.DONE);
     }
 
     @Override

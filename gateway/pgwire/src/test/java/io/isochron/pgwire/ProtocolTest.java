@@ -3,6 +3,7 @@ package io.isochron.pgwire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,6 +50,29 @@ class ProtocolTest extends ServerTest {
       // This query may arrive while the user is being looked up, before a password is asked for.
       client.send(Message.UNTYPED, RawClient.VERSION, "user", "ada", "").send('Q', "count 1");
       assertThat(client.untilReady()).isIn("R E(08P01) .", "E(08P01) .");
+    }
+  }
+
+  @Test
+  void anErrorIsSentOnlyOnceItsTransactionHasRolledBackAndNeedsNoSyncForThat() throws IOException {
+    backend.rollingBack =
+        _ ->
+            CompletableFuture.supplyAsync(
+                () -> SqlState.OUTCOME_UNKNOWN.error("the rollback failed"));
+    try (RawClient client = loggedIn()) {
+      client.extended("fail", 0).send('H');
+      assertThat(List.of(client.receive(), client.receive(), client.receive()))
+          .containsExactly("1", "2", "E(40003)");
+      backend.awaitingClient.join();
+      assertThat(client.send('S').untilReady()).isEqualTo("Z(I)");
+    }
+  }
+
+  @Test
+  void aClientThatFallsSilentBeforeItsSyncIsIdle() throws IOException {
+    try (RawClient client = loggedIn()) {
+      client.send('P', "", "count 1", NONE);
+      assertThat(backend.awaitingClient).succeedsWithin(Duration.ofSeconds(30));
     }
   }
 

@@ -23,12 +23,12 @@ import org.jspecify.annotations.Nullable;
  */
 record SessionControl(SessionState session) {
   Result begin(Statement.Begin begin) {
+    setReadOnly(Setting.READ_ONLY, begin.readOnly());
     if (session.transaction().isExplicit()) {
       return new Result.Completed(
           "BEGIN", SqlState.ACTIVE_TRANSACTION.error("there is already a transaction in progress"));
     }
     session.transaction().makeExplicit();
-    setReadOnly(Setting.READ_ONLY, begin.readOnly());
     return new Result.Completed("BEGIN");
   }
 

@@ -115,8 +115,13 @@ public final class SqlSession implements Session {
   }
 
   @Override
-  public void fail() {
-    session.transaction().fail(session.settings());
+  public CompletableFuture<IsochronException> fail(IsochronException error) {
+    return session.fail(error);
+  }
+
+  @Override
+  public void awaitClient() {
+    session.awaitClient();
   }
 
   @Override
@@ -126,14 +131,11 @@ public final class SqlSession implements Session {
     if (!transaction.isExplicit()) {
       return session.endTransaction(true);
     }
-    if (transaction.hasFailed() && transaction.holdsWrite()) {
-      // Its tables are free as soon as it has failed, without waiting for the client's ROLLBACK.
-      Runnable release = () -> transaction.release(session.settings());
-      return session
-          .cluster()
-          .scheduler()
-          .spawn(Futures.asSupplier(release))
-          .thenCompose(_ -> sync());
+    if (transaction.hasUntoldLabel(session.settings())) {
+      // From this answer on, the client may look for its write by the label.
+      return dispatch
+          .blocking(() -> transaction.tellLabel(session.settings()))
+          .thenApply(_ -> Done.DONE);
     }
     session.awaitClient();
     return completedFuture(Done.DONE);

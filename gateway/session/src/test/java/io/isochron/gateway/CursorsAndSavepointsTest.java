@@ -46,7 +46,8 @@ class CursorsAndSavepointsTest extends GatewayTest {
     String write = one.run("BEGIN; SELECT write_id()");
     two.run("BEGIN; SAVEPOINT s; SET write = '" + write + "'; DELETE FROM # WHERE id = 1");
     one.run("COMMIT");
-    two.refuses(SqlState.NOT_SUPPORTED, "ROLLBACK TO s");
+    assertThat(two.refuses(SqlState.OUTCOME_UNKNOWN, "ROLLBACK TO s").getDetail())
+        .contains(SqlState.NOT_SUPPORTED.code());
     assertThat(one.rows()).isEqualTo("2,b,20");
   }
 }

@@ -31,6 +31,13 @@ abstract class GatewayTest {
     return opened.getLast();
   }
 
+  /** Waits until a query gives no row. */
+  void awaitNone(String query) throws SQLException, InterruptedException {
+    while (!two.run(query).isEmpty()) {
+      Thread.sleep(20);
+    }
+  }
+
   @BeforeEach
   void createTable() throws SQLException {
     one = open(0, "preferQueryMode=simple");
@@ -42,6 +49,7 @@ abstract class GatewayTest {
 
   @AfterEach
   void closeConnections() throws SQLException {
+    SmallCluster.CATALOGS.forEach(LaggingCatalog::behave);
     for (Sql sql : opened) {
       sql.connection().close();
     }

@@ -7,6 +7,7 @@ import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Signal;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A catalog that can show earlier states, as a read that began back then would have seen them. */
@@ -22,6 +24,8 @@ final class LaggingCatalog implements Catalog {
 
   private final Catalog real;
   private volatile @Nullable Past past;
+  private volatile boolean cutOff;
+  private volatile UnaryOperator<Command> onSubmit = UnaryOperator.identity();
 
   LaggingCatalog(Catalog real) {
     this.real = real;
@@ -35,6 +39,22 @@ final class LaggingCatalog implements Catalog {
     past = null;
   }
 
+  /** While it is, no fresh state comes and no command is answered. */
+  void cutOff(boolean is) {
+    cutOff = is;
+  }
+
+  /** Sees each command before the catalog does, and may hold it up, or throw to lose it. */
+  void intercept(UnaryOperator<Command> interceptor) {
+    onSubmit = interceptor;
+  }
+
+  void behave() {
+    catchUp();
+    cutOff(false);
+    intercept(UnaryOperator.identity());
+  }
+
   @Override
   public void hurry() {}
 
@@ -46,6 +66,9 @@ final class LaggingCatalog implements Catalog {
 
   @Override
   public CompletableFuture<CatalogState> fresh(Duration limit) {
+    if (cutOff) {
+      return CompletableFuture.failedFuture(SqlState.UNAVAILABLE.error("cut off"));
+    }
     Past shown = past;
     return shown == null ? real.fresh(limit) : CompletableFuture.completedFuture(shown.fresh);
   }
@@ -67,7 +90,10 @@ final class LaggingCatalog implements Catalog {
 
   @Override
   public Accepted submit(Command command, Deadline deadline) {
-    return real.submit(command, deadline);
+    if (cutOff) {
+      throw SqlState.OUTCOME_UNKNOWN.error("cut off");
+    }
+    return real.submit(onSubmit.apply(command), deadline);
   }
 
   @Override

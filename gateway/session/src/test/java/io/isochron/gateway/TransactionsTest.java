@@ -131,6 +131,25 @@ class TransactionsTest extends GatewayTest {
   }
 
   @Test
+  void aTransactionIsReadOnlyByItsLatestModeAndByTheDefaultWhenItBegan() throws SQLException {
+    for (String begin :
+        List.of(
+            "BEGIN; START TRANSACTION READ ONLY",
+            "SET default_transaction_read_only = on; COMMIT; BEGIN; SET default_transaction_read_only = off",
+            "BEGIN; SET SESSION CHARACTERISTICS AS TRANSACTION READ WRITE",
+            "BEGIN; RESET ALL")) {
+      one.run(begin);
+      one.refuses(SqlState.READ_ONLY, "DELETE FROM #");
+      one.run("ROLLBACK");
+    }
+    one.run("BEGIN; TABLE #");
+    one.refuses(SqlState.ACTIVE_TRANSACTION, "SET TRANSACTION READ WRITE");
+    two.run("BEGIN; SET default_transaction_read_only = on; DELETE FROM # WHERE id = 1; COMMIT");
+    two.refuses(SqlState.READ_ONLY, "DELETE FROM #");
+    assertThat(two.rows()).isEqualTo("2,b,20");
+  }
+
+  @Test
   void joinedStreamsCommitWithTheirWriteAndTheLaterOneWins() throws Exception {
     two.run("SET write = '" + one.run("BEGIN; SELECT write_id()") + "'");
     CopyIn earlier = two.copies().copyIn(two.copyStatement("id, name, n"));
@@ -197,8 +216,6 @@ class TransactionsTest extends GatewayTest {
   }
 
   private void awaitNoWrite() throws Exception {
-    while (!two.run("SELECT write_id FROM sys.writes WHERE tables = '#'").isEmpty()) {
-      Thread.sleep(20);
-    }
+    awaitNone("SELECT write_id FROM sys.writes WHERE tables = '#'");
   }
 }

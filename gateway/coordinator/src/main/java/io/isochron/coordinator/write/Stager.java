@@ -7,6 +7,7 @@ import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Shards;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.Peers;
@@ -83,6 +84,11 @@ final class Stager {
   }
 
   void add(int table, ShardedBatch sharded) {
+    if (closed) {
+      throw SqlState.ROLLED_BACK.error(
+          "a stream of write %d has ended, and takes no more rows; run the transaction again"
+              .formatted(write));
+    }
     CatalogState state = peers.catalog().state();
     Write.requireOpen(state, write);
     Table target = requireNonNull(state.tables().get(table));

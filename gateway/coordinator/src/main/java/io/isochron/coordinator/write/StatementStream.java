@@ -9,8 +9,12 @@ abstract class StatementStream implements ChangeStream {
     this.rollBack = rollBack;
   }
 
+  /** The last step of a statement that has succeeded so far. */
+  void finishing() {}
+
   @Override
   public final void finish() {
+    finishing();
     finished = true;
   }
 

@@ -39,6 +39,13 @@ public final class Write {
   private boolean shared;
   private boolean ended;
 
+  /**
+   * Whether a statement is adding to {@link #own}. The write is shared only once that has ended.
+   */
+  private volatile boolean changing;
+
+  private volatile boolean sharesNext;
+
   /** Carries every statement until the write is shared. */
   private final OwnStreams own;
 
@@ -93,10 +100,27 @@ public final class Write {
     brevity.endWithin(span);
   }
 
-  /** Takes more tables, a label, or the right to be joined. Free if it asks for nothing new. */
+  public boolean hasLabel() {
+    return label != null;
+  }
+
+  /** Whether the catalog does not yet know it by this label. */
+  public boolean lacksLabel(@Nullable String wanted) {
+    return wanted != null && !wanted.equals(label);
+  }
+
+  /**
+   * Takes more tables, a label, or the right to be joined, which waits for the end of a running
+   * statement. Free if it asks for nothing new.
+   */
   public void extend(Command.Claim claim) {
+    if (changing && claim.shared()) {
+      sharesNext = true;
+      extend(new Command.Claim(claim.tables(), claim.readDelta(), claim.label(), false));
+      return;
+    }
     readDelta = claim.readDelta() == null ? readDelta : claim.readDelta();
-    boolean newLabel = claim.label() != null && !claim.label().equals(label);
+    boolean newLabel = lacksLabel(claim.label());
     if (newLabel || !tables.containsAll(claim.tables()) || claim.shared() && !shared) {
       writes.leases().submitUnsaved(new Command.Extend(id, claim), maxWait);
       tables.addAll(claim.tables());
@@ -111,6 +135,7 @@ public final class Write {
   private void share() {
     shared = true;
     List<Staged> mine = staging().drain();
+    own.close();
     if (!mine.isEmpty()) {
       writes
           .openStream(id, user, mine.getFirst().table(), readDelta, maxWait)
@@ -126,7 +151,16 @@ public final class Write {
       return writes.join(id, user, table, readDelta, maxWait);
     }
     requireOpen(writes.peers().catalog().state(), id);
+    changing = true;
     return new StatementStream(this::rollBack) {
+      @Override
+      void finishing() {
+        changing = false;
+        if (sharesNext) {
+          extend(new Command.Claim(List.of(), null, null, true));
+        }
+      }
+
       @Override
       public void add(int table, ShardedBatch changes) {
         Write.this.add(table, changes);

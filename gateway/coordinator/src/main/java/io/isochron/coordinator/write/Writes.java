@@ -42,6 +42,7 @@ public final class Writes {
   private final SendBudget couriers;
   private final OwnedWrites leases;
   private final TableQueues queues;
+  private final JoinedRollbacks joinedRollbacks;
   private final Map<String, Integer> runningFills = new ConcurrentHashMap<>();
   private volatile Deadline inTouch;
 
@@ -56,6 +57,7 @@ public final class Writes {
     couriers = new SendBudget(peers, pace, bufferBytes);
     leases = new OwnedWrites(catalog, scheduler);
     queues = new TableQueues(catalog, scheduler);
+    joinedRollbacks = new JoinedRollbacks(this, peers);
     inTouch = scheduler.deadline(Duration.ZERO);
     HealthCalls.answerPings(network, catalog);
   }
@@ -113,6 +115,10 @@ public final class Writes {
    */
   public boolean isInTouch() {
     return !inTouch.hasPassed();
+  }
+
+  public JoinedRollbacks joinedRollbacks() {
+    return joinedRollbacks;
   }
 
   public TableQueues queues() {

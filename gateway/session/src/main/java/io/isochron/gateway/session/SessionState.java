@@ -56,7 +56,8 @@ public final class SessionState {
             Settings.initial(login.superuser()),
             startup.settings(),
             cluster::requireEngine,
-            tag -> cluster.catalog().state().tag(tag).delta());
+            tag -> cluster.catalog().state().tag(tag).delta(),
+            this::requireNothingRead);
     watchdog = new Watchdog(cluster, client);
   }
 
@@ -205,6 +206,23 @@ public final class SessionState {
     return lastCommitDelta;
   }
 
+  /** As {@link Session#fail}. */
+  public CompletableFuture<IsochronException> fail(IsochronException error) {
+    watchdog.stop();
+    Transaction failing = transaction();
+    failing.fail(settings());
+    return failing.holdsWrite()
+        ? cluster.scheduler().spawn(() -> failing.releaseAfter(error, settings()))
+        : completedFuture(error);
+  }
+
+  private void requireNothingRead() {
+    if (transaction != null && (transaction.snapshot() != null || transaction.holdsWrite())) {
+      throw SqlState.ACTIVE_TRANSACTION.error(
+          "transaction read-write mode must be set before any query");
+    }
+  }
+
   /** Ends the transaction: commits it if asked to, unless it has failed. Does not block. */
   public CompletableFuture<Done> endTransaction(boolean commit) {
     Transaction ending = transaction();
@@ -233,7 +251,7 @@ public final class SessionState {
   }
 
   private void commitWrite(Transaction ending) {
-    Long delta = ending.commit(settings(), rowRules);
+    Long delta = ending.commit(settings(), rowRules, client::requireConnected);
     lastCommitDelta = delta == null ? lastCommitDelta : delta;
   }
 
@@ -249,9 +267,12 @@ public final class SessionState {
   }
 
   private void rollBack(Transaction ending) {
-    ending.release(settings());
-    doneAhead = null;
-    settings.rollBack();
+    try {
+      ending.release(settings());
+    } finally {
+      doneAhead = null;
+      settings.rollBack();
+    }
   }
 
   /** It is the client's turn. If it holds a transaction or a write open, it must not take long. */

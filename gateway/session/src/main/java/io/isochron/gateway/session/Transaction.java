@@ -25,15 +25,12 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One transaction: the delta that it reads, and the write that it opens with its first change. One
  * thread at a time. The calls that reach the catalog block.
  */
 public final class Transaction {
-  private static final Logger LOG = LoggerFactory.getLogger(Transaction.class);
 
   /** An implicit transaction whose client takes longer than this is no small statement. */
   private static final Duration BRIEF_SILENCE = Duration.ofMillis(200);
@@ -59,6 +56,9 @@ public final class Transaction {
   private @Nullable Long joined;
 
   private boolean hasJoined;
+
+  /** A delta before its last change to that write. */
+  private @Nullable Long joinedAfter;
 
   Transaction(
       Cluster cluster, Account memory, String user, Supplier<TableQueues.Patience> patience) {
@@ -87,9 +87,33 @@ public final class Transaction {
   }
 
   /** From now on it can only roll back, and so can the write that the connection has joined. */
-  public void fail(Settings settings) {
+  void fail(Settings settings) {
     failed = true;
     joined = joined == null ? settings.write() : joined;
+  }
+
+  /**
+   * Rolls back at once what a failed transaction holds.
+   *
+   * @return what to tell the client: the error, unless that would pass for a rollback that failed
+   */
+  IsochronException releaseAfter(IsochronException error, Settings settings) {
+    try {
+      if (joined != null && error.state() == SqlState.OUTCOME_UNKNOWN) {
+        releaseOwn();
+        cluster.writes().joinedRollbacks().rollBackLater(requireNonNull(joined), user);
+      } else {
+        release(settings);
+      }
+      return error;
+    } catch (IsochronException e) {
+      return e.with(
+          IsochronException.Field.DETAIL,
+          "The statement failed with %s: %s".formatted(error.state().code(), error.getMessage()));
+    } finally {
+      // The ROLLBACK that ends a block has to try again.
+      joined = explicit ? joined : null;
+    }
   }
 
   /** The delta that its reads use, or null before the first. */
@@ -245,8 +269,12 @@ public final class Transaction {
       return claim(List.of(table), false, settings).stream(table);
     }
     long id = requireNonNull(joined);
-    return inTurn(
-        List.of(), () -> cluster.writes().join(id, user, table, snapshot, settings.maxWait()));
+    long before = cluster.catalog().state().lastDelta();
+    ChangeStream stream =
+        inTurn(
+            List.of(), () -> cluster.writes().join(id, user, table, snapshot, settings.maxWait()));
+    joinedAfter = before;
+    return stream;
   }
 
   private <T> T inTurn(List<Integer> tables, Supplier<T> attempt) {
@@ -314,39 +342,66 @@ public final class Transaction {
     };
   }
 
-  /** Commits its own write, and returns the delta; or null if it has none. */
-  @Nullable Long commit(Settings settings, Function<Table, WholeRows> rules) {
+  /** Whether its write has a label that a client would not yet find among the open writes. */
+  public boolean hasUntoldLabel(Settings settings) {
+    return write != null && write.lacksLabel(settings.ifSet(Setting.LABEL));
+  }
+
+  /** Gives its write the label that is set. */
+  public Write tellLabel(Settings settings) {
+    return claim(List.of(), false, settings);
+  }
+
+  /**
+   * Commits its own write, and returns the delta; or null if it has none.
+   *
+   * @param requireClient throws if the client has gone. It may have looked for the label before the
+   *     catalog knew of it.
+   */
+  @Nullable Long commit(
+      Settings settings, Function<Table, WholeRows> rules, Runnable requireClient) {
     joined = null;
     if (!holdsWrite()) {
       return null;
     }
     try {
-      if (write != null) {
-        write.settle(rules);
-      }
       String fingerprint = settings.ifSet(Setting.FINGERPRINT);
-      return unlocked != null
-          ? unlocked.commit(settings.ifSet(Setting.LABEL), fingerprint)
-          : claim(List.of(), false, settings).commit(fingerprint);
+      if (unlocked != null && settings.ifSet(Setting.LABEL) == null) {
+        return unlocked.commit(null, fingerprint);
+      }
+      takeLock();
+      Write ending = tellLabel(settings);
+      if (ending.hasLabel()) {
+        requireClient.run();
+      }
+      ending.settle(rules);
+      return ending.commit(fingerprint);
     } finally {
       release(settings);
     }
   }
 
-  /** Rolls back whatever write it has a part in. Never fails. */
+  /**
+   * Rolls back whatever write it has a part in. Only another connection's can fail to, with {@code
+   * OUTCOME_UNKNOWN}.
+   */
   public void release(Settings settings) {
+    releaseOwn();
+    if (joined != null) {
+      cluster.writes().joinedRollbacks().rollBack(joined, user, joinedAfter, settings.maxWait());
+      joined = null;
+    }
+  }
+
+  private void releaseOwn() {
     if (write != null) {
       write.rollBack();
     }
     if (unlocked != null) {
       unlocked.rollBack();
     }
-    if (joined != null) {
-      abandon(joined, settings);
-    }
     write = null;
     unlocked = null;
-    joined = null;
     dropOverlay();
   }
 
@@ -355,16 +410,5 @@ public final class Transaction {
       overlay.close();
     }
     overlay = null;
-  }
-
-  private void abandon(long id, Settings settings) {
-    try {
-      OpenWrite open = Futures.join(cluster.fresh(settings)).writes().get(id);
-      if (open != null && open.shared() && open.user().equals(user)) {
-        cluster.writes().cancel(id, settings.maxWait());
-      }
-    } catch (IsochronException e) {
-      LOG.warn("could not roll back the joined write {}: {}", id, e.getMessage());
-    }
   }
 }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class SessionSettings {
   private final Consumer<String> checkEngine;
   private final ToLongFunction<String> taggedDelta;
+  private final Runnable checkWritable;
   private Settings atConnect;
   private Settings afterRollback;
   private Settings afterCommit;
@@ -20,12 +21,15 @@ public final class SessionSettings {
    *
    * @param checkEngine throws unless the cluster has an engine of that name
    * @param taggedDelta gives a tag's delta, or throws
+   * @param checkWritable throws if it is too late for a read-only transaction to stop being so
    */
   public SessionSettings(
       Settings initial,
       Map<String, String> startup,
       Consumer<String> checkEngine,
-      ToLongFunction<String> taggedDelta) {
+      ToLongFunction<String> taggedDelta,
+      Runnable checkWritable) {
+    this.checkWritable = checkWritable;
     this.taggedDelta = taggedDelta;
     this.checkEngine = checkEngine;
     atConnect = initial;
@@ -57,7 +61,13 @@ public final class SessionSettings {
     if (setting == Setting.DELTA && Setting.namesTag(given)) {
       given = Long.toString(taggedDelta.applyAsLong(given));
     }
-    Settings next = current.with(setting, given);
+    // A default counts from the next transaction on.
+    Settings next =
+        (setting == Setting.DEFAULT_READ_ONLY ? keepingMode(current) : current)
+            .with(setting, given);
+    if (current.isReadOnly() && !next.isReadOnly()) {
+      checkWritable.run();
+    }
     String engine = next.readOptions().engine();
     if (setting == Setting.ENGINE && engine != null) {
       checkEngine.accept(engine);
@@ -70,7 +80,11 @@ public final class SessionSettings {
 
   public void resetAll() {
     afterCommit = atConnect;
-    current = atConnect.with(Setting.READ_ONLY, current.get(Setting.READ_ONLY));
+    current = keepingMode(atConnect);
+  }
+
+  private Settings keepingMode(Settings others) {
+    return others.with(Setting.READ_ONLY, current.get(Setting.READ_ONLY));
   }
 
   /** What brings the settings back to how they are now, within the same transaction. */

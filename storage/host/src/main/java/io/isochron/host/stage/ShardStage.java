@@ -10,6 +10,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.run.MemoryBudget.Need;
+import io.isochron.nodeapi.PatchCalls;
 import io.isochron.nodeapi.StageCalls;
 import io.isochron.nodeapi.StageCalls.Fate;
 import io.isochron.nodeapi.StagedChunk;
@@ -63,6 +64,7 @@ public final class ShardStage {
   private volatile AtomicReference<@Nullable Whole> whole = new AtomicReference<>();
 
   private boolean pinned;
+  private boolean sealed;
   private boolean applied;
 
   ShardStage(StageFiles files, Hold memory, long bulkBytes) {
@@ -97,6 +99,17 @@ public final class ShardStage {
   /** From now on it forgets no chunk for being only in memory. */
   synchronized void pin() {
     pinned = true;
+  }
+
+  /** Seals it if it is whole. A chunk beyond the manifest would keep it from ever being applied. */
+  synchronized boolean sealIfWhole(Manifest manifest) {
+    sealed |= matches(manifest);
+    return matches(manifest);
+  }
+
+  /** Whether a gateway may send a chunk. The rows that settle a write follow its first seal. */
+  synchronized boolean takes(StagedChunk.Place place) {
+    return !sealed || has(place) || place.stream() == PatchCalls.LAST_STREAM;
   }
 
   /** Appends to the stage's files the chunks that are only in memory, and returns their bytes. */

@@ -77,6 +77,9 @@ public final class StageServer {
   private Done stage(StageCalls.Chunks request) {
     stages.admit();
     Stage stage = stages.obtain(request.write());
+    if (!request.chunks().stream().allMatch(it -> stage.shard(it.shard()).takes(it.place()))) {
+      throw SqlState.UNAVAILABLE.error("the stage of write " + request.write() + " is sealed");
+    }
     List<StagedChunk> toWrite = new ArrayList<>();
     boolean willSeal = false;
     for (StagedChunk chunk : request.chunks()) {
@@ -117,7 +120,7 @@ public final class StageServer {
     for (Staged staged : worthSealing(request)) {
       CopyId id = shard(staged);
       stage.shard(id).pin();
-      if (stage.shard(id).matches(staged.manifest())) {
+      if (stage.shard(id).sealIfWhole(staged.manifest())) {
         whole.add(id);
       } else if (!stage.shard(id).fetching.hasQueuedThreads()) {
         sealing.put(
@@ -126,6 +129,7 @@ public final class StageServer {
                 Futures.asSupplier(
                     () -> {
                       fetcher.complete(stage, request.write(), id, staged.manifest(), List.of());
+                      var _ = stage.shard(id).sealIfWhole(staged.manifest());
                       stage.seal(List.of(stage.shard(id)));
                     })));
       }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Staged;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
@@ -13,6 +14,7 @@ import io.isochron.core.run.MemoryBudget;
 import io.isochron.core.run.Scheduler;
 import io.isochron.engine.CopyId;
 import io.isochron.memorycatalog.MemoryLog;
+import io.isochron.nodeapi.PatchCalls;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.StageCalls;
 import io.isochron.nodeapi.StagedChunk;
@@ -62,6 +64,40 @@ class StageServerTest {
 
           assertThat(burst).anyMatch(CompletableFuture::isCompletedExceptionally);
           assertThat(Futures.join(send(here.network, 200))).isEqualTo(new StageCalls.Stored(0));
+        });
+  }
+
+  @Test
+  void aSealedStageTakesNoMoreChunksButThoseThatSettleIt() {
+    simulate(
+        here -> {
+          Stages stages = here.start(disk);
+          StageFetcher fetcher =
+              new StageFetcher(new Peers(here.catalog, here.network, here.clock), stages);
+          new StageServer(here.catalog, here.clock, stages, fetcher, new MemoryBudget(1 << 20))
+              .serve(here.network);
+          Futures.join(send(here.network, 0));
+          Staged staged = new Staged(SHARD.table(), SHARD.shard(), chunk(0).manifest());
+          StageCalls.Seal seal = new StageCalls.Seal(WRITE, List.of(staged));
+          assertThat(
+                  Futures.join(here.network.call("here", StageCalls.SEAL, seal, ANY_TIME)).shards())
+              .containsExactly(SHARD);
+
+          Futures.join(send(here.network, 0));
+          assertThatThrownBy(() -> Futures.join(send(here.network, 1)))
+              .hasMessageContaining("sealed");
+          assertThat(stages.obtain(WRITE).shard(SHARD).matches(staged.manifest())).isTrue();
+
+          StagedChunk settled =
+              new StagedChunk(
+                  SHARD, new StagedChunk.Place(PatchCalls.LAST_STREAM, 0), 0, 1, new byte[1]);
+          Futures.join(
+              here.network.call(
+                  "here",
+                  StageCalls.STAGE,
+                  new StageCalls.Chunks(WRITE, List.of(settled)),
+                  ANY_TIME));
+          assertThat(stages.obtain(WRITE).shard(SHARD).entries()).hasSize(2);
         });
   }
 

@@ -1,0 +1,120 @@
+package io.isochron.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.isochron.catalog.Command;
+import io.isochron.core.error.SqlState;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** What a client is told of a write, or can learn of it, is what became of it. */
+class OutcomesTest extends GatewayTest {
+  private static final String UNCHANGED = "1,a,10;2,b,20";
+
+  private final LaggingCatalog catalogOfOne = SmallCluster.CATALOGS.get(0);
+  private final LaggingCatalog catalogOfTwo = SmallCluster.CATALOGS.get(1);
+
+  @Test
+  void aChangeThatCallsWriteIdIsSavedWithTheRestOfItsTransaction() throws SQLException {
+    for (Sql sql : List.of(one, two)) {
+      sql.run("BEGIN; UPSERT INTO # VALUES (3, 'c', 30), (4, 'd', 40)");
+      String id = sql.run("UPDATE # SET name = write_id() WHERE id = 1 RETURNING name");
+      sql.run("UPSERT INTO # VALUES (3, 'later', 31); COMMIT");
+      sql.run("BEGIN; DELETE FROM # WHERE id = 4 RETURNING write_id(); COMMIT");
+      assertThat(sql.rows()).isEqualTo("1," + id + ",10;2,b,20;3,later,31");
+    }
+  }
+
+  @Test
+  void aLargeChangeThatCallsWriteIdIsSavedAndOthersMayJoinAfterIt() throws SQLException {
+    one.run(
+        "BEGIN; UPSERT INTO # (id, n) SELECT i, write_id() * 0 + 1 FROM generate_series(1, 50000) i");
+    two.run("SET write = '" + one.run("SELECT write_id()") + "'");
+    two.run("UPSERT INTO # VALUES (2, 'joined', 2)");
+    one.run("COMMIT");
+    assertThat(one.run("SELECT count(*), sum(n), min(name), max(name) FROM #"))
+        .isEqualTo("50000,50001,a,joined");
+  }
+
+  @Test
+  void aJoinedRollbackThatCannotReachTheCatalogSaysSoAndIsRepeatedUntilItDoes() throws Exception {
+    for (String failing : List.of("ROLLBACK", "SELECT 1 / 0")) {
+      String id = joinAndChange();
+      catalogOfTwo.cutOff(true);
+      two.refuses(SqlState.OUTCOME_UNKNOWN, failing);
+      catalogOfTwo.cutOff(false);
+      while (!one.run("SELECT 1 FROM sys.writes WHERE write_id = " + id).isEmpty()) {
+        Thread.sleep(20);
+      }
+      one.refuses(SqlState.ROLLED_BACK, "COMMIT");
+      two.run("ROLLBACK");
+      assertThat(one.rows()).isEqualTo(UNCHANGED);
+    }
+  }
+
+  @Test
+  void aJoinedTransactionWhoseRowsHaveCommittedIsNotSaidToRollBack() throws SQLException {
+    for (String failing : List.of("ROLLBACK", "UPSERT INTO # VALUES (4, 'd', 40)")) {
+      joinAndChange();
+      long delta = one.commit("COMMIT");
+      assertThat(two.refuses(SqlState.OUTCOME_UNKNOWN, failing).getMessage())
+          .contains("committed as delta " + delta);
+    }
+  }
+
+  private String joinAndChange() throws SQLException {
+    String id = one.run("BEGIN; SELECT write_id()");
+    two.run("SET write = '" + id + "'");
+    two.run("BEGIN; UPSERT INTO # VALUES (3, 'c', 30)");
+    return id;
+  }
+
+  @Test
+  void aLabelSetAfterTheLastChangeShowsAmongTheOpenWritesOnceThatIsAnswered() throws SQLException {
+    one.run("BEGIN; DELETE FROM # WHERE id = 1");
+    one.run("SET LOCAL label = '#'");
+    assertThat(two.run("SELECT tables FROM sys.writes WHERE label = '#'")).isEqualTo(table);
+  }
+
+  @Test
+  void aLabelThatWasAbsentAfterItsConnectionClosedNeverCommits() throws Exception {
+    Map<String, String> answeredAndLost =
+        Map.of(
+            "SET label = '#'",
+            "UPSERT INTO # VALUES (3, 'c', 30)",
+            "BEGIN; DELETE FROM #",
+            "SET LOCAL label = '#'; COMMIT");
+    for (String answered : answeredAndLost.keySet()) {
+      String write = answeredAndLost.get(answered);
+      Sql lost = open(0, "preferQueryMode=simple");
+      lost.run(answered);
+      CompletableFuture<Void> held = new CompletableFuture<>();
+      CompletableFuture<Void> resumed = new CompletableFuture<>();
+      CompletableFuture<Command> ending = new CompletableFuture<>();
+      catalogOfOne.intercept(
+          command -> {
+            if (held.complete(null)) {
+              resumed.join();
+            } else {
+              ending.complete(command);
+            }
+            return command;
+          });
+
+      Thread client = Thread.startVirtualThread(() -> catchThrowable(() -> lost.run(write)));
+      held.join();
+      lost.connection().abort(Runnable::run);
+      client.join();
+
+      assertThat(two.run("SELECT 1 FROM sys.writes WHERE label = '#'")).isEmpty();
+      resumed.complete(null);
+      assertThat(ending.join()).as(write).isInstanceOf(Command.Abort.class);
+      awaitNone("SELECT 1 FROM sys.writes WHERE label = '#'");
+      assertThat(two.rows()).isEqualTo(UNCHANGED);
+    }
+  }
+}
