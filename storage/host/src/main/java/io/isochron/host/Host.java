@@ -1,4 +1,5 @@
 package io.isochron.host;
+import io.isochron.host.cold.ColdDuty;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.cold.ColdReader;
@@ -114,7 +115,8 @@ public final class Host {
         new ColdHistory(
             catalog, new ColdReader(coldStore, memory.part(settings.memoryBytes() / 8)));
     new LookupServer(catalog, scheduler, copies, stages, cold).serve(network);
-    StoreOwnership ownership = StoreOwnership.start(catalog, scheduler, coldStore, disk.identity());
+    ColdDuty duty = ColdDuty.start(peers, network);
+    StoreOwnership ownership = StoreOwnership.start(catalog, scheduler, coldStore, duty, disk.identity());
     Exports exports = new Exports(catalog, scheduler, coldStore, ownership);
     new FillServer(scheduler, copies).serve(network);
     new SettleServer(scheduler, stages, settings.stage()).serve(network);
@@ -128,8 +130,8 @@ public final class Host {
             memory,
             settings.scanBytes())
         .serve(network);
-    Sweeper.start(catalog, scheduler, coldStore, ownership);
-    ColdScrub.start(catalog, scheduler, coldStore);
+    Sweeper.start(catalog, scheduler, coldStore, ownership, duty);
+    ColdScrub.start(catalog, scheduler, coldStore, duty);
     HealthServer health = new HealthServer(catalog, scheduler, copies, stages, engine);
     health.serve(network);
     return health::report;

@@ -34,6 +34,10 @@ public final class HealthCalls {
   public static final Method<AwaitApplied, Done> AWAIT_APPLIED =
       Method.of("await-applied", Lane.CONTROL, AwaitApplied.class, Done.class);
 
+  /** Whether an engine node's tries at sweeping or scrubbing the cold store are failing. */
+  public static final Method<Done, Boolean> FAILS_COLD_STORE =
+      Method.of("fails-cold-store", Lane.CONTROL, Done.class, Boolean.class);
+
   /** Stops a copy that others contradict from serving until it is rebuilt. Its files are kept. */
   public static final Method<Fence, Done> FENCE =
       Method.of("fence", Lane.CONTROL, Fence.class, Done.class);

@@ -1,4 +1,6 @@
 package io.isochron.simulation;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,6 +28,28 @@ class ColdScrubTest {
     SimWorld world = new SimWorld(1);
     SimCluster cluster = new SimCluster(world, Plant.NONE);
     world.run(Duration.ofMinutes(10), clock -> fork(cluster, clock));
+  }
+
+  @ParameterizedTest(name = "its mount hangs: {0}")
+  @ValueSource(booleans = {false, true})
+  void anotherNodeSweepsAndScrubsWhenTheFirstCannotReachTheStore(boolean hangs) {
+    SimWorld world = new SimWorld(1);
+    SimCluster cluster = new SimCluster(world, Plant.NONE);
+    world.run(
+        Duration.ofMinutes(10),
+        clock -> {
+          SqlClient sql = archive(cluster, clock);
+          cluster.cold.awayFor = node -> !hangs && node.equals("analytic-1");
+          cluster.cold.hangsFor = node -> hangs && node.equals("analytic-1");
+          String lost = sql.run("SELECT min(file) FROM sys.cold_files").getFirst();
+          cluster.cold.disk.mount().delete(lost);
+          clock.sleep(Duration.ofMinutes(4));
+          assertThat(sql.run(DAMAGED)).containsExactly(lost);
+
+          sql.run("DROP TABLE t PURGE");
+          clock.sleep(Duration.ofSeconds(15));
+          assertThat(cluster.cold.disk.files()).noneMatch(name -> name.endsWith(".parquet"));
+        });
   }
 
   private static void fork(SimCluster cluster, Scheduler clock) {

@@ -106,6 +106,9 @@ final class Scene {
   /** Whether the catalog's own supervisor acts. */
   boolean supervised = true;
 
+  /** For the nodes that start from now on. */
+  Duration verifyPause = Duration.ofHours(1);
+
   private final Network wire;
   private final SimWorld world;
   private final Archiver archiver;
@@ -205,7 +208,7 @@ final class Scene {
           StageLimits limits = new StageLimits(64 << 20, 64 << 20, 1 << 20, 0);
           HostSettings settings =
               new HostSettings(
-                  setup.applyRowsPerSecond, 2, Duration.ofMillis(200), Duration.ofHours(1), limits);
+                  setup.applyRowsPerSecond, 2, Duration.ofMillis(200), verifyPause, limits);
           Host.start(
               settings,
               CatalogClient.join(end, process, CATALOG, name, null, setup.heapBytes),
@@ -324,7 +327,7 @@ final class Scene {
   }
 
   void awaitApplied() {
-    progress.awaitApplied(catalog.state(), catalog.state().lastDelta(), WAIT);
+    progress.awaitApplied(catalog.state(), catalog.state().lastDelta(), WAIT, () -> {});
   }
 
   /** Waits in simulated time, which runs out if the condition never holds. */

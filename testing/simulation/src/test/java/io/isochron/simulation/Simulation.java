@@ -156,7 +156,7 @@ final class Simulation {
   }
 
   private Done requireSettled(CatalogState state, SimNode.Gateway gateway) {
-    gateway.progress().awaitApplied(state, state.lastDelta(), Sessions.MAX_WAIT);
+    gateway.progress().awaitApplied(state, state.lastDelta(), Sessions.MAX_WAIT, () -> {});
     require(state.writes().isEmpty(), "writes are open: " + state.writes().keySet());
     require(state.stages().isEmpty(), "stages are not released: " + state.stages().keySet());
     for (Table table : state.tables().values()) {

@@ -74,11 +74,12 @@ public final class Progress {
   }
 
   /** Waits until every copy has applied a delta that {@code state} has. Skips none. */
-  public void awaitApplied(CatalogState state, long delta, Duration maxWait) {
+  public void awaitApplied(CatalogState state, long delta, Duration maxWait, Runnable checkCancelled) {
     Deadline deadline = peers.scheduler().deadline(maxWait);
     HealthCalls.AwaitApplied request = new HealthCalls.AwaitApplied(state.index(), delta);
     Set<String> done = new HashSet<>();
     while (true) {
+      checkCancelled.run();
       Map<String, CompletableFuture<Done>> asked = new TreeMap<>();
       for (Node node : holders(peers.catalog().state())) {
         if (!done.contains(node.name())) {

@@ -1,4 +1,5 @@
 package io.isochron.gateway.read;
+import io.isochron.gateway.session.Cancellation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -102,8 +103,9 @@ final class SessionCalls {
     Cluster cluster = session.cluster();
     CatalogState state = snapshot.state();
     state.requireCommitted(delta);
-    Runnable wait = () -> cluster.progress().awaitApplied(state, delta, settings.maxWait());
-    session.cancellation().await(cluster.scheduler().spawn(Futures.asSupplier(wait)));
+    Cancellation cancellation = session.cancellation();
+    Runnable wait = () -> cluster.progress().awaitApplied(state, delta, settings.maxWait(), cancellation::check);
+    cancellation.await(cluster.scheduler().spawn(Futures.asSupplier(wait)));
     return delta;
   }
 

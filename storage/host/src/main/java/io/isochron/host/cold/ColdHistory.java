@@ -102,9 +102,21 @@ public final class ColdHistory {
     }
     BatchCursor all =
         scan.ordered()
-            ? KeyMerge.versions(parts.stream().map(Supplier::get).toList())
+            ? merged(parts)
             : BatchCursor.chain(parts);
     return all.map(batch -> clip(batch, scan).project(scan.columns()));
+  }
+
+  /** Opens every part, or leaves none open. */
+  static BatchCursor merged(List<Supplier<BatchCursor>> parts) {
+    List<BatchCursor> opened = new ArrayList<>();
+    try {
+      parts.forEach(part -> opened.add(part.get()));
+      return KeyMerge.versions(opened);
+    } catch (RuntimeException e) {
+      opened.forEach(BatchCursor::close);
+      throw e;
+    }
   }
 
   /** Scans from the cut on, which between them have each wanted version that outlives it once. */

@@ -45,30 +45,32 @@ public final class ColdScrub {
   private final Catalog catalog;
   private final Scheduler scheduler;
   private final ColdStore store;
+  private final ColdDuty duty;
   private final ColdReader reader;
   private final Deque<Listed> suspects = new ArrayDeque<>();
   private final Deque<Listed> round = new ArrayDeque<>();
   private Deadline nextLook;
 
-  private ColdScrub(Catalog catalog, Scheduler scheduler, ColdStore store) {
+  private ColdScrub(Catalog catalog, Scheduler scheduler, ColdStore store, ColdDuty duty) {
     this.catalog = catalog;
     this.scheduler = scheduler.forRequests();
     this.store = store;
+    this.duty = duty;
     reader = new ColdReader(store);
     nextLook = scheduler.deadline(LOOK);
   }
 
-  public static void start(Catalog catalog, Scheduler scheduler, ColdStore store) {
+  public static void start(Catalog catalog, Scheduler scheduler, ColdStore store, ColdDuty duty) {
     RetryingTask.repeat(
         scheduler,
         "scrubbing the cold store",
         TICK,
-        new ColdScrub(catalog, scheduler, store)::step);
+        new ColdScrub(catalog, scheduler, store, duty)::step);
   }
 
   private void step() {
     if (nextLook.hasPassed()) {
-      if (Sweeper.actsHere(catalog)) {
+      if (duty.isOnDuty()) {
         look();
       } else {
         suspects.clear();
@@ -99,7 +101,7 @@ public final class ColdScrub {
         new HashSet<>(
             files.isEmpty()
                 ? List.of()
-                : scheduler.call(Scheduler.Pool.COLD, () -> store.list(prefix)));
+                : duty.attempt("scrub", () -> store.list(prefix)));
     suspects.clear();
     files.stream()
         .filter(it -> !it.file.damaged() && !stored.contains(it.file.name()))
@@ -114,7 +116,7 @@ public final class ColdScrub {
   }
 
   private void check(Listed listed) {
-    String fault = scheduler.call(Scheduler.Pool.COLD, () -> fault(listed.file)).orElse(null);
+    String fault = duty.attempt("scrub", () -> fault(listed.file)).orElse(null);
     boolean damaged = fault != null;
     if (isMarked(listed, !damaged)) {
       catalog.submit(

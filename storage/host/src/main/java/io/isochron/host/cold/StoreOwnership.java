@@ -41,21 +41,23 @@ public final class StoreOwnership {
   private final Catalog catalog;
   private final Scheduler scheduler;
   private final ColdStore store;
+  private final ColdDuty duty;
   private final long place;
   private volatile Deadline nextRenewal;
 
-  private StoreOwnership(Catalog catalog, Scheduler scheduler, ColdStore store, long place) {
+  private StoreOwnership(Catalog catalog, Scheduler scheduler, ColdStore store, ColdDuty duty, long place) {
     this.catalog = catalog;
     this.scheduler = scheduler;
     this.store = store;
+    this.duty = duty;
     this.place = place;
     nextRenewal = scheduler.deadline(RENEWAL);
   }
 
   /** Starts keeping the claim fresh. {@code place} identifies this node's data folder. */
   public static StoreOwnership start(
-      Catalog catalog, Scheduler scheduler, ColdStore store, long place) {
-    StoreOwnership ownership = new StoreOwnership(catalog, scheduler, store, place);
+      Catalog catalog, Scheduler scheduler, ColdStore store, ColdDuty duty, long place) {
+    StoreOwnership ownership = new StoreOwnership(catalog, scheduler, store, duty, place);
     RetryingTask.repeat(scheduler, "claiming the cold store", TICK, ownership::renewIfDue);
     return ownership;
   }
@@ -71,7 +73,7 @@ public final class StoreOwnership {
     boolean due =
         someoneWaits
             || !isInPlace(claims)
-            || hasFiles && nextRenewal.hasPassed() && Sweeper.actsHere(catalog);
+            || hasFiles && nextRenewal.hasPassed() && duty.isOnDuty();
     if (due && (hasFiles || !claims.marks().isEmpty())) {
       scheduler.run(Scheduler.Pool.COLD, this::renew);
     }

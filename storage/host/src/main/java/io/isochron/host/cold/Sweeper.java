@@ -1,4 +1,7 @@
 package io.isochron.host.cold;
+import java.util.Collections;
+import io.isochron.core.error.IsochronException;
+import io.isochron.cold.ClusterStore;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
@@ -23,7 +26,7 @@ import java.util.stream.Collectors;
 /**
  * Deletes the cold files that no table lists or ever will: those truncated, rewritten or purged,
  * and those of moves that failed. That follows from any catalog state, however old, and from no
- * clock. Every engine node runs one, and the first that is up acts; two at once do no harm.
+ * clock. Every engine node runs one, which acts while the node is on {@link ColdDuty}.
  */
 public final class Sweeper {
   private static final Duration TICK = Duration.ofSeconds(2);
@@ -34,6 +37,8 @@ public final class Sweeper {
    */
   private static final Duration ROUND = Duration.ofMinutes(15);
 
+  private static final int MOST_FAILURES = 8;
+
   /** What changes when a table lets go of files. */
   private record Mark(int table, long epoch, int ranges) {}
 
@@ -41,6 +46,7 @@ public final class Sweeper {
   private final Scheduler scheduler;
   private final ColdStore store;
   private final StoreOwnership ownership;
+  private final ColdDuty duty;
   private List<Mark> swept = List.of();
   private int createdWhenSwept;
   private Deadline nextRound;
@@ -48,31 +54,23 @@ public final class Sweeper {
   /** The files of each unfinished move, as of the last round. */
   private Map<ColdName, Integer> unfinished = Map.of();
 
-  private Sweeper(Catalog catalog, Scheduler scheduler, ColdStore store, StoreOwnership ownership) {
+  private Sweeper(Catalog catalog, Scheduler scheduler, ColdStore store, StoreOwnership ownership, ColdDuty duty) {
     this.catalog = catalog;
     this.scheduler = scheduler.forRequests();
     this.store = store;
     this.ownership = ownership;
+    this.duty = duty;
     nextRound = scheduler.deadline(Duration.ZERO);
   }
 
   public static void start(
-      Catalog catalog, Scheduler scheduler, ColdStore store, StoreOwnership ownership) {
-    Sweeper sweeper = new Sweeper(catalog, scheduler, store, ownership);
+      Catalog catalog, Scheduler scheduler, ColdStore store, StoreOwnership ownership, ColdDuty duty) {
+    Sweeper sweeper = new Sweeper(catalog, scheduler, store, ownership, duty);
     RetryingTask.repeat(scheduler, "sweeping the cold store", TICK, sweeper::sweepIfDue);
   }
 
-  /** Whether this is the first engine node that is up. */
-  static boolean actsHere(Catalog catalog) {
-    return catalog.state().nodes().values().stream()
-        .filter(node -> node.isEngine() && node.up())
-        .findFirst()
-        .map(Node::name)
-        .equals(Optional.of(catalog.boot().node()));
-  }
-
   private void sweepIfDue() {
-    if (!actsHere(catalog)) {
+    if (!duty.isOnDuty()) {
       return;
     }
     CatalogState state = catalog.state();
@@ -85,7 +83,7 @@ public final class Sweeper {
     // A table may have come, been archived and been purged since the last look.
     int created = state.tableIds().values().stream().mapToInt(List::size).sum();
     if (!marks.equals(swept) || created != createdWhenSwept || nextRound.hasPassed()) {
-      Map<ColdName, Integer> moving = scheduler.call(Scheduler.Pool.COLD, () -> sweep(state));
+      Map<ColdName, Integer> moving = duty.attempt("sweep", () -> sweep(state));
       swept = marks;
       createdWhenSwept = created;
       if (nextRound.hasPassed()) {
@@ -105,7 +103,11 @@ public final class Sweeper {
         state.tableIds().values().stream().flatMap(List::stream).collect(Collectors.toSet());
     Map<ColdName, Integer> moving = new LinkedHashMap<>();
     List<String> unwanted = new ArrayList<>();
-    for (String file : store.list(ColdName.prefix(state.clusterId()))) {
+    List<String> stored = store.list(ColdName.prefix(state.clusterId()));
+    if (stored.isEmpty() && state.coldClaims() != null) {
+      ClusterStore.requirePresent(store, state.clusterId());
+    }
+    for (String file : stored) {
       ColdName name = ColdName.parse(state.clusterId(), file).orElse(null);
       if (name == null || listed.contains(file) || !everCreated.contains(name.table())) {
         continue;
@@ -119,9 +121,28 @@ public final class Sweeper {
     }
     if (!unwanted.isEmpty()) {
       ownership.renew();
-      unwanted.forEach(store::delete);
+      deleteAll(unwanted);
     }
     return moving;
+  }
+
+  /** A file that cannot be deleted does not keep the others, unless many in a row cannot. */
+  private void deleteAll(List<String> files) {
+    IsochronException failure = null;
+    int inARow = 0;
+    Collections.shuffle(files, scheduler.random());
+    for (int i = 0; i < files.size() && inARow < MOST_FAILURES; i++) {
+      try {
+        store.delete(files.get(i));
+        inARow = 0;
+      } catch (IsochronException e) {
+        failure = e;
+        inARow++;
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
   }
 
   private void giveUpOnStalled(Map<ColdName, Integer> moving) {

@@ -1,4 +1,6 @@
 package io.isochron.host.copy;
+import io.isochron.core.run.Deadline;
+import java.time.Duration;
 
 import static io.isochron.core.error.Invariants.invariant;
 
@@ -28,6 +30,11 @@ import org.slf4j.LoggerFactory;
 final class ApplyLoop {
   private static final Logger LOG = LoggerFactory.getLogger(ApplyLoop.class);
 
+  /** Between two readings of a fenced copy's files: this long, and so many times the last. */
+  private static final Duration LOOK_PAUSE = Duration.ofSeconds(30);
+
+  private static final int LOOK_DUTY = 20;
+
   final CopySlot slot;
   final Upkeep upkeep;
   private final HostServices context;
@@ -37,6 +44,7 @@ final class ApplyLoop {
   private final RetryingTask applying;
   private final StageKeeper keeper;
   private final SmallChanges small;
+  private Deadline nextLook;
 
   ApplyLoop(HostServices context, CopyId id, Signal advanced, Runnable onPurged) {
     this.context = context;
@@ -48,6 +56,7 @@ final class ApplyLoop {
         new StageKeeper(
             context.scheduler(), context.fetcher(), id, this::pendingAfter, this::needsStage);
     slot = new CopySlot(id, applying::wake);
+    nextLook = context.scheduler().deadline(Duration.ZERO);
     upkeep = new Upkeep(context, id, slot);
     small = new SmallChanges(context, id, slot, upkeep);
   }
@@ -83,28 +92,46 @@ final class ApplyLoop {
     HealthCalls.CopyReport now = slot.report();
     switch (now.condition()) {
       case OPENING -> open(table, shard);
-      case FENCED, REBUILDING -> {
-        upkeep.excluding(
-            () ->
-                slot.serve(
-                    context
-                        .rebuilds()
-                        .rebuild(id, now.condition(), () -> context.tableIfPlacedHere(id))));
-        upkeep.soon();
-      }
+      case FENCED, REBUILDING -> upkeep.excluding(() -> rebuild(now.condition()));
       case SERVING -> {
         if (now.applied() < shard.released() && small.redo(table, now.applied())) {
           return true;
         } else if (now.applied() < shard.released()) {
           catchUp(now.applied());
         } else if (now.applied() < shard.lastChange()) {
-          apply(table, now.applied(), shard.between(now.applied(), Long.MAX_VALUE));
+          advance(table, now.applied(), shard.between(now.applied(), Long.MAX_VALUE));
         } else {
           return false;
         }
       }
     }
     return true;
+  }
+
+  private void rebuild(HealthCalls.Condition reason) {
+    try {
+      slot.serve(context.rebuilds().rebuild(id, reason, () -> context.tableIfPlacedHere(id)));
+      upkeep.soon();
+    } catch (IsochronException e) {
+      if (e.state() != SqlState.UNAVAILABLE || !isWholeAfterAll()) {
+        throw e;
+      }
+      slot.withdraw(HealthCalls.Condition.OPENING);
+    }
+  }
+
+  /** With no peer to rebuild from, these files may be all that is left of the shard. */
+  private boolean isWholeAfterAll() {
+    if (!nextLook.hasPassed()) {
+      return false;
+    }
+    Scheduler scheduler = context.scheduler();
+    long began = scheduler.nanoTime();
+    try {
+      return context.rebuilds().unfenceIfWhole(id);
+    } finally {
+      nextLook = scheduler.deadline(LOOK_PAUSE.plusNanos(LOOK_DUTY * (scheduler.nanoTime() - began)));
+    }
   }
 
   /** The stages that follow the applied delta are gone. */
@@ -155,6 +182,25 @@ final class ApplyLoop {
     } catch (IsochronException e) {
       copy.close();
       throw e;
+    }
+  }
+
+  /** A stage may have been lost on all its disks, while a peer's engine has its rows. */
+  private void advance(Table table, long applied, List<Change> pending) {
+    try {
+      apply(table, applied, pending);
+    } catch (IsochronException noStage) {
+      HealthCalls.CopyReport now = slot.report();
+      if (noStage.state() != SqlState.UNAVAILABLE
+          || now.condition() != HealthCalls.Condition.SERVING
+          || now.applied() != applied) {
+        throw noStage;
+      }
+      try {
+        new CatchUp(context, id, slot, upkeep).over(table, pending.getFirst());
+      } catch (IsochronException e) {
+        throw e.state().error(noStage.getMessage() + ", and " + e.getMessage(), e);
+      }
     }
   }
 

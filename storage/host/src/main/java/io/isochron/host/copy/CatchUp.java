@@ -1,4 +1,6 @@
 package io.isochron.host.copy;
+import io.isochron.catalog.state.Change;
+import java.time.Duration;
 
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
@@ -18,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings a copy up to its shard's last released change when the stages in between are gone. A peer
+ * Brings a copy up to a later change of its shard when the stages in between are gone. A peer
  * sends the versions that began or ended since, and the copy applies the changes that made them. So
  * the cost follows what was missed, and not the size of the shard.
  */
@@ -56,13 +58,23 @@ final class CatchUp {
     return applied > 0 && context.sources().inTurn(() -> run(applied));
   }
 
+  /** Runs once, for a change whose stage is not to be had. Throws unless a peer has applied it. */
+  void over(Table table, Change change) {
+    if (!context.sources().inTurn(() -> run(table, change.previous(), change.delta(), Duration.ZERO))) {
+      throw SqlState.UNAVAILABLE.error("no peer has the history of delta " + change.delta());
+    }
+  }
+
   private boolean run(long applied) {
     Table table = context.tableIfPlacedHere(id);
     // Truncated history no longer shows which rows were deleted.
     if (table == null || applied < table.floor()) {
       return table == null;
     }
-    long through = table.shards().get(id.shard()).released();
+    return run(table, applied, table.shards().get(id.shard()).released(), PeerVersions.SOURCE_WAIT);
+  }
+
+  private boolean run(Table table, long applied, long through, Duration wait) {
     Scan changed =
         Scan.history(applied, through, table.everyValueId()).over(applied, through, true);
     try (MissedChanges missed = context.sources().newChanges(id, applied)) {
@@ -72,6 +84,7 @@ final class CatchUp {
               id,
               changed,
               false,
+              wait,
               (versions, lane) -> {
                 context.scheduler().run(lane.pool(), () -> missed.read(versions, lane.sortBytes()));
                 isFetched = true;

@@ -1,4 +1,6 @@
 package io.isochron.host.copy;
+import java.util.Collections;
+import java.util.ArrayList;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class Copies {
   /** Reading back files takes at most one part in this many of one thread's time. */
   private static final int VERIFY_DUTY = 20;
+
+  /** The pauses of one round add up to no more than so many, however many the copies are. */
+  private static final int VERIFY_PAUSES = 60;
 
   /** While the redo log has room, a round of checkpoints takes this many checkpoint delays... */
   private static final int REDO_ROUND = 300;
@@ -256,10 +261,14 @@ public final class Copies {
     Scheduler scheduler = context.scheduler();
     while (true) {
       scheduler.sleep(pause);
-      for (ApplyLoop follower : List.copyOf(followers.values())) {
+      List<ApplyLoop> round = new ArrayList<>(followers.values());
+      // In a fixed order, a node that restarts often would never reach the last copies.
+      Collections.shuffle(round, scheduler.random());
+      Duration each = pause.multipliedBy(VERIFY_PAUSES).dividedBy(Math.max(VERIFY_PAUSES, round.size()));
+      for (ApplyLoop follower : round) {
         long began = scheduler.nanoTime();
         follower.upkeep.verify();
-        scheduler.sleep(pause.plusNanos((scheduler.nanoTime() - began) * VERIFY_DUTY));
+        scheduler.sleep(each.plusNanos((scheduler.nanoTime() - began) * VERIFY_DUTY));
       }
     }
   }

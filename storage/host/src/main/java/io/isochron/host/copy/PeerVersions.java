@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * those go side by side, on the threads that wait for disks.
  */
 public final class PeerVersions {
-  private static final Duration SOURCE_WAIT = Duration.ofSeconds(5);
+  static final Duration SOURCE_WAIT = Duration.ofSeconds(5);
   private static final String FOLDER = "missed";
 
   /** Versions are few if their pages take no more than this. */
@@ -84,10 +84,10 @@ public final class PeerVersions {
   }
 
   /** Hands work the versions of a scan, once it is clear which lane they need and that is free. */
-  <T> T scan(CopyId id, Scan scan, boolean disputed, BiFunction<BatchCursor, Lane, T> work) {
+  <T> T scan(CopyId id, Scan scan, boolean disputed, Duration wait, BiFunction<BatchCursor, Lane, T> work) {
     Program program = new Program.Versions(List.of());
     try (ReadAhead pages =
-        new ReadAhead(new ShardScan(peers, route(id, scan, disputed), scan, program))) {
+        new ReadAhead(new ShardScan(peers, route(id, scan, disputed, wait), scan, program))) {
       return inLane(pages.endsWithin(FEW_BYTES), lane -> work.apply(new VersionScan(pages), lane));
     }
   }
@@ -97,7 +97,7 @@ public final class PeerVersions {
    * if it can be, since a copy built from another would repeat that family's mistakes and then
    * vouch for them. If this copy is disputed, its kin are suspect too.
    */
-  private Route route(CopyId id, Scan scan, boolean disputed) {
+  private Route route(CopyId id, Scan scan, boolean disputed, Duration wait) {
     String self = peers.catalog().boot().node();
     Node node = peers.catalog().state().nodes().get(self);
     List<String> sources =
@@ -106,7 +106,7 @@ public final class PeerVersions {
                 Comparator.comparing(
                     other -> node != null && Families.areKin(node.role(), other) == disputed))
             .toList();
-    return new Route(id, scan.last(), it -> !it.name().equals(self), sources, SOURCE_WAIT);
+    return new Route(id, scan.last(), it -> !it.name().equals(self), sources, wait);
   }
 
   /** Room for a copy's changes after a delta. The caller closes it. */

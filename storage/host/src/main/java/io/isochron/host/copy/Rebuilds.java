@@ -1,4 +1,5 @@
 package io.isochron.host.copy;
+import java.util.Set;
 
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.BatchCursor;
@@ -33,6 +34,7 @@ public final class Rebuilds {
   private static final FileKind FENCE = new FileKind("FENC");
 
   private static final String DISPUTED = ".disputed";
+  private static final String DAMAGED = ".damaged";
   private static final int MOST_DISPUTES = 3;
 
   private final Scheduler scheduler;
@@ -59,9 +61,8 @@ public final class Rebuilds {
   }
 
   private List<String> marks(CopyId id) {
-    return fences.list().stream()
-        .filter(name -> name.equals(id.toString()) || name.equals(id + DISPUTED))
-        .toList();
+    Set<String> names = Set.of(id.toString(), id + DISPUTED, id + DAMAGED);
+    return fences.list().stream().filter(names::contains).toList();
   }
 
   /** Keeps a copy from being opened again until it has been rebuilt. */
@@ -100,7 +101,8 @@ public final class Rebuilds {
   /** Waits for its turn, and only then looks at the table, which may have moved on meanwhile. */
   Copy rebuild(CopyId id, HealthCalls.Condition reason, Supplier<@Nullable Table> placed) {
     if (reason == HealthCalls.Condition.FENCED) {
-      fence(id);
+      String name = marks(id).stream().findFirst().orElse(id + DAMAGED);
+      scheduler.run(Scheduler.Pool.SYNC, () -> mark(id, name));
     }
     boolean disputed = marks(id).contains(id + DISPUTED);
     if (disputed) {
@@ -129,6 +131,28 @@ public final class Rebuilds {
     }
   }
 
+  /**
+   * Lets a copy be opened again if it was fenced only for damage, and now reads back whole. The read
+   * error may have passed, or somebody may have put a file back.
+   */
+  boolean unfenceIfWhole(CopyId id) {
+    if (!marks(id).equals(List.of(id + DAMAGED))) {
+      return false;
+    }
+    try (Copy copy = scheduler.call(Scheduler.Pool.BACKGROUND, () -> engine.open(id))) {
+      if (copy.applied() == 0) {
+        return false;
+      }
+      scheduler.run(Scheduler.Pool.BACKGROUND, copy::verify);
+    } catch (IsochronException e) {
+      LOG.warn("copy {} has no peer to be rebuilt from, and stays fenced: {}", id, e.getMessage());
+      return false;
+    }
+    scheduler.run(Scheduler.Pool.SYNC, () -> unmark(id));
+    LOG.warn("copy {} has no peer to be rebuilt from, but reads back whole, and serves again", id);
+    return true;
+  }
+
   /** Removes all trace of a copy. */
   void drop(CopyId id) {
     engine.drop(id);
@@ -154,6 +178,6 @@ public final class Rebuilds {
       }
     }
     Scan scan = Scan.history(snapshot.historyFloor(), snapshot.delta(), table.everyValueId());
-    return sources.scan(id, scan, disputed, restore);
+    return sources.scan(id, scan, disputed, PeerVersions.SOURCE_WAIT, restore);
   }
 }

@@ -1,0 +1,80 @@
+package io.isochron.host.cold;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.catalog.state.Node;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.Scheduler;
+import java.util.function.Supplier;
+import io.isochron.core.run.RetryingTask;
+import java.util.concurrent.CompletableFuture;
+import io.isochron.nodeapi.HealthCalls;
+import io.isochron.rpc.Network;
+import io.isochron.core.run.Deadline;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import io.isochron.nodeapi.Peers;
+import java.time.Duration;
+
+/**
+ * Decides whether this node sweeps and scrubs the cold store. The first engine node that is up does,
+ * and the next one too while that one fails at it, and so on. Two at once do no harm. Thread-safe.
+ */
+public final class ColdDuty {
+  private static final Duration TICK = Duration.ofSeconds(2);
+
+  /** Work that takes this long counts as failing, since a mount can hang. */
+  private static final Duration HUNG = Duration.ofMinutes(1);
+
+  private final Peers peers;
+  private volatile boolean isOnDuty;
+
+  /** For each chore whose last try has not succeeded: from when that counts as failing. */
+  private final Map<String, Deadline> unfinished = new ConcurrentHashMap<>();
+
+  private ColdDuty(Peers peers) {
+    this.peers = peers;
+  }
+
+  public static ColdDuty start(Peers peers, Network network) {
+    ColdDuty duty = new ColdDuty(peers);
+    network.serve(
+        HealthCalls.FAILS_COLD_STORE,
+        _ ->
+            CompletableFuture.completedFuture(
+                duty.unfinished.values().stream().anyMatch(Deadline::hasPassed)));
+    RetryingTask.repeat(peers.scheduler(), "seeing who tends the cold store", TICK, duty::decide);
+    return duty;
+  }
+
+  boolean isOnDuty() {
+    return isOnDuty;
+  }
+
+  /** Runs a chore's work on the store, and notes how it goes. */
+  <T> T attempt(String chore, Supplier<T> work) {
+    Scheduler scheduler = peers.scheduler().forRequests();
+    unfinished.putIfAbsent(chore, scheduler.deadline(HUNG));
+    try {
+      T result = scheduler.call(Scheduler.Pool.COLD, work);
+      unfinished.remove(chore);
+      return result;
+    } catch (IsochronException e) {
+      unfinished.put(chore, scheduler.deadline(Duration.ZERO));
+      throw e;
+    }
+  }
+
+  private void decide() {
+    String self = peers.catalog().boot().node();
+    isOnDuty =
+        peers.catalog().state().nodes().values().stream()
+            .takeWhile(node -> !node.name().equals(self))
+            .filter(node -> node.isEngine() && node.up())
+            .allMatch(this::isFailing);
+  }
+
+  private boolean isFailing(Node node) {
+    return Futures.join(
+        peers.call(node, HealthCalls.FAILS_COLD_STORE, Done.DONE, TICK).exceptionally(_ -> true));
+  }
+}
