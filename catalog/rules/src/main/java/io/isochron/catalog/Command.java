@@ -260,7 +260,8 @@ public sealed interface Command {
    * Makes a table's deltas before {@code floor} unreadable. A floor never falls.
    *
    * @param byPolicy the {@code retain_history} that the floor follows from, if any; {@code
-   *     ROLLED_BACK} unless the table still has it
+   *     ROLLED_BACK} unless the table still has it. The history is then stored until a {@link
+   *     LetGo}.
    */
   record RaiseFloor(int table, long floor, @Since(2) @Nullable Age byPolicy) implements Definition {
     public RaiseFloor(int table, long floor) {
@@ -273,6 +274,18 @@ public sealed interface Command {
    * end. {@code ROLLED_BACK} unless the table is still in the epoch.
    */
   record Archive(int table, long epoch, ColdRange range) implements Command {}
+
+  /**
+   * Some files of a move that has too many for one entry. The last part has the effect of an {@link
+   * Archive} of them all.
+   *
+   * @param move tells it from other moves of the epoch
+   * @param before how many files its earlier parts had
+   */
+  record ArchivePart(Archive part, long move, int before, boolean isLast) implements Command {}
+
+  /** Gives up a table's history before {@code delta}, as far as that is below its floor. */
+  record LetGo(int table, long delta) implements Command {}
 
   /** Gives up the moves of an epoch, if the table is still in it, so that their files can go. */
   record EndEpoch(int table, long epoch) implements Command {}

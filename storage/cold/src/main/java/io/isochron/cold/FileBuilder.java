@@ -1,6 +1,7 @@
 package io.isochron.cold;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.airlift.compress.v3.zstd.ZstdCompressor;
 import io.isochron.catalog.state.ColdFile;
@@ -8,6 +9,7 @@ import io.isochron.cold.store.FileSink;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * known which dropped columns have no value in it.
  */
 final class FileBuilder {
+  /** Every node keeps each file's range of keys on its heap, so no more of a key goes there. */
+  private static final int LISTED_KEY_BYTES = 64;
+
   /** Compressing is the largest cost of a move, and the usual level 3 saves few bytes more. */
   private static final int ZSTD_LEVEL = 1;
 
@@ -108,10 +113,20 @@ final class FileBuilder {
         file.size(),
         Hash.of(file.array(), 0, file.size()),
         place,
-        groups.getFirst().firstKey(),
-        groups.getLast().lastKey(),
+        shortened(groups.getFirst().firstKey()),
+        shortBoundAbove(groups.getLast().lastKey()),
         groups.stream().mapToLong(FileIndex.Group::firstFrom).min().orElseThrow(),
         false);
+  }
+
+  private static byte[] shortened(byte[] key) {
+    return Arrays.copyOf(key, Math.min(key.length, LISTED_KEY_BYTES));
+  }
+
+  private static byte[] shortBoundAbove(byte[] key) {
+    return key.length <= LISTED_KEY_BYTES
+        ? key
+        : requireNonNullElse(KeyRange.startingWith(shortened(key)).to(), key);
   }
 
   private FileIndex.Group write(

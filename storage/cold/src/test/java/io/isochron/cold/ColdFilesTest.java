@@ -127,6 +127,21 @@ class ColdFilesTest {
     return writer.finish();
   }
 
+  @Test
+  void longKeysDoNotSwellAFilesRecordAndAreStillFound() {
+    Batch few = versions(3, 1, 1);
+    BytesVector texts = new BytesVector(3);
+    IntStream.range(0, 3).forEach(n -> texts.append(("k".repeat(4000) + n).getBytes(UTF_8)));
+    BytesVector keys = SCHEMA.keyCodec().encode(LongVector.filled(7, 3), texts);
+
+    List<ColdFile> files = write(few.with(ColumnIds.KEY, keys), ColdWriter.FILE_BYTES);
+
+    assertThat(files.getFirst().weight()).isLessThan(400);
+    for (int row = 0; row < 3; row++) {
+      assertThat(lookUp(new ColdReader(store), files, 1, keys.get(row)).exists()).isTrue();
+    }
+  }
+
   private static List<String> lines(BatchCursor versions) {
     List<String> lines = new ArrayList<>();
     versions.forEach(

@@ -47,6 +47,13 @@ public record Scan(
     return new Scan(first, last, false, columns, KeyRange.ALL, List.of(), true);
   }
 
+  /** At least the versions that ended after {@code first} and by {@code last}, in any order. */
+  public static Scan ended(long first, long last, int... valueIds) {
+    List<Bound> hint = List.of(new LongBound(ColumnIds.SYS_TO, first + 1, last));
+    return new Scan(
+        first, last, true, history(first, last, valueIds).columns, KeyRange.ALL, hint, false);
+  }
+
   public Scan within(KeyRange range) {
     return new Scan(first, last, changedOnly, columns, range, bounds, ordered);
   }

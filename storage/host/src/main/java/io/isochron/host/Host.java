@@ -1,5 +1,4 @@
 package io.isochron.host;
-import io.isochron.host.cold.ColdDuty;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.cold.ColdReader;
@@ -11,6 +10,7 @@ import io.isochron.core.run.Scheduler;
 import io.isochron.engine.Engine;
 import io.isochron.engine.fragment.Fragments;
 import io.isochron.engine.server.ServerEngine;
+import io.isochron.host.cold.ColdDuty;
 import io.isochron.host.cold.ColdHistory;
 import io.isochron.host.cold.ColdScrub;
 import io.isochron.host.cold.Exports;
@@ -37,6 +37,7 @@ import io.isochron.host.stage.StageMerge;
 import io.isochron.host.stage.StageServer;
 import io.isochron.host.stage.Stages;
 import io.isochron.nodeapi.HealthCalls;
+import io.isochron.nodeapi.HistoryHolds;
 import io.isochron.nodeapi.Peers;
 import io.isochron.rpc.Network;
 import java.util.function.Supplier;
@@ -70,7 +71,7 @@ public final class Host {
     StageFetcher fetcher = new StageFetcher(peers, stages);
     StageMerge merge = new StageMerge(disk, settings.stage().mergeBytes(), settings.scanBytes());
     Throttle throttle = new Throttle(scheduler, settings.applyRowsPerSecond());
-    PeerVersions sources = new PeerVersions(peers, disk, settings);
+    PeerVersions sources = new PeerVersions(peers, new HistoryHolds(network), disk, settings);
     Rebuilds rebuilds =
         new Rebuilds(scheduler, engine, disk.folder("fenced"), new RestoreFiles(disk), sources);
     RedoLog redo =
@@ -85,6 +86,10 @@ public final class Host {
         "erasing purged tables from the redo log",
         settings.checkpointDelay(),
         () -> redo.erase(table -> !catalog.state().tables().containsKey(table)));
+    ColdDuty duty = ColdDuty.start(peers, network);
+    StoreOwnership ownership =
+        StoreOwnership.start(catalog, scheduler, coldStore, duty, disk.identity());
+    Exports exports = new Exports(catalog, scheduler, coldStore, ownership);
     HostServices context =
         new HostServices(
             catalog,
@@ -101,6 +106,7 @@ public final class Host {
             rebuilds,
             redo,
             new ApplyRounds(scheduler),
+            exports::confirm,
             settings.checkpointDelay());
     new LostDeltas(context, disk).undo();
     Copies copies = new Copies(context, settings.verifyPause());
@@ -115,20 +121,9 @@ public final class Host {
         new ColdHistory(
             catalog, new ColdReader(coldStore, memory.part(settings.memoryBytes() / 8)));
     new LookupServer(catalog, scheduler, copies, stages, cold).serve(network);
-    ColdDuty duty = ColdDuty.start(peers, network);
-    StoreOwnership ownership = StoreOwnership.start(catalog, scheduler, coldStore, duty, disk.identity());
-    Exports exports = new Exports(catalog, scheduler, coldStore, ownership);
     new FillServer(scheduler, copies).serve(network);
     new SettleServer(scheduler, stages, settings.stage()).serve(network);
-    new ScanServer(
-            catalog.boot(),
-            scheduler,
-            copies,
-            cold,
-            exports,
-            fragments,
-            memory,
-            settings.scanBytes())
+    new ScanServer(peers, copies, cold, exports, fragments, memory, settings.scanBytes())
         .serve(network);
     Sweeper.start(catalog, scheduler, coldStore, ownership, duty);
     ColdScrub.start(catalog, scheduler, coldStore, duty);

@@ -9,7 +9,8 @@ import java.time.Duration;
  * @param applyRowsPerSecond caps how fast changes are applied; 0 is no cap
  * @param rebuildsAtOnce how many large copies may be rebuilt at the same time
  * @param checkpointDelay how long applied changes may rest on the stage alone
- * @param verifyPause the time between reading back one copy's files and the next's, on a node with few copies
+ * @param verifyPause the time between reading back one copy's files and the next's, on a node with
+ *     few copies
  */
 public record HostSettings(
     long applyRowsPerSecond,

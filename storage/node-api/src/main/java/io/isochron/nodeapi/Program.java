@@ -49,8 +49,10 @@ public sealed interface Program {
   /**
    * Reads exported files back, and fails unless they hold exactly the scan's ended versions. Sends
    * one empty page.
+   *
+   * @param standsIn whether the node keeps no copy, and is to fetch the versions from one
    */
-  record Confirm(Files files) implements Program {}
+  record Confirm(Files files, boolean standsIn) implements Program {}
 
   /** One shard's cold files, in their order. */
   record Files(List<ColdFile> files) {}

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.coordinator.read.ReadOptions;
+import io.isochron.core.batch.Shards;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
@@ -13,11 +14,14 @@ import io.isochron.testkit.sim.SimProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A move of history gets on whatever is slow, or says why it does not. */
 class ArchivingTest {
   private static final List<String> ENGINES = List.of("row", "column", "analytic");
+  private static final List<String> TWO = List.of("row", "column");
+  private static final List<String> ROW_NODES = List.of("row-1", "row-2");
   private static final List<String> KEYS = Scene.keys(20);
   private static final List<String> OF_ALL_SHARDS =
       IntStream.range(0, 1000).mapToObj(n -> "k" + n).toList();
@@ -75,6 +79,57 @@ class ArchivingTest {
           }
           scene.archive(delta);
           assertThat(coldRows(scene)).isEqualTo(2L * KEYS.size());
+        });
+  }
+
+  @Test
+  void aMoveGoesOnWithOneCopyUpAndTheOthersDropTheirHistoryLater() {
+    Scene.play(
+        TWO,
+        scene -> {
+          long delta = replace(scene, KEYS);
+          List<String> before = scene.versions("row", true);
+          ROW_NODES.forEach(scene::kill);
+
+          scene.archive(delta);
+          assertThat(coldRows(scene)).isEqualTo(KEYS.size());
+
+          ROW_NODES.forEach(node -> scene.restart(node, Scene.Setup.USUAL));
+          scene.clock.sleep(Duration.ofSeconds(10));
+          assertThat(scene.versions("row", true)).isEqualTo(before);
+          scene.cold.away = true;
+          assertThatThrownBy(() -> scene.versions("row", true)).hasMessageContaining("cold store");
+        });
+  }
+
+  @Test
+  void aCopyThatWasDownForAMoveKeepsTheHistoryThatTheFilesGotWrong() {
+    Scene.play(
+        TWO,
+        scene -> {
+          scene.supervised = false;
+          scene.restart(scene.holder("column"), new Scene.Setup(256 << 20, 0, Plant.SKIPPED_DELTA));
+          long delta = Stream.generate(() -> scene.upsert(KEYS, 10)).limit(25).toList().getLast();
+          List<String> right = scene.versions("row", true);
+          assertThat(scene.versions("column", true)).isNotEqualTo(right);
+          scene.clock.sleep(Duration.ofSeconds(5));
+          for (String node : ROW_NODES) {
+            scene.kill(node);
+            scene.catalog.submit(
+                new Command.Mark(scene.catalog.state().nodes().get(node).currentBoot(), false),
+                scene.clock.deadline(Scene.WAIT));
+          }
+
+          scene.archive(delta);
+
+          ROW_NODES.forEach(node -> scene.restart(node, Scene.Setup.USUAL));
+          long[] through = new long[Shards.COUNT];
+          through[0] = delta;
+          scene.clock.sleep(Duration.ofSeconds(10));
+          scene.catalog.submit(
+              new Command.Release(scene.table().id(), through), scene.clock.deadline(Scene.WAIT));
+          scene.clock.sleep(Duration.ofMinutes(1));
+          assertThat(scene.versions("row", true)).isEqualTo(right);
         });
   }
 

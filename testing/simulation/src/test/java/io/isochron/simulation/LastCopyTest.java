@@ -1,18 +1,20 @@
 package io.isochron.simulation;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import io.isochron.core.disk.Disk;
-import io.isochron.catalog.state.Table;
-import io.isochron.catalog.state.Node;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.isochron.testkit.sim.SimDisk;
-import java.util.List;
-import java.time.Duration;
 
-/** A shard with two copies, of which one is wiped while the other has trouble of its own. */
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.disk.Disk;
+import io.isochron.testkit.sim.SimDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A shard whose other copies are wiped while one has trouble of its own. */
 class LastCopyTest {
   private static final List<String> TWO = List.of("row", "column");
   private static final List<String> KEYS = Scene.keys(1000);
@@ -75,8 +77,9 @@ class LastCopyTest {
           scene.kill(last);
           String file = dataFile(disk, scene.table().id());
           disk.flipBit(file, A_BIT_OF_A_BLOCK);
-          wipe(scene, scene.holder("column"));
-          TWO.forEach(engine -> scene.restart(scene.holder(engine), Scene.Setup.USUAL));
+          List<String> holders = scene.table().shards().getFirst().holders();
+          holders.stream().filter(it -> !it.equals(last)).forEach(it -> wipe(scene, it));
+          holders.forEach(it -> scene.restart(it, Scene.Setup.USUAL));
           scene.supervised = true;
           scene.clock.sleep(Duration.ofMinutes(1));
           assertThatThrownBy(() -> scene.versions("", true)).hasMessageContaining("fenced");
@@ -93,7 +96,8 @@ class LastCopyTest {
     Scene.play(
         TWO,
         scene -> {
-          List<Table> tables = IntStream.range(0, 15).mapToObj(n -> scene.create("u" + n, TWO)).toList();
+          List<Table> tables =
+              IntStream.range(0, 15).mapToObj(n -> scene.create("u" + n, TWO)).toList();
           Table table = tables.getLast();
           scene.upsert(table, KEYS, 100);
           scene.await(() -> scene.catalog.state().stages().isEmpty());

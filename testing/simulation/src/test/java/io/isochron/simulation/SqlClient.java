@@ -35,7 +35,12 @@ final class SqlClient implements Client {
 
   /** Runs a simple query on a new session, and gives its last rows as COPY would write them. */
   List<String> run(String sql) {
-    return sessions.on(gateway -> run(open(gateway), sql));
+    return sessions.on(gateway -> run(open(gateway), sql, () -> {}));
+  }
+
+  /** Runs a query, whose rows the client takes only after it has done something else. */
+  List<String> runSlowly(String query, Runnable meanwhile) {
+    return sessions.on(gateway -> run(open(gateway), query, meanwhile));
   }
 
   private Session open(SimNode.Gateway gateway) {
@@ -57,12 +62,13 @@ final class SqlClient implements Client {
         new SessionState(cluster, startup, admin, this, ChangeLayout::rulesOf), plans);
   }
 
-  private static List<String> run(Session session, String sql) {
+  private static List<String> run(Session session, String sql, Runnable beforeRows) {
     try {
       List<String> last = List.of();
       for (Session.Step step : Futures.join(session.script(sql))) {
-        last =
-            Futures.join(step.run()) instanceof Result.Rows rows ? lines(rows, session) : List.of();
+        Result result = Futures.join(step.run());
+        beforeRows.run();
+        last = result instanceof Result.Rows rows ? lines(rows, session) : List.of();
       }
       Futures.join(session.sync());
       return last;

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNullElse;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.ColdClaims;
+import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdRange;
+import io.isochron.catalog.state.ColdRoom;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.core.error.SqlState;
@@ -22,11 +24,7 @@ final class Retention {
     TableHistory old = table.history();
     draft.put(
         table.withHistory(
-            new TableHistory(
-                old.horizon(),
-                old.floor(),
-                old.epoch(),
-                old.cold(),
+            old.withPolicies(
                 set.leavesHot() ? old.hotFor() : set.hotFor(),
                 set.leavesRetain() ? old.retainFor() : set.retainFor())));
   }
@@ -40,8 +38,15 @@ final class Retention {
       throw SqlState.ROLLED_BACK.error(
           "the retain_history of \"%s\" has changed meanwhile".formatted(table.name()));
     }
-    long floor = Math.max(old.floor(), raise.floor());
-    put(draft, table, old.horizon(), floor, old.epoch(), old.cold().stream());
+    long kept = raise.byPolicy() == null ? raise.floor() : old.kept();
+    draft.put(table.withHistory(old.raisedTo(raise.floor(), kept)));
+  }
+
+  static void letGo(Draft draft, Command.LetGo letGo) {
+    Table table = draft.tables.get(letGo.table());
+    if (table != null) {
+      draft.put(table.withHistory(table.history().raisedTo(0, letGo.delta())));
+    }
   }
 
   /** A floor that rises at no user's command does so by the table's policy. */
@@ -55,48 +60,71 @@ final class Retention {
     TableHistory old = table.history();
     ColdRange added = archive.range();
     draft.before.requireCommitted(added.through());
-    if (archive.epoch() != old.epoch()) {
-      throw SqlState.ROLLED_BACK.error(
-          "another move of the history of \"%s\" ended first; try again".formatted(table.name()));
+    requireEpoch(table, archive.epoch());
+    if (added.through() > old.horizon()) {
+      ColdRoom.of(draft.before).requireSome();
     }
     if (added.after() > old.oldestHot()
         || added.after() >= added.through()
-        || old.cold().stream().anyMatch(range -> splits(added, range, old.floor()))) {
+        || old.cold().stream().anyMatch(range -> splits(added, range, old.kept()))) {
       throw SqlState.INVALID_PARAMETER.error(
           "a move must leave no gap in cold history, and replace only whole ranges");
     }
-    Stream<ColdRange> ranges =
+    boolean unwitnessed =
+        added.unwitnessed()
+            || old.cold().stream().anyMatch(range -> overlaps(added, range) && range.unwitnessed());
+    List<ColdRange> ranges =
         Stream.concat(
                 old.cold().stream().filter(range -> !overlaps(added, range)),
-                Stream.of(added).filter(range -> !range.files().isEmpty()))
-            .sorted(Comparator.comparingLong(ColdRange::through));
-    put(
-        draft,
-        table,
-        Math.max(old.horizon(), added.through()),
-        old.floor(),
-        old.epoch() + 1,
-        ranges);
+                Stream.of(new ColdRange(added.after(), added.through(), added.files(), unwitnessed))
+                    .filter(range -> unwitnessed || !range.files().isEmpty()))
+            .filter(range -> range.through() > old.kept())
+            .sorted(Comparator.comparingLong(ColdRange::through))
+            .toList();
+    draft.put(table.withHistory(old.withRanges(ranges).inNextEpoch(added.through())));
+  }
+
+  static void archivePart(Draft draft, Command.ArchivePart command) {
+    Command.Archive part = command.part();
+    Table table = draft.table(part.table());
+    requireEpoch(table, part.epoch());
+    List<ColdFile> earlier = table.history().arriving().getOrDefault(command.move(), List.of());
+    if (earlier.size() != command.before()) {
+      throw SqlState.INVALID_PARAMETER.error("the parts of a move must come in order, each once");
+    }
+    List<ColdFile> files = Stream.concat(earlier.stream(), part.range().files().stream()).toList();
+    if (command.isLast()) {
+      archive(draft, new Command.Archive(table.id(), part.epoch(), part.range().withFiles(files)));
+      return;
+    }
+    draft.put(table.withHistory(table.history().withArriving(command.move(), files)));
+    ColdRoom.of(draft.before)
+        .requireFor(
+            draft.tables.values().stream()
+                .flatMap(it -> it.history().arriving().values().stream())
+                .flatMap(List::stream));
+  }
+
+  private static void requireEpoch(Table table, long epoch) {
+    if (epoch != table.history().epoch()) {
+      throw SqlState.ROLLED_BACK.error(
+          "another move of the history of \"%s\" ended first; try again".formatted(table.name()));
+    }
   }
 
   static void endEpoch(Draft draft, Command.EndEpoch end) {
     Table table = draft.tables.get(end.table());
     if (table != null && table.history().epoch() == end.epoch()) {
-      put(
-          draft,
-          table,
-          table.horizon(),
-          table.floor(),
-          end.epoch() + 1,
-          table.history().cold().stream());
+      draft.put(table.withHistory(table.history().inNextEpoch(0)));
     }
   }
 
   static void mark(Draft draft, Command.MarkColdFile mark) {
     Table table = draft.tables.get(mark.table());
     if (table != null) {
-      Stream<ColdRange> ranges = table.history().cold().stream().map(range -> marked(range, mark));
-      put(draft, table, table.horizon(), table.floor(), table.history().epoch(), ranges);
+      List<ColdRange> ranges =
+          table.history().cold().stream().map(range -> marked(range, mark)).toList();
+      draft.put(table.withHistory(table.history().withRanges(ranges)));
     }
   }
 
@@ -108,9 +136,7 @@ final class Retention {
   }
 
   private static ColdRange marked(ColdRange range, Command.MarkColdFile mark) {
-    return new ColdRange(
-        range.after(),
-        range.through(),
+    return range.withFiles(
         range.files().stream()
             .map(file -> file.name().equals(mark.name()) ? file.marked(mark.damaged()) : file)
             .toList());
@@ -124,14 +150,5 @@ final class Retention {
   private static boolean splits(ColdRange added, ColdRange range, long floor) {
     return overlaps(added, range)
         && (added.through() < range.through() || added.after() > Math.max(range.after(), floor));
-  }
-
-  private static void put(
-      Draft draft, Table table, long horizon, long floor, long epoch, Stream<ColdRange> cold) {
-    TableHistory old = table.history();
-    List<ColdRange> retained = cold.filter(range -> range.through() > floor).toList();
-    draft.put(
-        table.withHistory(
-            new TableHistory(horizon, floor, epoch, retained, old.hotFor(), old.retainFor())));
   }
 }

@@ -89,6 +89,8 @@ public final class Rules {
       case Command.SetPolicies set -> Retention.setPolicies(draft, set);
       case Command.RaiseFloor raise -> Retention.raiseFloor(draft, raise);
       case Command.Archive archive -> Retention.archive(draft, archive);
+      case Command.ArchivePart part -> Retention.archivePart(draft, part);
+      case Command.LetGo letGo -> Retention.letGo(draft, letGo);
       case Command.EndEpoch end -> Retention.endEpoch(draft, end);
       case Command.MarkColdFile mark -> Retention.mark(draft, mark);
       case Command.ClaimColdStore claim -> Retention.claimStore(draft, sender, claim);

@@ -6,6 +6,7 @@ package io.isochron.catalog.state;
  *
  * @param digest of all its bytes
  * @param index where its index lies, which in turn holds the checksum of every page
+ * @param firstKey no key in it is less, and none is greater than {@code lastKey}
  * @param firstFrom its least {@code sys_from}
  * @param damaged whether it was damaged or missing when last scrubbed; reads try it all the same
  */
@@ -20,6 +21,11 @@ public record ColdFile(
     byte[] lastKey,
     long firstFrom,
     boolean damaged) {
+  /** Roughly what its record takes on a heap, which is more than it takes in an entry. */
+  public long weight() {
+    return 200L + name.length() + firstKey.length + lastKey.length;
+  }
+
   public ColdFile marked(boolean isDamaged) {
     return new ColdFile(
         name, shard, rows, bytes, digest, index, firstKey, lastKey, firstFrom, isDamaged);

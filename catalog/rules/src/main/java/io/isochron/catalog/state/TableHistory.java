@@ -1,6 +1,9 @@
 package io.isochron.catalog.state;
 
+import io.isochron.core.bytes.Since;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param cold oldest first, with no overlap; deltas between two ranges ended no version
  * @param hotFor the {@code hot_history} policy, if any
  * @param retainFor the {@code retain_history} policy, if any
+ * @param lingering how many deltas below the floor are still stored, for the reads that began
+ *     before the policy raised it
+ * @param arriving for each move of this epoch that takes several entries, its files so far
  */
 public record TableHistory(
     long horizon,
@@ -22,15 +28,70 @@ public record TableHistory(
     long epoch,
     List<ColdRange> cold,
     @Nullable Age hotFor,
-    @Nullable Age retainFor) {
+    @Nullable Age retainFor,
+    @Since(2) long lingering,
+    @Since(2) Map<Long, List<ColdFile>> arriving) {
+
+  /** A history that stores nothing below its floor, and with no move half recorded. */
+  public TableHistory(
+      long horizon,
+      long floor,
+      long epoch,
+      List<ColdRange> cold,
+      @Nullable Age hotFor,
+      @Nullable Age retainFor) {
+    this(horizon, floor, epoch, cold, hotFor, retainFor, 0, Map.of());
+  }
+
   /** That of a new table. */
   public static TableHistory whole(@Nullable Age hotFor, @Nullable Age retainFor) {
     return new TableHistory(0, 0, 0, List.of(), hotFor, retainFor);
   }
 
+  /** The oldest delta that is stored, or 0. Versions with {@code sys_to} up to here may be gone. */
+  public long kept() {
+    return floor - lingering;
+  }
+
+  public TableHistory withPolicies(@Nullable Age hot, @Nullable Age retain) {
+    return new TableHistory(horizon, floor, epoch, cold, hot, retain, lingering, arriving);
+  }
+
+  /** This history with these marks, where they are higher, and without the ranges below them. */
+  public TableHistory raisedTo(long newFloor, long newKept) {
+    long higher = Math.max(floor, newFloor);
+    long stored = Math.clamp(newKept, kept(), higher);
+    List<ColdRange> ranges = cold.stream().filter(range -> range.through() > stored).toList();
+    return new TableHistory(
+        horizon, higher, epoch, ranges, hotFor, retainFor, higher - stored, arriving);
+  }
+
+  public TableHistory withRanges(List<ColdRange> ranges) {
+    return new TableHistory(horizon, floor, epoch, ranges, hotFor, retainFor, lingering, arriving);
+  }
+
+  public TableHistory withArriving(long move, List<ColdFile> files) {
+    Map<Long, List<ColdFile>> all = new TreeMap<>(arriving);
+    all.put(move, files);
+    return new TableHistory(horizon, floor, epoch, cold, hotFor, retainFor, lingering, all);
+  }
+
+  /** This history once a move has ended. */
+  public TableHistory inNextEpoch(long newHorizon) {
+    return new TableHistory(
+        Math.max(horizon, newHorizon),
+        floor,
+        epoch + 1,
+        cold,
+        hotFor,
+        retainFor,
+        lingering,
+        Map.of());
+  }
+
   /** Engines need no version with {@code sys_to} up to here. */
   public long oldestHot() {
-    return Math.max(horizon, floor);
+    return Math.max(horizon, kept());
   }
 
   public Stream<ColdFile> files() {

@@ -6,13 +6,16 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdRange;
+import io.isochron.catalog.state.ColdRoom;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.SqlState;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetentionTest {
   private final Script script = new Script();
@@ -81,6 +84,69 @@ class RetentionTest {
     script.submit(new Command.RaiseFloor(table, 3));
     assertThat(history().floor()).isEqualTo(4);
     assertThat(files()).containsExactly("4-6");
+  }
+
+  @Test
+  void whatAPolicyTruncatesStaysStoredUntilItIsLetGoOrAUserTruncatesIt() {
+    script.submit(move(0, 4));
+    script.submit(move(4, 6));
+    Age policy = Age.parse("1 delta");
+    script.submit(new Command.SetPolicies(table, null, policy));
+    script.submit(new Command.RaiseFloor(table, 8, policy));
+    assertThat(history().floor()).isEqualTo(8);
+    assertThat(files()).containsExactly("0-4", "4-6");
+    assertThat(script.refusal(move(8, 9)).state()).isEqualTo(SqlState.INVALID_PARAMETER);
+
+    script.submit(new Command.LetGo(table, 4));
+    assertThat(files()).containsExactly("4-6");
+    script.submit(new Command.RaiseFloor(table, 7));
+    assertThat(files()).isEmpty();
+    script.submit(new Command.LetGo(table, 10));
+    assertThat(history().oldestHot()).isEqualTo(8);
+  }
+
+  private Command.Archive move(long after, long through, int files) {
+    Command.Archive one = move(after, through);
+    List<ColdFile> many = Collections.nCopies(files, one.range().files().getFirst());
+    return new Command.Archive(table, one.epoch(), one.range().withFiles(many));
+  }
+
+  @Test
+  void aMoveInPartsTakesEffectWithItsLastAndMixesWithNoOther() {
+    script.submit(new Command.ArchivePart(move(0, 4, 2), 1, 0, false));
+    script.submit(new Command.ArchivePart(move(0, 6, 5), 2, 0, false));
+    assertThat(files()).isEmpty();
+    assertThat(history().horizon()).isZero();
+    assertThat(script.refusal(new Command.ArchivePart(move(0, 4, 1), 1, 3, true)).state())
+        .isEqualTo(SqlState.INVALID_PARAMETER);
+    Command loser = new Command.ArchivePart(move(0, 6, 1), 2, 5, true);
+
+    script.submit(new Command.ArchivePart(move(0, 4, 1), 1, 2, true));
+
+    assertThat(files()).containsExactly("0-4", "0-4", "0-4");
+    assertThat(script.refusal(loser).state()).isEqualTo(SqlState.ROLLED_BACK);
+    assertThat(history().arriving()).isEmpty();
+  }
+
+  @Test
+  void aFullListOfColdFilesRefusesMovesAndStillTakesRewrites() {
+    script.start("gateway-1", 32_000_000);
+    script.submit(move(0, 4, 20_000));
+    assertThat(script.refusal(move(4, 6)).state()).isEqualTo(SqlState.OUT_OF_MEMORY);
+    assertThat(script.refusal(new Command.ArchivePart(move(0, 4, 20_000), 1, 0, false)).state())
+        .isEqualTo(SqlState.OUT_OF_MEMORY);
+    script.submit(move(0, 4, 10));
+    script.submit(move(4, 6));
+    assertThat(history().horizon()).isEqualTo(6);
+  }
+
+  @Test
+  @ExpectedToFail("every node keeps the whole list on its heap, so it is capped")
+  void theCatalogCanListSevenYearsOfKestrelsColdFiles() {
+    List.copyOf(script.state().nodes().keySet()).forEach(node -> script.start(node, 64L << 30));
+    long files = 18_000L * 365 * 7;
+    long each = move(0, 4).range().files().getFirst().weight();
+    assertThat(ColdRoom.of(script.state()).room()).isGreaterThan(files * each);
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdRange;
+import io.isochron.catalog.state.ColdRoom;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
@@ -13,6 +14,7 @@ import io.isochron.core.run.Scheduler;
 import io.isochron.nodeapi.Peers;
 import io.isochron.rpc.Network;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
@@ -21,8 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Moves a table's horizon. Thread-safe; its calls block.
  *
- * <p>No row passes through it, and it keeps nothing: a move has no effect until its one entry is in
- * the catalog. So it may die at any step, and two may work on one table at once.
+ * <p>No row passes through it, and it keeps nothing: a move has no effect until its last entry is
+ * in the catalog. So it may die at any step, and two may work on one table at once.
  */
 public final class Archiver {
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
@@ -36,8 +38,10 @@ public final class Archiver {
 
   private static final long STEP_ROWS_A_NODE = LEAST_STEP_ROWS / 8;
 
-  /** The files of so many ordinary rows fit in one entry of the catalog. */
   private static final long MOST_STEP_ROWS = 1_000_000_000;
+
+  /** The weight of the files that one entry of the catalog lists. */
+  private static final long ENTRY_WEIGHT = 1 << 20;
 
   private static final int DELTAS_A_CALL = 4096;
 
@@ -55,21 +59,14 @@ public final class Archiver {
 
   /** Returns once the table's oldest hot delta is at least {@code horizon}, which has committed. */
   public void archive(int table, long horizon, Pace pace) {
-    long most = MOST_STEP_ROWS;
     long wanted = Math.max(LEAST_STEP_ROWS, STEP_ROWS_A_NODE * Pace.engineNodes(catalog.state()));
-    for (Table now = table(table); now.history().oldestHot() < horizon; now = table(table)) {
-      Step step = nextStep(now, horizon, Math.min(wanted, most));
-      try {
-        move(now, step, pace);
-        wanted += step.rows();
-      } catch (IsochronException e) {
-        // Wide rows or long keys make a list of files that the catalog refuses as too long.
-        most = step.rows() / 4;
-        if (e.state() != SqlState.LIMIT_EXCEEDED
-            || nextStep(now, horizon, most).through() == step.through()) {
-          throw e;
-        }
-      }
+    for (Table now = table(table);
+        Math.max(now.horizon(), now.floor()) < horizon;
+        now = table(table)) {
+      ColdRoom.of(catalog.state()).requireSome();
+      Step step = nextStep(now, horizon, Math.min(wanted, MOST_STEP_ROWS));
+      move(now, step, pace);
+      wanted += step.rows();
     }
   }
 
@@ -80,15 +77,15 @@ public final class Archiver {
   void move(Table table, Step step, Pace pace) {
     long epoch = table.history().epoch();
     try {
-      List<ColdFile> files = new Move(peers, table, step, pace).export();
-      ColdRange range = new ColdRange(step.after(), step.through(), files);
-      submit(new Command.Archive(table.id(), epoch, range));
+      ColdRange range = new Move(peers, table, step, pace).export();
+      long move = peers.scheduler().random().nextLong();
+      entries(new Command.Archive(table.id(), epoch, range), move).forEach(this::submit);
       LOG.info(
           "the history of table {} from delta {} to {} is in {} cold files",
           table.id(),
           step.after(),
           step.through(),
-          files.size());
+          range.files().size());
     } catch (IsochronException e) {
       LOG.warn(
           "the history of table {} from delta {} to {} has not moved: {}",
@@ -99,11 +96,29 @@ public final class Archiver {
       Futures.join(catalog.fresh(CATALOG_PATIENCE));
       if (table(table.id()).history().epoch() == epoch) {
         submit(new Command.EndEpoch(table.id(), epoch));
-        if (table(table.id()).floor() < step.through()) {
+        if (table(table.id()).history().kept() < step.through()) {
           throw e;
         }
       }
     }
+  }
+
+  /** A move's record, in as many entries as it needs. One delta may end any number of versions. */
+  static List<Command> entries(Command.Archive whole, long move) {
+    List<ColdFile> files = whole.range().files();
+    long heaviest = files.stream().mapToLong(ColdFile::weight).max().orElse(1);
+    int each = (int) (ENTRY_WEIGHT / heaviest);
+    if (files.size() <= each) {
+      return List.of(whole);
+    }
+    List<Command> parts = new ArrayList<>();
+    for (int from = 0; from < files.size(); from += each) {
+      int to = Math.min(files.size(), from + each);
+      ColdRange some = whole.range().withFiles(files.subList(from, to));
+      Command.Archive part = new Command.Archive(whole.table(), whole.epoch(), some);
+      parts.add(new Command.ArchivePart(part, move, from, to == files.size()));
+    }
+    return parts;
   }
 
   private Step nextStep(Table table, long horizon, long wantedRows) {

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class Errand {
   private final Peers peers;
   private final Headway headway;
   private final Route route;
+  private final Supplier<List<Node>> candidates;
   private final String sparedEngine;
   private final String what;
 
@@ -40,22 +42,28 @@ final class Errand {
   private long leniency = 1;
 
   /** It asks a node of {@code sparedEngine} only if the others refuse. */
-  Errand(Peers peers, Headway headway, Route route, String sparedEngine, String what) {
+  Errand(
+      Peers peers,
+      Headway headway,
+      Route route,
+      Supplier<List<Node>> candidates,
+      String sparedEngine,
+      String what) {
     this.peers = peers;
     this.headway = headway;
     this.route = route;
+    this.candidates = candidates;
     this.sparedEngine = sparedEngine;
     this.what = what;
   }
 
   /** Asks copies in turn, until one answers, waiting is no use, or the move has failed. */
-  Answer run(Supplier<ReadCalls.OpenScan> request, CompletableFuture<Done> moveFailed) {
+  Answer run(Function<Node, ReadCalls.OpenScan> request, CompletableFuture<Done> moveFailed) {
     Refusals refusals = new Refusals();
     Backoff pauses = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(1));
     Answer answer = askEach(request, refusals);
     for (long refusedSince = peers.scheduler().nanoTime(); answer == null; ) {
-      Duration atLeast =
-          refusals.areFinal(route.candidates(peers)) ? Duration.ZERO : route.maxWait();
+      Duration atLeast = refusals.areFinal(candidates.get()) ? Duration.ZERO : route.maxWait();
       if (!headway.isWorthWaiting(refusedSince, atLeast)) {
         throw refusals.error(route.copy());
       }
@@ -67,13 +75,14 @@ final class Errand {
     return answer;
   }
 
-  private @Nullable Answer askEach(Supplier<ReadCalls.OpenScan> request, Refusals refusals) {
-    for (List<Node> untried = route.candidates(peers); !untried.isEmpty(); ) {
-      ReadCalls.OpenScan scan = request.get();
+  private @Nullable Answer askEach(Function<Node, ReadCalls.OpenScan> request, Refusals refusals) {
+    for (List<Node> untried = candidates.get(); !untried.isEmpty(); ) {
+      ReadCalls.OpenScan scan;
       Node node;
       Headway.Task task;
       synchronized (headway) {
         node = leastBusy(untried);
+        scan = request.apply(node);
         task = headway.begin(node.name(), what);
       }
       untried.remove(node);

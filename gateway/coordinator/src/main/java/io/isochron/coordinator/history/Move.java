@@ -1,11 +1,11 @@
 package io.isochron.coordinator.history;
 
 import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.coordinator.read.Reads;
-import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.bytes.Bytes;
@@ -31,12 +31,14 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
  * One try at getting a range of a table's history into cold files. Each shard's versions are cut by
  * key into pieces. For each piece one copy writes the files, and a copy on another machine, of
- * another family if there is one, reads them back and compares them with its own versions.
+ * another family if there is one, reads them back and compares them with its own versions. If all
+ * those copies are down, another node reads the files back, and they compare when they return.
  */
 final class Move {
   private static final Codec<Program.Files> FILES = Codec.of(Program.Files.class);
@@ -49,6 +51,8 @@ final class Move {
   private final Pace pace;
   private final Headway headway;
   private final CompletableFuture<Done> failed = new CompletableFuture<>();
+
+  private volatile boolean unwitnessed;
 
   /** The nth range of a shard's keys. */
   private record Piece(int shard, int nth, KeyRange keys) {}
@@ -65,7 +69,7 @@ final class Move {
   }
 
   /** Every shard's confirmed files. */
-  List<ColdFile> export() {
+  ColdRange export() {
     List<Integer> shards =
         IntStream.range(0, Shards.COUNT)
             .filter(shard -> table.shards().get(shard).lastChange() > step.after())
@@ -77,9 +81,11 @@ final class Move {
             : shards.stream().map(shard -> new Piece(shard, 0, KeyRange.ALL)).toList();
     // Taking the shards in turn keeps all the nodes at work.
     List<Piece> inTurn = pieces.stream().sorted(Comparator.comparingInt(Piece::nth)).toList();
-    return forEach(inTurn, "pieces are stored", this::export).stream()
-        .sorted(Comparator.comparingInt(ColdFile::shard))
-        .toList();
+    List<ColdFile> files =
+        forEach(inTurn, "pieces are stored", this::export).stream()
+            .sorted(Comparator.comparingInt(ColdFile::shard))
+            .toList();
+    return new ColdRange(step.after(), step.through(), files, unwitnessed);
   }
 
   /** Works on as many items at once as the pace allows, and joins what they give in their order. */
@@ -118,7 +124,7 @@ final class Move {
 
   private List<Piece> cut(int shard) {
     Program program = new Program.Cut(pace.pieceRows());
-    Errand.Answer answer = ask("cut", new Piece(shard, 0, KeyRange.ALL), program, _ -> true);
+    Errand.Answer answer = ask("cut", new Piece(shard, 0, KeyRange.ALL), program);
     List<Piece> pieces = new ArrayList<>();
     byte[] from = Bytes.EMPTY;
     for (byte[] to : CUTS.decode(answer.page()).keys()) {
@@ -132,10 +138,38 @@ final class Move {
   private List<ColdFile> export(Piece piece) {
     Program export =
         new Program.Export(table.history().epoch(), table.everyColumn(), table.schema().valueIds());
-    Errand.Answer written = ask("export", piece, export, _ -> true);
+    Errand.Answer written = ask("export", piece, export);
     Program.Files files = FILES.decode(written.page());
-    ask("confirm", piece, new Program.Confirm(files), witnesses(piece, written.node()));
+    Node writer = written.node();
+    Route witnesses = route(piece, witnesses(piece, writer));
+    Node reader =
+        ask(
+                "confirm",
+                piece,
+                witnesses,
+                () -> readers(witnesses, writer),
+                node -> new Program.Confirm(files, !isHolder(node, witnesses.copy())))
+            .node();
+    if (!witnesses.candidates(peers).stream().map(Node::name).toList().contains(reader.name())) {
+      unwitnessed = true;
+    }
     return files.files();
+  }
+
+  /** The witnesses; or while all are down, the other engine nodes on other machines. */
+  private List<Node> readers(Route witnesses, Node writer) {
+    List<Node> readers = witnesses.candidates(peers);
+    if (readers.stream().noneMatch(Node::up)) {
+      peers.catalog().state().nodes().values().stream()
+          .filter(node -> node.isEngine() && node.up() && !node.machine().equals(writer.machine()))
+          .forEach(readers::add);
+    }
+    return readers;
+  }
+
+  private boolean isHolder(Node node, CopyId id) {
+    return Peers.holders(peers.catalog().state(), id).stream()
+        .anyMatch(holder -> holder.name().equals(node.name()));
   }
 
   /** Every engine will drop these versions, so a bug that the writer's kin share must not pass. */
@@ -149,33 +183,47 @@ final class Move {
   }
 
   /** Runs a program on one copy that has applied the range, sparing those that answer lookups. */
-  private Errand.Answer ask(String verb, Piece piece, Program program, Predicate<Node> eligible) {
-    CopyId id = new CopyId(table.id(), piece.shard);
-    long needed = table.shards().get(piece.shard).neededFor(step.through());
-    Route route = new Route(id, needed, eligible, Route.FOR_SCANS, pace.maxWait());
+  private Errand.Answer ask(String verb, Piece piece, Program program) {
+    Route route = route(piece, _ -> true);
+    return ask(verb, piece, route, () -> route.candidates(peers), _ -> program);
+  }
+
+  private Errand.Answer ask(
+      String verb,
+      Piece piece,
+      Route route,
+      Supplier<List<Node>> candidates,
+      Function<Node, Program> programs) {
     String lookupEngine = Reads.engineForLookup(table, new ReadOptions(null, Duration.ZERO));
-    return new Errand(peers, headway, route, lookupEngine, verb + " shard " + piece.shard)
-        .run(() -> new ReadCalls.OpenScan(id, needed, scan(piece, program), program), failed);
+    return new Errand(
+            peers, headway, route, candidates, lookupEngine, verb + " shard " + piece.shard)
+        .run(
+            node -> {
+              Program program = programs.apply(node);
+              return new ReadCalls.OpenScan(
+                  route.copy(), route.needed(), scan(piece, program), program);
+            },
+            failed);
+  }
+
+  private Route route(Piece piece, Predicate<Node> eligible) {
+    long needed = table.shards().get(piece.shard).neededFor(step.through());
+    return new Route(
+        new CopyId(table.id(), piece.shard), needed, eligible, Route.FOR_SCANS, pace.maxWait());
   }
 
   /** The piece's versions that are still retained. Throws if the move is no longer of use. */
   private Scan scan(Piece piece, Program program) {
     Table now = peers.catalog().state().tables().getOrDefault(table.id(), table);
-    if (now.floor() >= step.through()) {
+    if (now.history().kept() >= step.through()) {
       throw SqlState.ROLLED_BACK.error("the history was truncated while it was moving");
     }
     if (now.history().epoch() != table.history().epoch()) {
       throw SqlState.ROLLED_BACK.error("another move of the history has ended first");
     }
-    long first = Math.max(step.after(), now.floor());
+    long first = Math.max(step.after(), now.history().kept());
     int[] values = program instanceof Program.Cut ? new int[0] : table.everyValueId();
-    return new Scan(
-        first,
-        step.through(),
-        true,
-        Scan.history(first, step.through(), values).columns(),
-        piece.keys,
-        List.of(new Scan.LongBound(ColumnIds.SYS_TO, first + 1, step.through())),
-        program instanceof Program.Export);
+    Scan ended = Scan.ended(first, step.through(), values).within(piece.keys);
+    return program instanceof Program.Export ? ended.inOrder() : ended;
   }
 }

@@ -60,6 +60,7 @@ public final class Policies {
     Policies policies = new Policies(peers, clock, isLeader);
     RetryingTask.repeat(peers.scheduler(), "watching the time", TICK, policies.elapsed::observe);
     policies.forEachTable("truncating history", policies::truncate);
+    Lingering.start(peers, isLeader);
     policies.forEachTable("archiving history", policies::moveUnlessResting);
   }
 
@@ -117,7 +118,7 @@ public final class Policies {
 
   private void archive(Table table) {
     long horizon = Math.min(deltaAgo(table.history().hotFor()), table.lastDelta());
-    long overdue = horizon - Math.max(table.history().oldestHot(), table.createdAt());
+    long overdue = horizon - Math.max(Math.max(table.horizon(), table.floor()), table.createdAt());
     if (overdue > 0 && overdue >= (table.lastDelta() - horizon) / LEAST_SHARE) {
       archiver.archive(table.id(), horizon, pace());
     }

@@ -22,8 +22,8 @@ final class Rewrites {
     List<ColdRange> ranges = history.cold();
     if (!ranges.isEmpty()) {
       ColdRange oldest = ranges.getFirst();
-      if (history.floor() - oldest.after() >= oldest.through() - history.floor()) {
-        return Optional.of(joining(List.of(oldest), history.floor()));
+      if (history.kept() - oldest.after() >= oldest.through() - history.kept()) {
+        return Optional.of(joining(List.of(oldest), history.kept()));
       }
     }
     for (int first = 0; first + WIDTH <= ranges.size(); first++) {
@@ -31,7 +31,7 @@ final class Rewrites {
       long bytes = some.stream().mapToLong(ColdRange::bytes).sum();
       // Each rewrite at least doubles the range that a version is in, so it has few of them.
       if (bytes <= FULL_BYTES && some.stream().allMatch(range -> 2 * range.bytes() <= bytes)) {
-        return Optional.of(joining(some, history.floor()));
+        return Optional.of(joining(some, history.kept()));
       }
     }
     return Optional.empty();

@@ -74,7 +74,8 @@ public final class Progress {
   }
 
   /** Waits until every copy has applied a delta that {@code state} has. Skips none. */
-  public void awaitApplied(CatalogState state, long delta, Duration maxWait, Runnable checkCancelled) {
+  public void awaitApplied(
+      CatalogState state, long delta, Duration maxWait, Runnable checkCancelled) {
     Deadline deadline = peers.scheduler().deadline(maxWait);
     HealthCalls.AwaitApplied request = new HealthCalls.AwaitApplied(state.index(), delta);
     Set<String> done = new HashSet<>();

@@ -21,6 +21,7 @@ import io.isochron.core.schema.Backfill;
 import io.isochron.core.schema.IndexKey;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
+import io.isochron.nodeapi.HistoryHolds;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.Program;
 import io.isochron.nodeapi.RangeCalls;
@@ -38,6 +39,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,11 +54,13 @@ public final class Reads {
   private static final Duration SLOW_WHEN_COLD = Duration.ofMillis(500);
 
   private final Peers peers;
+  private final HistoryHolds holds;
   private final PerLoop<HedgeTimer> hedges;
   private final HedgeTimer coldHedges;
 
   public Reads(Catalog catalog, Network network, Scheduler scheduler) {
     peers = new Peers(catalog, network, scheduler);
+    holds = new HistoryHolds(network);
     hedges = new PerLoop<>(network, scheduler, loop -> new HedgeTimer(scheduler, loop, SLOW));
     coldHedges = new HedgeTimer(scheduler, scheduler::after, SLOW_WHEN_COLD);
   }
@@ -199,6 +204,11 @@ public final class Reads {
     return rows.stream()
         .map(it -> new KeyedRow(it.key(), Backfill.fill(it.row(), backfills)))
         .toList();
+  }
+
+  /** Keeps stored all that is readable of these tables, however a policy raises their floors. */
+  public HistoryHolds.Held holdHistory(Stream<Table> tables) {
+    return holds.hold(tables.collect(Collectors.toMap(Table::id, Table::floor, Math::min)));
   }
 
   /** Starts one shard's part of a scan, with the executor's program run beside the data. */

@@ -2,12 +2,18 @@ package io.isochron.coordinator.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
+import io.isochron.core.bytes.Codec;
 import io.isochron.core.schema.Schema;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -61,5 +67,39 @@ class ArchiverTest {
   void theLastStepEndsAtTheHorizon() {
     assertThat(stepEnd(100, 5001, 1000)).isEqualTo(5001);
     assertThat(stepEnd(LAST - 10, 2 * LAST, 1)).isEqualTo(2 * LAST);
+  }
+
+  @Test
+  void aDeltaThatReplacesThreeBillionRowsIsRecordedInEntriesThatTheLogTakes() {
+    byte[] key = new byte[64];
+    List<ColdFile> files =
+        IntStream.range(0, 30_000)
+            .mapToObj(
+                n ->
+                    new ColdFile(
+                        "%080d".formatted(n),
+                        0,
+                        1,
+                        1,
+                        0,
+                        new ColdFile.Extent(0, 1, 0),
+                        key,
+                        key,
+                        1,
+                        false))
+            .toList();
+
+    List<Command> entries =
+        Archiver.entries(new Command.Archive(1, 0, new ColdRange(0, 9, files)), 7);
+
+    List<ColdFile> listed = new ArrayList<>();
+    for (Command entry : entries) {
+      Command.ArchivePart part = (Command.ArchivePart) entry;
+      assertThat(Codec.of(Command.class).encode(entry).length).isLessThan(1 << 20);
+      assertThat(part.before()).isEqualTo(listed.size());
+      listed.addAll(part.part().range().files());
+      assertThat(part.isLast()).isEqualTo(listed.size() == files.size());
+    }
+    assertThat(listed).isEqualTo(files);
   }
 }

@@ -17,6 +17,7 @@ import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Setting;
 import io.isochron.gateway.settings.Settings;
+import io.isochron.nodeapi.HistoryHolds;
 import io.isochron.pgvalues.CopyOptions;
 import io.isochron.pgvalues.CopyWriter;
 import io.isochron.pgwire.Result;
@@ -214,7 +215,15 @@ public final class Queries {
   }
 
   private RowCursor start(CompiledPlan plan) {
-    RowCursor rows = plan.query().run(begin(plan));
+    Run run = begin(plan);
+    HistoryHolds.Held history = holdHistory(session, snapshot, plan);
+    RowCursor rows;
+    try {
+      rows = plan.query().run(run);
+    } catch (RuntimeException e) {
+      history.close();
+      throw e;
+    }
     // A client may fetch for hours, and a revoke must not wait for that.
     return new RowCursor() {
       @Override
@@ -225,9 +234,23 @@ public final class Queries {
 
       @Override
       public void close() {
+        history.close();
         rows.close();
       }
     };
+  }
+
+  /** Keeps a policy from deleting what a plan reads, until the result is closed. */
+  public static HistoryHolds.Held holdHistory(
+      SessionState session, Snapshot snapshot, CompiledPlan plan) {
+    Stream<Table> tables =
+        plan.planned().resolved().values().stream()
+            .flatMap(
+                relation ->
+                    relation instanceof Tables.Stored stored
+                        ? Stream.ofNullable(snapshot.state().tables().get(stored.id()))
+                        : Stream.empty());
+    return session.cluster().reads().holdHistory(tables);
   }
 
   private Run begin(CompiledPlan plan) {

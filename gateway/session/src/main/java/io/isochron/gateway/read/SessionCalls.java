@@ -1,5 +1,4 @@
 package io.isochron.gateway.read;
-import io.isochron.gateway.session.Cancellation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -12,6 +11,7 @@ import io.isochron.core.batch.Vector;
 import io.isochron.core.run.Futures;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.rows.Rows;
+import io.isochron.gateway.session.Cancellation;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Setting;
@@ -104,7 +104,9 @@ final class SessionCalls {
     CatalogState state = snapshot.state();
     state.requireCommitted(delta);
     Cancellation cancellation = session.cancellation();
-    Runnable wait = () -> cluster.progress().awaitApplied(state, delta, settings.maxWait(), cancellation::check);
+    Runnable wait =
+        () ->
+            cluster.progress().awaitApplied(state, delta, settings.maxWait(), cancellation::check);
     cancellation.await(cluster.scheduler().spawn(Futures.asSupplier(wait)));
     return delta;
   }

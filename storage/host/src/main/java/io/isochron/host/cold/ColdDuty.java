@@ -1,23 +1,25 @@
 package io.isochron.host.cold;
-import io.isochron.core.run.Done;
-import io.isochron.core.run.Futures;
+
 import io.isochron.catalog.state.Node;
 import io.isochron.core.error.IsochronException;
-import io.isochron.core.run.Scheduler;
-import java.util.function.Supplier;
-import io.isochron.core.run.RetryingTask;
-import java.util.concurrent.CompletableFuture;
-import io.isochron.nodeapi.HealthCalls;
-import io.isochron.rpc.Network;
 import io.isochron.core.run.Deadline;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.RetryingTask;
+import io.isochron.core.run.Scheduler;
+import io.isochron.nodeapi.HealthCalls;
 import io.isochron.nodeapi.Peers;
+import io.isochron.rpc.Network;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
- * Decides whether this node sweeps and scrubs the cold store. The first engine node that is up does,
- * and the next one too while that one fails at it, and so on. Two at once do no harm. Thread-safe.
+ * Decides whether this node sweeps and scrubs the cold store. The first engine node that is up
+ * does, and the next one too while that one fails at it, and so on. Two at once do no harm.
+ * Thread-safe.
  */
 public final class ColdDuty {
   private static final Duration TICK = Duration.ofSeconds(2);

@@ -100,10 +100,7 @@ public final class ColdHistory {
                   reader.scan(files, cold, ahead, batch -> pick(batch, scan, ended), memory),
                   e -> explain(e, id, scan.first(), files)));
     }
-    BatchCursor all =
-        scan.ordered()
-            ? merged(parts)
-            : BatchCursor.chain(parts);
+    BatchCursor all = scan.ordered() ? merged(parts) : BatchCursor.chain(parts);
     return all.map(batch -> clip(batch, scan).project(scan.columns()));
   }
 
@@ -176,7 +173,7 @@ public final class ColdHistory {
     }
     return table.history().cold().stream()
         .filter(range -> range.through() > first && range.after() < cut)
-        .map(range -> range.files().stream().filter(file -> file.shard() == id.shard()).toList())
+        .map(range -> range.filesOf(id.shard()))
         .toList();
   }
 
@@ -198,7 +195,9 @@ public final class ColdHistory {
     if (table == null) {
       throw SqlState.UNDEFINED_TABLE.error("the table was purged while it was being read");
     }
-    table.requireRetained(delta);
+    if (delta < table.history().kept()) {
+      table.requireRetained(delta);
+    }
     return table;
   }
 

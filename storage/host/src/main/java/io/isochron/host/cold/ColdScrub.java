@@ -99,9 +99,7 @@ public final class ColdScrub {
     String prefix = ColdName.prefix(catalog.state().clusterId());
     Set<String> stored =
         new HashSet<>(
-            files.isEmpty()
-                ? List.of()
-                : duty.attempt("scrub", () -> store.list(prefix)));
+            files.isEmpty() ? List.of() : duty.attempt("scrub", () -> store.list(prefix)));
     suspects.clear();
     files.stream()
         .filter(it -> !it.file.damaged() && !stored.contains(it.file.name()))

@@ -82,7 +82,7 @@ public final class Exports {
       VersionDigest stored = VersionDigest.of(endedAfter(scan.first(), readBack));
       if (!stored.equals(held)) {
         throw SqlState.DAMAGED.error(
-            "the %d versions exported for shard %s differ from the %d on %s, so none is archived; run CHECK TABLE"
+            "the %d versions exported for shard %s differ from the %d on %s, so they stay in the engines; run CHECK TABLE"
                 .formatted(stored.count(), id, held.count(), catalog.boot().node()));
       }
     }

@@ -45,7 +45,8 @@ public final class StoreOwnership {
   private final long place;
   private volatile Deadline nextRenewal;
 
-  private StoreOwnership(Catalog catalog, Scheduler scheduler, ColdStore store, ColdDuty duty, long place) {
+  private StoreOwnership(
+      Catalog catalog, Scheduler scheduler, ColdStore store, ColdDuty duty, long place) {
     this.catalog = catalog;
     this.scheduler = scheduler;
     this.store = store;

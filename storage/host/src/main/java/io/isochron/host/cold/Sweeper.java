@@ -1,25 +1,23 @@
 package io.isochron.host.cold;
-import java.util.Collections;
-import io.isochron.core.error.IsochronException;
-import io.isochron.cold.ClusterStore;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdFile;
-import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
+import io.isochron.cold.ClusterStore;
 import io.isochron.cold.ColdName;
 import io.isochron.cold.store.ColdStore;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.RetryingTask;
 import io.isochron.core.run.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -54,7 +52,12 @@ public final class Sweeper {
   /** The files of each unfinished move, as of the last round. */
   private Map<ColdName, Integer> unfinished = Map.of();
 
-  private Sweeper(Catalog catalog, Scheduler scheduler, ColdStore store, StoreOwnership ownership, ColdDuty duty) {
+  private Sweeper(
+      Catalog catalog,
+      Scheduler scheduler,
+      ColdStore store,
+      StoreOwnership ownership,
+      ColdDuty duty) {
     this.catalog = catalog;
     this.scheduler = scheduler.forRequests();
     this.store = store;
@@ -64,7 +67,11 @@ public final class Sweeper {
   }
 
   public static void start(
-      Catalog catalog, Scheduler scheduler, ColdStore store, StoreOwnership ownership, ColdDuty duty) {
+      Catalog catalog,
+      Scheduler scheduler,
+      ColdStore store,
+      StoreOwnership ownership,
+      ColdDuty duty) {
     Sweeper sweeper = new Sweeper(catalog, scheduler, store, ownership, duty);
     RetryingTask.repeat(scheduler, "sweeping the cold store", TICK, sweeper::sweepIfDue);
   }

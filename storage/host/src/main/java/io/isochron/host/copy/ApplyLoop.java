@@ -1,6 +1,4 @@
 package io.isochron.host.copy;
-import io.isochron.core.run.Deadline;
-import java.time.Duration;
 
 import static io.isochron.core.error.Invariants.invariant;
 
@@ -10,6 +8,7 @@ import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Deadline;
 import io.isochron.core.run.RetryingTask;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.run.Signal;
@@ -18,6 +17,7 @@ import io.isochron.engine.CopyId;
 import io.isochron.host.stage.ShardStage;
 import io.isochron.host.stage.StageKeeper;
 import io.isochron.nodeapi.HealthCalls;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -130,7 +130,8 @@ final class ApplyLoop {
     try {
       return context.rebuilds().unfenceIfWhole(id);
     } finally {
-      nextLook = scheduler.deadline(LOOK_PAUSE.plusNanos(LOOK_DUTY * (scheduler.nanoTime() - began)));
+      nextLook =
+          scheduler.deadline(LOOK_PAUSE.plusNanos(LOOK_DUTY * (scheduler.nanoTime() - began)));
     }
   }
 

@@ -1,7 +1,6 @@
 package io.isochron.host.copy;
-import io.isochron.catalog.state.Change;
-import java.time.Duration;
 
+import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
@@ -13,6 +12,7 @@ import io.isochron.core.schema.Schema;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -20,9 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings a copy up to a later change of its shard when the stages in between are gone. A peer
- * sends the versions that began or ended since, and the copy applies the changes that made them. So
- * the cost follows what was missed, and not the size of the shard.
+ * Brings a copy up to a later change of its shard when the stages in between are gone. A peer sends
+ * the versions that began or ended since, and the copy applies the changes that made them. So the
+ * cost follows what was missed, and not the size of the shard.
  */
 final class CatchUp {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
@@ -60,7 +60,9 @@ final class CatchUp {
 
   /** Runs once, for a change whose stage is not to be had. Throws unless a peer has applied it. */
   void over(Table table, Change change) {
-    if (!context.sources().inTurn(() -> run(table, change.previous(), change.delta(), Duration.ZERO))) {
+    if (!context
+        .sources()
+        .inTurn(() -> run(table, change.previous(), change.delta(), Duration.ZERO))) {
       throw SqlState.UNAVAILABLE.error("no peer has the history of delta " + change.delta());
     }
   }

@@ -1,6 +1,4 @@
 package io.isochron.host.copy;
-import java.util.Collections;
-import java.util.ArrayList;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
@@ -16,6 +14,8 @@ import io.isochron.core.run.Signal;
 import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.HealthCalls;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -264,7 +264,8 @@ public final class Copies {
       List<ApplyLoop> round = new ArrayList<>(followers.values());
       // In a fixed order, a node that restarts often would never reach the last copies.
       Collections.shuffle(round, scheduler.random());
-      Duration each = pause.multipliedBy(VERIFY_PAUSES).dividedBy(Math.max(VERIFY_PAUSES, round.size()));
+      Duration each =
+          pause.multipliedBy(VERIFY_PAUSES).dividedBy(Math.max(VERIFY_PAUSES, round.size()));
       for (ApplyLoop follower : round) {
         long began = scheduler.nanoTime();
         follower.upkeep.verify();

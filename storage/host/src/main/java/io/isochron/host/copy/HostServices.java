@@ -24,6 +24,7 @@ public record HostServices(
     Rebuilds rebuilds,
     RedoLog redo,
     ApplyRounds rounds,
+    ColdCheck coldCheck,
     Duration checkpointDelay) {
 
   /** The table, if this node is to keep a copy of this shard of it. */

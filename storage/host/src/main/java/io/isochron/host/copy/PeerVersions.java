@@ -10,6 +10,7 @@ import io.isochron.engine.fragment.Page;
 import io.isochron.engine.fragment.PageCursor;
 import io.isochron.host.HostSettings;
 import io.isochron.nodeapi.Families;
+import io.isochron.nodeapi.HistoryHolds;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.Program;
 import io.isochron.nodeapi.Route;
@@ -20,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -44,14 +46,16 @@ public final class PeerVersions {
   record Lane(Scheduler.Pool pool, Semaphore turns, long sortBytes) {}
 
   private final Peers peers;
+  private final HistoryHolds holds;
   private final Disk scratch;
   private final Semaphore turns;
   private final Lane forFew;
   private final Lane forMany;
 
   /** Takes a folder of the disk for scratch files. */
-  public PeerVersions(Peers peers, Disk disk, HostSettings settings) {
+  public PeerVersions(Peers peers, HistoryHolds holds, Disk disk, HostSettings settings) {
     this.peers = peers;
+    this.holds = holds;
     disk.delete(FOLDER);
     scratch = disk.folder(FOLDER);
     int large = settings.rebuildsAtOnce();
@@ -84,10 +88,16 @@ public final class PeerVersions {
   }
 
   /** Hands work the versions of a scan, once it is clear which lane they need and that is free. */
-  <T> T scan(CopyId id, Scan scan, boolean disputed, Duration wait, BiFunction<BatchCursor, Lane, T> work) {
+  <T> T scan(
+      CopyId id,
+      Scan scan,
+      boolean disputed,
+      Duration wait,
+      BiFunction<BatchCursor, Lane, T> work) {
     Program program = new Program.Versions(List.of());
-    try (ReadAhead pages =
-        new ReadAhead(new ShardScan(peers, route(id, scan, disputed, wait), scan, program))) {
+    try (var _ = holds.hold(Map.of(id.table(), scan.first()));
+        ReadAhead pages =
+            new ReadAhead(new ShardScan(peers, route(id, scan, disputed, wait), scan, program))) {
       return inLane(pages.endsWithin(FEW_BYTES), lane -> work.apply(new VersionScan(pages), lane));
     }
   }

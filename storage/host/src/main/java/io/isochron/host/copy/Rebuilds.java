@@ -1,5 +1,4 @@
 package io.isochron.host.copy;
-import java.util.Set;
 
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.BatchCursor;
@@ -17,6 +16,7 @@ import io.isochron.engine.Scan;
 import io.isochron.engine.Snapshot;
 import io.isochron.nodeapi.HealthCalls;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -132,8 +132,8 @@ public final class Rebuilds {
   }
 
   /**
-   * Lets a copy be opened again if it was fenced only for damage, and now reads back whole. The read
-   * error may have passed, or somebody may have put a file back.
+   * Lets a copy be opened again if it was fenced only for damage, and now reads back whole. The
+   * read error may have passed, or somebody may have put a file back.
    */
   boolean unfenceIfWhole(CopyId id) {
     if (!marks(id).equals(List.of(id + DAMAGED))) {

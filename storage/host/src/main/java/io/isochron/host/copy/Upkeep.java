@@ -18,6 +18,7 @@ final class Upkeep {
   private final HostServices context;
   private final CopyId id;
   private final CopySlot slot;
+  private final LateWitness witness;
 
   /** Held by the one call, also while it waits for a thread, which on a busy machine takes long. */
   private final ReentrantLock turn = new ReentrantLock();
@@ -36,6 +37,7 @@ final class Upkeep {
     this.context = context;
     this.id = id;
     this.slot = slot;
+    witness = new LateWitness(context, id, slot, this::soon);
     Scheduler scheduler = context.scheduler();
     checkpointing =
         new RetryingTask(
@@ -129,7 +131,7 @@ final class Upkeep {
   }
 
   private void dropHistory(Table table, Copy copy) {
-    long floor = table.droppable(id.shard());
+    long floor = witness.droppable(table, copy);
     // A copy that has not applied the floor is about to be rebuilt.
     if (floor > copy.historyFloor() && floor <= copy.applied()) {
       copy.dropHistory(floor);

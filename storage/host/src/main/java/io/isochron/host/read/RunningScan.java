@@ -8,7 +8,6 @@ import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import io.isochron.engine.fragment.Page;
 import io.isochron.engine.fragment.PageCursor;
-import io.isochron.host.copy.CopyHandle;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +34,7 @@ final class RunningScan {
 
   private final Scheduler scheduler;
   private final Scheduler.Pool pool;
-  private final CopyHandle handle;
+  private final Runnable releaseCopy;
   private final ScanMemory.Share memory;
   private final boolean ordered;
   private final Supplier<BatchCursor> source;
@@ -52,17 +51,17 @@ final class RunningScan {
   private long pagesBeforeStep;
   private long lastAsked;
 
-  /** Starts the first step, and takes over the handle and the memory. */
+  /** Starts the first step, and takes over the copy and the memory. */
   RunningScan(
       Scheduler scheduler,
       Scheduler.Pool pool,
-      CopyHandle handle,
+      Runnable releaseCopy,
       ScanMemory.Share memory,
       boolean ordered,
       Supplier<BatchCursor> source,
       Function<BatchCursor, PageCursor> program) {
     this.scheduler = scheduler;
-    this.handle = handle;
+    this.releaseCopy = releaseCopy;
     this.pool = pool;
     this.memory = memory;
     this.ordered = ordered;
@@ -106,7 +105,7 @@ final class RunningScan {
     if (rows != null) {
       rows.close();
     }
-    handle.close();
+    releaseCopy.run();
     memory.close();
   }
 

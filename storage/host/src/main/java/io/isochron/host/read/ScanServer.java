@@ -1,6 +1,7 @@
 package io.isochron.host.read;
 
 import io.isochron.catalog.state.Boot;
+import io.isochron.core.batch.StoredRow;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
@@ -13,7 +14,11 @@ import io.isochron.host.cold.ColdHistory;
 import io.isochron.host.cold.Exports;
 import io.isochron.host.copy.Copies;
 import io.isochron.host.copy.CopyHandle;
+import io.isochron.nodeapi.Peers;
+import io.isochron.nodeapi.Program;
 import io.isochron.nodeapi.ReadCalls;
+import io.isochron.nodeapi.Route;
+import io.isochron.nodeapi.VersionScan;
 import io.isochron.rpc.Network;
 import java.time.Duration;
 import java.util.List;
@@ -29,6 +34,7 @@ public final class ScanServer {
   /** A scan whose client has been this quiet is closed. The client can resume it if it is alive. */
   private static final Duration IDLE = Duration.ofSeconds(30);
 
+  private final Peers peers;
   private final Boot boot;
   private final Scheduler scheduler;
   private final Copies copies;
@@ -39,16 +45,16 @@ public final class ScanServer {
   private final Map<Long, RunningScan> scans = new ConcurrentSkipListMap<>();
 
   public ScanServer(
-      Boot boot,
-      Scheduler scheduler,
+      Peers peers,
       Copies copies,
       ColdHistory cold,
       Exports exports,
       Fragments fragments,
       MemoryBudget node,
       long memoryBytes) {
-    this.boot = boot;
-    this.scheduler = scheduler.forRequests();
+    this.peers = peers;
+    boot = peers.catalog().boot();
+    scheduler = peers.scheduler().forRequests();
     this.copies = copies;
     this.cold = cold;
     memory = new ScanMemory(node, memoryBytes);
@@ -83,6 +89,9 @@ public final class ScanServer {
     if (scans.size() >= MOST_SCANS) {
       throw SqlState.UNAVAILABLE.error("it is running too many scans");
     }
+    if (request.program() instanceof Program.Confirm confirm && confirm.standsIn()) {
+      return standIn(request);
+    }
     CopyHandle handle = copies.acquire(request.copy());
     long applied = handle.copy().applied();
     boolean moving = Programs.movesHistory(request.program());
@@ -97,13 +106,11 @@ public final class ScanServer {
       handle.close();
       throw e;
     }
-    ReadCalls.Cursor cursor = new ReadCalls.Cursor(boot.index(), lastNumber.incrementAndGet());
-    scans.put(
-        cursor.number(),
+    return begin(
         new RunningScan(
             scheduler,
             isCold ? Scheduler.Pool.COLD : Scheduler.Pool.QUERY,
-            handle,
+            handle::close,
             share,
             request.scan().ordered(),
             () ->
@@ -119,6 +126,27 @@ public final class ScanServer {
                         cold.lookUp(handle, request.copy(), request.scan().last(), List.of(key))
                             .getFirst(),
                     share.forProgram())));
+  }
+
+  /** Reads exported files back for a shard that is not here, against the versions of a copy. */
+  private ReadCalls.Pages standIn(ReadCalls.OpenScan request) {
+    Route route =
+        new Route(request.copy(), request.needed(), _ -> true, Route.FOR_SCANS, Duration.ZERO);
+    ScanMemory.Share share = memory.admit(0, true);
+    return begin(
+        new RunningScan(
+            scheduler,
+            Scheduler.Pool.COLD,
+            () -> {},
+            share,
+            false,
+            () -> VersionScan.open(peers, route, request.scan().inOrder()),
+            rows -> programs.run(request, rows, _ -> StoredRow.ABSENT, share.forProgram())));
+  }
+
+  private ReadCalls.Pages begin(RunningScan scan) {
+    ReadCalls.Cursor cursor = new ReadCalls.Cursor(boot.index(), lastNumber.incrementAndGet());
+    scans.put(cursor.number(), scan);
     return next(new ReadCalls.NextPage(cursor, 0));
   }
 

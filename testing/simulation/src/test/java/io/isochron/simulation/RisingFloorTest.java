@@ -1,0 +1,107 @@
+package io.isochron.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Age;
+import io.isochron.core.batch.KeyRange;
+import io.isochron.core.run.Scheduler;
+import io.isochron.nodeapi.ReadCalls;
+import io.isochron.testkit.sim.SimProcess;
+import io.isochron.testkit.sim.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A policy raises the floor on time, and cuts off no read or rebuild that has begun. */
+class RisingFloorTest {
+  private static final String ALL = "SELECT k, v FROM t FOR SYSTEM_TIME ALL ORDER BY k, v";
+
+  @ParameterizedTest(name = "archived: {0}")
+  @ValueSource(booleans = {false, true})
+  void aSlowReadGetsEveryVersionThatWasRetainedWhenItBegan(boolean archived) {
+    SimWorld world = new SimWorld(1);
+    SimCluster cluster = new SimCluster(world, Plant.NONE);
+    world.run(Duration.ofMinutes(20), clock -> slowRead(cluster, clock, archived));
+  }
+
+  private static void slowRead(SimCluster cluster, Scheduler clock, boolean archived) {
+    cluster.nodes.forEach(cluster::start);
+    clock.sleep(Duration.ofSeconds(1));
+    cluster.log.elect();
+    SqlClient sql = new SqlClient(new Sessions(cluster, clock, new Ledger()));
+    sql.run("CREATE TABLE t (k INT PRIMARY KEY, v INT) WITH (retain_history = '60 deltas')");
+    change(sql, 60);
+    if (archived) {
+      sql.run("ALTER TABLE t ARCHIVE HISTORY BEFORE DELTA 20");
+    }
+    change(sql, 5);
+    clock.sleep(Duration.ofSeconds(30));
+    List<String> retained = sql.run(ALL);
+
+    List<String> read =
+        sql.runSlowly(
+            ALL,
+            () -> {
+              change(sql, 70);
+              clock.sleep(Duration.ofMinutes(1));
+              assertThat(sql.run("SELECT oldest_delta > 70 FROM sys.tables")).containsExactly("t");
+              sql.run("ALTER TABLE t ARCHIVE HISTORY BEFORE DELTA 100");
+              clock.sleep(Duration.ofMinutes(1));
+            });
+
+    assertThat(read).isEqualTo(retained);
+    change(sql, 70);
+    clock.sleep(Duration.ofMinutes(1));
+    assertThat(cluster.cold.disk.files()).noneMatch(name -> name.endsWith(".parquet"));
+  }
+
+  private static void change(SqlClient sql, int times) {
+    for (int i = 0; i < times; i++) {
+      sql.run("UPSERT INTO t VALUES (1, %d), (2, %<d)".formatted(i));
+    }
+  }
+
+  @Test
+  void aRebuildWhoseSourceClosesItsScanCarriesOnThoughTheFloorHasRisen() {
+    Scene.play(
+        List.of("row", "column"),
+        scene -> {
+          List<String> keys = Scene.keys(5000);
+          IntStream.range(0, 7).forEach(_ -> scene.upsert(keys, 150));
+          scene.await(() -> scene.table().shards().getFirst().pending().isEmpty());
+          String wiped = scene.holder("column");
+          List<KeyRange> asked = new ArrayList<>();
+          scene.network.tap(
+              (from, _, _, request) -> {
+                if (from.equals(wiped) && request instanceof ReadCalls.OpenScan open) {
+                  asked.add(open.scan().keys());
+                  if (asked.size() == 1) {
+                    keepBusy(scene.node(wiped).process, Duration.ofSeconds(50));
+                  }
+                }
+              });
+          scene.kill(wiped);
+          scene.node(wiped).disk.wipe();
+          scene.restart(wiped, Scene.Setup.USUAL);
+          scene.await(() -> !asked.isEmpty());
+          scene.catalog.submit(
+              new Command.SetPolicies(scene.table().id(), null, Age.parse("1 delta")),
+              scene.clock.deadline(Scene.WAIT));
+          scene.clock.sleep(Duration.ofMinutes(1));
+
+          scene.awaitApplied();
+          assertThat(scene.table().floor()).isGreaterThan(5);
+          assertThat(asked).hasSizeGreaterThan(1).filteredOn(KeyRange::isAll).hasSize(1);
+        });
+  }
+
+  private static void keepBusy(SimProcess node, Duration span) {
+    node.limit(Scheduler.Pool.WRITE, 1);
+    node.start(() -> node.run(Scheduler.Pool.WRITE, () -> node.sleep(span)));
+  }
+}
