@@ -91,10 +91,9 @@ final class IndexProbe {
       List<byte[]> step = keys.subList(from, Math.min(keys.size(), from + KEYS_A_STEP));
       BytesVector packed = new BytesVector(step.size());
       step.forEach(packed::append);
-      List<StoredRow> stored = handle.copy().lookup(view.engineDelta(), packed);
+      List<StoredRow> newest = view.over(handle.copy().lookup(view.engineDelta(), packed), step);
       for (int i = 0; i < step.size(); i++) {
-        StoredRow staged = view.staged(step.get(i));
-        StoredRow row = staged != null ? staged : stored.get(i);
+        StoredRow row = newest.get(i);
         if (!room.take(1, row.values().length)) {
           return null;
         }

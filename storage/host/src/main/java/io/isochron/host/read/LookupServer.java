@@ -52,9 +52,13 @@ public final class LookupServer {
     try (CopyHandle handle = copies.acquire(request.copy())) {
       if (request.delta() < handle.copy().historyFloor()) {
         pool = Scheduler.Pool.COLD;
-      } else if (request.keys().size() <= FEW_KEYS) {
-        ShardView view = view(handle, request);
-        if (handle.copy().looksUpInMemory(view.engineDelta())) {
+      } else {
+        ShardView view = views.inMemory(handle, request.copy(), request.delta(), request.needed());
+        if (view == null) {
+          return views.fromDisk(request.timeout(), () -> answer(request));
+        }
+        if (request.keys().size() <= FEW_KEYS
+            && handle.copy().looksUpInMemory(view.engineDelta())) {
           return CompletableFuture.completedFuture(answer(handle, view, request));
         }
       }
@@ -67,14 +71,15 @@ public final class LookupServer {
           if (awaited.hasPassed()) {
             throw SqlState.UNAVAILABLE.error("it has more lookups than it can answer");
           }
-          try (CopyHandle handle = copies.acquire(request.copy())) {
-            return answer(handle, view(handle, request), request);
-          }
+          return answer(request);
         });
   }
 
-  private ShardView view(CopyHandle handle, ReadCalls.Lookup request) {
-    return views.of(handle, request.copy(), request.delta(), request.needed());
+  private ReadCalls.Rows answer(ReadCalls.Lookup request) {
+    try (CopyHandle handle = copies.acquire(request.copy())) {
+      ShardView view = views.of(handle, request.copy(), request.delta(), request.needed());
+      return answer(handle, view, request);
+    }
   }
 
   private ReadCalls.Rows answer(CopyHandle handle, ShardView view, ReadCalls.Lookup request) {
@@ -87,9 +92,7 @@ public final class LookupServer {
       int count = Math.clamp(Math.min(fitting, 4L * rows.size()), 1, KEYS_A_STEP);
       List<byte[]> step = keys.subList(rows.size(), Math.min(keys.size(), rows.size() + count));
       List<StoredRow> stored = cold.lookUp(handle, request.copy(), view.engineDelta(), step);
-      for (int i = 0; i < step.size(); i++) {
-        StoredRow staged = view.staged(step.get(i));
-        StoredRow row = staged != null ? staged : stored.get(i);
+      for (StoredRow row : view.over(stored, step)) {
         bytes += row.values().length;
         if (bytes > request.mostBytes()
             && !(rows.isEmpty() && request.mostBytes() == ReadCalls.Lookup.MOST_BYTES)) {

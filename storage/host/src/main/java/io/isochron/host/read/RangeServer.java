@@ -21,6 +21,7 @@ import io.isochron.host.copy.Copies;
 import io.isochron.host.copy.CopyHandle;
 import io.isochron.nodeapi.RangeCalls;
 import io.isochron.rpc.Network;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers {@link RangeCalls}, through the committed stages where a copy has yet to apply them. */
 final class RangeServer {
+  private static final Duration DISK_PATIENCE = Duration.ofSeconds(1);
+
   private final Catalog catalog;
   private final Scheduler scheduler;
   private final Copies copies;
@@ -52,13 +55,27 @@ final class RangeServer {
             needed = Math.max(needed, change);
           }
           return views.onceHeardOf(
-              needed, () -> request.index() == null ? compute(request) : computePatiently(request));
+              needed,
+              () ->
+                  request.index() == null
+                      ? computeThroughStages(request)
+                      : computePatiently(request));
         });
     network.serve(RangeCalls.UNBUILT, request -> scheduler.spawn(() -> unbuilt(request)));
   }
 
   private CompletableFuture<RangeCalls.Found> compute(RangeCalls.Lookup request) {
-    return scheduler.compute(Scheduler.Pool.LOOKUP, () -> answer(request));
+    return scheduler.compute(Scheduler.Pool.LOOKUP, () -> answer(request, false));
+  }
+
+  /** A scan would have to wait for the apply, so stages that are not in memory are read back. */
+  private CompletableFuture<RangeCalls.Found> computeThroughStages(RangeCalls.Lookup request) {
+    return compute(request)
+        .thenCompose(
+            found ->
+                found.refused().isEmpty()
+                    ? CompletableFuture.completedFuture(found)
+                    : views.fromDisk(DISK_PATIENCE, () -> answer(request, true)));
   }
 
   /** Only here is there an index, so waiting for an apply beats sending the reader to scan. */
@@ -89,7 +106,7 @@ final class RangeServer {
     return table == null ? 0 : copies.lackingIndexes(table);
   }
 
-  private RangeCalls.Found answer(RangeCalls.Lookup request) {
+  private RangeCalls.Found answer(RangeCalls.Lookup request, boolean mayReadStages) {
     List<RangeCalls.ShardRows> found = new ArrayList<>();
     List<Integer> refused = new ArrayList<>();
     Room room = new Room();
@@ -100,7 +117,16 @@ final class RangeServer {
     for (int i = 0; i < request.shards().length; i++) {
       CopyId id = new CopyId(table.id(), request.shards()[i]);
       try (CopyHandle handle = copies.acquire(id)) {
-        ShardView view = views.of(handle, id, request.scan().last(), request.needed()[i]);
+        long delta = request.scan().last();
+        long needed = request.needed()[i];
+        ShardView view =
+            mayReadStages
+                ? views.of(handle, id, delta, needed)
+                : views.inMemory(handle, id, delta, needed);
+        if (view == null) {
+          refused.add(id.shard());
+          continue;
+        }
         handle.hasReadThrough(view.layers().size());
         List<KeyedRow> rows =
             request.index() == null

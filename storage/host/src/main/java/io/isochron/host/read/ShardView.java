@@ -5,9 +5,10 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.packed.PackedBatch;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A shard as of a read's delta: the engine at one delta, under the committed stages of later ones.
@@ -15,20 +16,31 @@ import org.jspecify.annotations.Nullable;
  * @param layers newest first
  */
 record ShardView(long engineDelta, List<Layer> layers) {
-  /** The chunks of one change that the engine lacks, newest first. */
-  record Layer(long delta, List<PackedBatch> chunks) {}
+  /** The chunks of one change that the engine lacks, newest first. Each may be read as it comes. */
+  record Layer(long delta, Iterable<PackedBatch> chunks) {}
 
-  /** The newest staged change to a key, or null if there is none. */
-  @Nullable StoredRow staged(byte[] key) {
+  /** For each key, its newest staged change; or else what the engine has stored for it. */
+  List<StoredRow> over(List<StoredRow> stored, List<byte[]> keys) {
+    if (layers.isEmpty()) {
+      return stored;
+    }
+    List<StoredRow> rows = new ArrayList<>(stored);
+    BitSet found = new BitSet();
     for (Layer layer : layers) {
       for (PackedBatch chunk : layer.chunks) {
-        int row = chunk.find(key);
-        if (row >= 0) {
-          return stored(layer, chunk.row(row));
+        for (int i = found.nextClearBit(0); i < keys.size(); i = found.nextClearBit(i + 1)) {
+          int row = chunk.find(keys.get(i));
+          if (row >= 0) {
+            rows.set(i, stored(layer, chunk.row(row)));
+            found.set(i);
+          }
+        }
+        if (found.cardinality() == keys.size()) {
+          return rows;
         }
       }
     }
-    return null;
+    return rows;
   }
 
   /** Adds the newest staged change to each key in a range. False if there are more than so many. */

@@ -224,6 +224,28 @@ public final class ShardStage {
     return batches;
   }
 
+  /**
+   * The chunks, newest first, or null unless they are whole. Each is read as it is come to, and is
+   * kept for the next lookup if there is memory to spare.
+   */
+  synchronized @Nullable Iterable<PackedBatch> readBack(Manifest manifest) {
+    List<Entry> newestFirst = entries().reversed();
+    return matches(manifest) ? () -> newestFirst.stream().map(this::readAndKeep).iterator() : null;
+  }
+
+  private PackedBatch readAndKeep(Entry entry) {
+    StagedChunk chunk = read(entry);
+    synchronized (this) {
+      if (!applied
+          && entry.cached == null
+          && entry.equals(entries.get(entry.place))
+          && memory.tryAdd(entry.manifest.bytes(), Need.SPARE)) {
+        entry.cached = chunk;
+      }
+    }
+    return PackedBatch.wrap(new ByteSource(chunk.packed()));
+  }
+
   /** A chunk's bytes. One that is damaged is forgotten, so that it will be fetched again. */
   StagedChunk read(Entry entry) {
     StagedChunk chunk = entry.cached;

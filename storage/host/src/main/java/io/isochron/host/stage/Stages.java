@@ -102,6 +102,12 @@ public final class Stages {
     return stage == null ? null : stage.shard(shard).inMemory(change.manifest());
   }
 
+  /** The same if they are all here, where those on disk are read as they are come to. */
+  public @Nullable Iterable<PackedBatch> readBack(CopyId shard, Change change) {
+    Stage stage = stages.get(change.write());
+    return stage == null ? null : stage.shard(shard).readBack(change.manifest());
+  }
+
   long bulkBytes() {
     return limits.bulkBytes();
   }
