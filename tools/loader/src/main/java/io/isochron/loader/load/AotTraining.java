@@ -7,6 +7,7 @@ import io.isochron.catalog.machine.Step;
 import io.isochron.client.ConnectionSettings;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.Cores;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.SystemScheduler;
@@ -165,7 +166,9 @@ public final class AotTraining implements Backend, Session, Prepared {
   }
 
   @Override
-  public void fail() {}
+  public CompletableFuture<IsochronException> fail(IsochronException error) {
+    return CompletableFuture.completedFuture(error);
+  }
 
   @Override
   public void cancel() {}
