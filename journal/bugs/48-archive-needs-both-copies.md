@@ -9,5 +9,7 @@ That checks the files but not the writer's engine, so the range is recorded as `
 files with its own (`LateWitness`). If they differ it keeps its history, and `CHECK TABLE` shows the difference.
 
 **Tests.** `ArchivingTest.aMoveGoesOnWithOneCopyUpAndTheOthersDropTheirHistoryLater` and `aCopyThatWasDownForAMoveKeepsTheHistoryThatTheFilesGotWrong`. Both failed before.
+`ScrubTest.historyIsNotArchivedOnTheWordOfTwoEnginesThatShareABug` had demanded this very refusal, with the right copy dead. It now has that copy up, and a new test beside it
+shows that a dead one keeps its history when it returns.
 
 **Cost.** Such a range crosses the network once more, and each copy reads its files once. Format 2 has a new field.

@@ -59,9 +59,32 @@ class ScrubTest {
           scene.upsert(KEYS, PAYLOAD_BYTES);
           long last = scene.upsert(KEYS, PAYLOAD_BYTES);
           scene.awaitApplied();
-          scene.kill(scene.holder("column"));
-          assertThatThrownBy(() -> scene.archive(last)).hasMessageContaining("shard 0");
+          assertThatThrownBy(() -> scene.archive(last)).hasMessageContaining("differ");
           assertThat(scene.table().history().horizon()).isZero();
+        });
+  }
+
+  @Test
+  void theRightCopyDropsNoHistoryThatTwoEnginesWithABugArchivedInItsAbsence() {
+    Scene.play(
+        List.of("row", "memory", "column"),
+        scene -> {
+          plant(scene, Plant.SHARED_STORAGE_BUG, "row", "memory");
+          scene.upsert(KEYS, PAYLOAD_BYTES);
+          long last = scene.upsert(KEYS, PAYLOAD_BYTES);
+          scene.await(
+              () ->
+                  scene.catalog.state().stages().isEmpty()
+                      && scene.table().shards().getFirst().released() == last);
+          List<String> versions = scene.versions("column", true);
+          scene.kill(scene.holder("column"));
+          scene.archive(last);
+          scene.restart(scene.holder("column"), Scene.Setup.USUAL);
+          scene.clock.sleep(MANY_SCRUBS);
+
+          scene.cold.away = true;
+          assertThat(scene.versions("column", true)).isEqualTo(versions);
+          assertThatThrownBy(() -> scene.versions("row", true)).hasMessageContaining("cold store");
         });
   }
 
