@@ -29,7 +29,7 @@ public final class RowEngine extends FolderEngine {
 
   private RowEngine(Disk disk, long memoryBytes) {
     super(disk);
-    indexMemory = IndexMemory.of(memoryBytes);
+    indexMemory = new IndexMemory(memoryBytes);
     design = new RunCopy.Design(new RunMemory(memoryBytes), PAGING, POLICY);
   }
 

@@ -13,6 +13,7 @@ import io.isochron.core.batch.LongVector;
 import io.isochron.core.schema.IndexKey;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
+import io.isochron.engine.Engine;
 import io.isochron.engine.Scan;
 import io.isochron.testkit.engine.NumberedRows;
 import io.isochron.testkit.sim.SimDisk;
@@ -125,5 +126,19 @@ class IndexTest {
   void theHashesThatIndexesStoreNeverChange() {
     assertThat(IndexKey.hashes(List.of(BytesVector.of(text(1)), LongVector.filled(-7, 1))))
         .containsExactly(787333833);
+  }
+
+  @Test
+  void theEntriesThatWaitForACheckpointShareOneBudget() {
+    SimDisk disk = new SimDisk(1);
+    SplittableRandom random = new SplittableRandom(1);
+    Engine engine = new RowEngine.Provider().open(disk.mount(), 1 << 20);
+    for (int shard = 0; shard < 64; shard++) {
+      Copy copy = engine.open(new CopyId(1, shard));
+      copy.keepIndexes(SCHEMA, List.of(KEY));
+      NumberedRows.apply(copy, upserts(LongStream.range(0, 800), random, 3000));
+      assertListsAll(copy, 1);
+    }
+    assertThat(disk.files()).filteredOn(file -> file.contains("annex")).hasSizeBetween(48, 63);
   }
 }

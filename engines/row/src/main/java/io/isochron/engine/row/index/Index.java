@@ -50,6 +50,9 @@ final class Index {
 
   private volatile Contents contents;
 
+  /** The bytes of recent entries that the engine's memory has been told of. */
+  private long counted;
+
   /** The versions that began after this delta may be missing, unless it is {@link #complete}. */
   private long listedThrough;
 
@@ -87,13 +90,16 @@ final class Index {
     private final BytesVector entries = new BytesVector(0);
     private final Consumer<Segment> output;
 
-    private Gatherer(Consumer<Segment> output) {
+    private final long mostBytes;
+
+    private Gatherer(Consumer<Segment> output, long mostBytes) {
+      this.mostBytes = mostBytes;
       this.output = output;
     }
 
     void add(Batch rows) {
       Entries.append(key.hashes(rows, schema), rows.keys(), entries);
-      if (entries.byteSize() >= files.memory.sortBytes()) {
+      if (entries.byteSize() >= mostBytes) {
         flush();
       }
     }
@@ -116,14 +122,16 @@ final class Index {
     }
   }
 
-  /** For the rows of an apply. */
-  Gatherer gatherer() {
-    return new Gatherer(segment -> replace(List.of(), List.of(segment)));
+  /** For the rows of an apply, which gathers for so many indexes at once. */
+  Gatherer gatherer(int atOnce) {
+    long mostBytes = Math.max(2L * RECENT_BYTES, files.memory.sortBytes / atOnce);
+    return new Gatherer(segment -> replace(List.of(), List.of(segment)), mostBytes);
   }
 
   private void addRecent(BytesVector entries) {
     contents.recent.add(entries);
-    if (contents.recent.bytes() > RECENT_BYTES) {
+    count(contents.recent.bytes());
+    if (counted > RECENT_BYTES || files.memory.isTooMuch(counted)) {
       writeRecent();
     }
   }
@@ -134,7 +142,13 @@ final class Index {
       Stream<Segment> all =
           Stream.concat(contents.segments.stream(), Stream.of(files.sort(entries)));
       contents = new Contents(all.toList(), new RecentEntries());
+      count(0);
     }
+  }
+
+  private void count(long recentBytes) {
+    files.memory.recount(counted, recentBytes);
+    counted = recentBytes;
   }
 
   private void replace(List<Segment> old, List<Segment> added) {
@@ -245,7 +259,7 @@ final class Index {
     long first = Math.min(rows.historyFloor(), last);
     Scan scan = new Scan(first, last, false, key.storedIds(schema), KeyRange.ALL, begun, false);
     List<Segment> written = new ArrayList<>();
-    Gatherer gatherer = new Gatherer(written::add);
+    Gatherer gatherer = new Gatherer(written::add, files.memory.sortBytes);
     try (BatchCursor versions = rows.scan(scan)) {
       versions.forEachBorrowed(gatherer::add);
       gatherer.flush();
@@ -279,9 +293,11 @@ final class Index {
   void discard() {
     complete = false;
     replace(contents.segments, List.of());
+    Locks.holding(changing, () -> count(0));
   }
 
   void close() {
     contents.segments.forEach(Segment::close);
+    Locks.holding(changing, () -> count(0));
   }
 }

@@ -102,7 +102,8 @@ public final class IndexedCopy implements Copy {
 
   /** The entries are in place by the time that the changes end, and so before the delta shows. */
   private BatchCursor indexing(BatchCursor changes) {
-    List<Index.Gatherer> gatherers = indexes.stream().map(Index::gatherer).toList();
+    List<Index.Gatherer> gatherers =
+        indexes.stream().map(index -> index.gatherer(indexes.size())).toList();
     return new BatchCursor() {
       @Override
       public @Nullable Batch next() {
@@ -130,7 +131,7 @@ public final class IndexedCopy implements Copy {
         applying,
         () -> {
           for (Index index : indexes) {
-            Index.Gatherer gatherer = index.gatherer();
+            Index.Gatherer gatherer = index.gatherer(1);
             deltas.forEach(delta -> gatherer.add(delta.changes()));
             gatherer.finish();
           }

@@ -1,9 +1,6 @@
 package io.isochron.engine.row.index;
 
 import io.isochron.core.batch.BytesVector;
-import java.util.Arrays;
-import java.util.NavigableSet;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** The entries that wait on the heap for a segment. One thread adds, and any number read. */
@@ -11,38 +8,41 @@ final class RecentEntries {
   /** Lets about one hash in twenty through when the entries are due to be written. */
   private static final int FILTER_WORDS = 128;
 
-  private final NavigableSet<byte[]> entries = new ConcurrentSkipListSet<>(Arrays::compareUnsigned);
+  /** In the order in which they came. Guarded by this. */
+  private final BytesVector entries = new BytesVector(0);
 
-  /** A lookup asks every shard, and a search of each one's set would be most of its cost. */
+  /** A lookup asks every shard, and a search of each one's entries would be most of its cost. */
   private final AtomicLongArray filter = new AtomicLongArray(FILTER_WORDS);
 
-  private long bytes;
-
-  void add(BytesVector added) {
+  synchronized void add(BytesVector added) {
+    entries.appendRange(added, 0, added.size());
     for (int row = 0; row < added.size(); row++) {
       int hash = Entries.hash(added, row);
-      entries.add(added.get(row));
       filter.accumulateAndGet(
           Entries.filterWord(hash, FILTER_WORDS), Entries.filterBits(hash), (a, b) -> a | b);
     }
-    bytes += added.byteSize();
   }
 
-  /** Only for the thread that adds. */
-  long bytes() {
-    return bytes;
+  synchronized long bytes() {
+    return entries.byteSize();
   }
 
-  /** Appends the entries of a hash. */
+  /** Appends the entries of a hash, some perhaps more than once. */
   void find(int hash, BytesVector found) {
     if ((~filter.get(Entries.filterWord(hash, FILTER_WORDS)) & Entries.filterBits(hash)) == 0) {
-      entries.subSet(Entries.first(hash), Entries.first(hash + 1)).forEach(found::append);
+      synchronized (this) {
+        for (int row = 0; row < entries.size(); row++) {
+          if (Entries.hash(entries, row) == hash) {
+            found.append(entries, row);
+          }
+        }
+      }
     }
   }
 
-  BytesVector all() {
-    BytesVector all = new BytesVector(0);
-    entries.forEach(all::append);
+  synchronized BytesVector all() {
+    BytesVector all = new BytesVector(entries.size());
+    all.appendRange(entries, 0, entries.size());
     return all;
   }
 }

@@ -49,7 +49,7 @@ final class SegmentFiles {
   }
 
   Segment open(long number) {
-    return new Segment(number, files.open(number), memory.filterRoom());
+    return new Segment(number, files.open(number), memory.filterRoom);
   }
 
   /** Writes entries that are in any order. */
