@@ -39,6 +39,11 @@ public final class ReadCalls {
     /** A lookup that allows this much gets at least one row. */
     public static final int MOST_BYTES = Schema.MAX_ROW_BYTES + (1 << 20);
 
+    /** Whether a reply that has so many rows may take one more, which brings it to these bytes. */
+    public static boolean fits(int rows, long bytes, int mostBytes) {
+      return bytes <= mostBytes || rows == 0 && mostBytes == MOST_BYTES;
+    }
+
     /** How long its sender waits for the reply. */
     public Duration timeout() {
       return Duration.ofMillis(2000 + 5L * keys.size());

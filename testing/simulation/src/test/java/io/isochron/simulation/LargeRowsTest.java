@@ -1,17 +1,27 @@
 package io.isochron.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.KeyedRow;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.MemoryBudget;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
+import io.isochron.core.schema.Backfill;
+import io.isochron.engine.Scan;
 import io.isochron.nodeapi.ReadCalls;
 import io.isochron.testkit.sim.SimProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -51,6 +61,43 @@ class LargeRowsTest {
           scene.clock.sleep(Duration.ofSeconds(3));
           assertThat(budget.open().hold("all").trySet(megabytes << 20, MemoryBudget.Need.PASSING))
               .isTrue();
+        });
+  }
+
+  @Test
+  void aLongDefaultIsCountedBeforeItIsPutIntoManyRows() {
+    Scene.play(
+        SimCluster.ENGINES,
+        scene -> {
+          List<String> keys = Scene.keys(300);
+          long delta = scene.upsert(keys, 1);
+          Table table = scene.table();
+          int added = ColumnIds.of(2, true);
+          Backfill longDefault = new Backfill(added, delta + 1, new byte[ROW_BYTES]);
+          Table wider =
+              table.withColumns(new Table.Columns(delta + 1, table.schema(), List.of(longDefault)));
+          ReadOptions options = new ReadOptions(null, Scene.WAIT);
+          Function<Scan, Optional<Long>> bytesRead =
+              scan ->
+                  Futures.join(scene.reads.fewRows(wider, scan, List.of(0), options, _ -> {}))
+                      .map(rows -> rows.stream().mapToLong(KeyedRow::byteSize).sum());
+
+          assertThat(bytesRead.apply(Scan.history(delta + 1, delta + 1)).orElseThrow())
+              .isLessThan(ROW_BYTES);
+          assertThat(bytesRead.apply(Scan.history(delta + 1, delta + 1, added))).isEmpty();
+          try (Hold memory = new MemoryBudget(100 << 20).open().hold("rows")) {
+            BytesVector twenty = Rows.keys(keys.subList(0, 20));
+            assertThat(
+                    Futures.join(
+                        scene.reads.lookup(wider, delta + 1, twenty, options, memory, _ -> {})))
+                .hasSize(20)
+                .allMatch(row -> row.values().length > ROW_BYTES);
+          }
+          assertThatThrownBy(
+                  () ->
+                      Futures.join(
+                          scene.reads.lookup(wider, delta + 1, Rows.keys(keys).get(0), options)))
+              .hasMessageContaining("too large for a point read");
         });
   }
 }

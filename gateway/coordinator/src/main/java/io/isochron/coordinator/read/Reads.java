@@ -31,6 +31,7 @@ import io.isochron.nodeapi.ShardScan;
 import io.isochron.rpc.Network;
 import io.isochron.rpc.PerLoop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -183,7 +184,7 @@ public final class Reads {
     }
     return backfills.isEmpty()
         ? found
-        : found.thenApply(rows -> rows.map(it -> fill(it, backfills)));
+        : found.thenApply(rows -> rows.flatMap(it -> fill(it, backfills, scan)));
   }
 
   /**
@@ -200,10 +201,36 @@ public final class Reads {
         .allMatch(reply -> Futures.join(reply.exceptionally(_ -> 0)) == 0);
   }
 
-  private static List<KeyedRow> fill(List<KeyedRow> rows, List<Backfill> backfills) {
-    return rows.stream()
-        .map(it -> new KeyedRow(it.key(), Backfill.fill(it.row(), backfills)))
-        .toList();
+  /** The rows with the defaults that a scan reads; or nothing, if that makes them too large. */
+  private static Optional<List<KeyedRow>> fill(
+      List<KeyedRow> rows, List<Backfill> backfills, Scan scan) {
+    List<Backfill> read = backfills.stream().filter(it -> scan.returns(it.column())).toList();
+    List<KeyedRow> filled = new ArrayList<>(rows.size());
+    long bytes = 0;
+    for (KeyedRow row : rows) {
+      filled.add(new KeyedRow(row.key(), Backfill.fill(row.row(), read)));
+      bytes += filled.getLast().byteSize();
+      if (bytes > RangeCalls.MOST_BYTES) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(filled);
+  }
+
+  /** As many of a reply's rows as still fit its room once they have their defaults. */
+  private static ReadCalls.Rows fill(
+      ReadCalls.Rows reply, List<Backfill> backfills, ReplyRoom room) {
+    List<StoredRow> filled = new ArrayList<>(reply.rows().size());
+    long bytes = 0;
+    for (StoredRow stored : reply.rows()) {
+      StoredRow row = Backfill.fill(stored, backfills);
+      bytes += row.values().length;
+      if (!ReadCalls.Lookup.fits(filled.size(), bytes, room.mostBytes())) {
+        return new ReadCalls.Rows(filled, row.values().length);
+      }
+      filled.add(row);
+    }
+    return new ReadCalls.Rows(filled, reply.nextBytes());
   }
 
   /** Keeps stored all that is readable of these tables, however a policy raises their floors. */
@@ -257,13 +284,7 @@ public final class Reads {
         ShardLookup.start(
             peers, cold ? coldHedges : hedges.get(), route, delta, keys, room, served);
     List<Backfill> backfills = table.backfillsAt(delta);
-    return backfills.isEmpty()
-        ? stored
-        : stored.thenApply(
-            reply ->
-                new ReadCalls.Rows(
-                    reply.rows().stream().map(row -> Backfill.fill(row, backfills)).toList(),
-                    reply.nextBytes()));
+    return backfills.isEmpty() ? stored : stored.thenApply(reply -> fill(reply, backfills, room));
   }
 
   private static Route route(

@@ -94,8 +94,7 @@ public final class LookupServer {
       List<StoredRow> stored = cold.lookUp(handle, request.copy(), view.engineDelta(), step);
       for (StoredRow row : view.over(stored, step)) {
         bytes += row.values().length;
-        if (bytes > request.mostBytes()
-            && !(rows.isEmpty() && request.mostBytes() == ReadCalls.Lookup.MOST_BYTES)) {
+        if (!ReadCalls.Lookup.fits(rows.size(), bytes, request.mostBytes())) {
           return new ReadCalls.Rows(rows, row.values().length);
         }
         rows.add(row);

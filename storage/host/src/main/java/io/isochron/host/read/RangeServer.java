@@ -165,13 +165,8 @@ final class RangeServer {
   private static @Nullable List<KeyedRow> read(
       ShardView view, CopyHandle handle, Scan scan, Room room) {
     Map<byte[], StoredRow> newest = new TreeMap<>(Arrays::compareUnsigned);
-    if (!view.addStaged(scan.keys(), room.rows, newest)) {
+    if (!view.addStaged(scan.keys(), room, newest)) {
       return null;
-    }
-    for (StoredRow row : newest.values()) {
-      if (!room.take(1, row.values().length)) {
-        return null;
-      }
     }
     long delta = view.engineDelta();
     try (BatchCursor stored = ColdHistory.scanHot(handle, scan.over(delta, delta, false))) {

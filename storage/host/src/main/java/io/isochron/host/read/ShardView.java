@@ -43,19 +43,23 @@ record ShardView(long engineDelta, List<Layer> layers) {
     return rows;
   }
 
-  /** Adds the newest staged change to each key in a range. False if there are more than so many. */
-  boolean addStaged(KeyRange keys, int most, Map<byte[], StoredRow> changes) {
+  /** Adds the newest staged change to each key in a range. False once there is no room for one. */
+  boolean addStaged(KeyRange keys, RangeServer.Room room, Map<byte[], StoredRow> changes) {
     byte[] to = keys.to();
     for (Layer layer : layers) {
       for (PackedBatch chunk : layer.chunks) {
         int from = place(chunk, keys.from());
         int end = to == null ? chunk.rows() : place(chunk, to);
-        if (changes.size() + end - from > most) {
+        if (end - from > room.rows) {
           return false;
         }
         for (int row = from; row < end; row++) {
           Batch change = chunk.row(row);
-          changes.putIfAbsent(change.keys().get(0), stored(layer, change));
+          StoredRow stored = stored(layer, change);
+          if (changes.putIfAbsent(change.keys().get(0), stored) == null
+              && !room.take(1, stored.values().length)) {
+            return false;
+          }
         }
       }
     }
