@@ -1,10 +1,10 @@
 package io.isochron.config;
 
 import io.isochron.cold.ClusterStore;
-import io.isochron.cold.store.ColdStore;
 import io.isochron.cold.store.FolderStore;
 import io.isochron.cold.store.S3Store;
 import io.isochron.core.error.SqlState;
+import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
@@ -17,7 +17,12 @@ import java.util.regex.Pattern;
 /** The key {@code cold} of {@code cluster.yaml}: where cold history goes. */
 public sealed interface ColdConfig {
   /** The store, which is not contacted until it is used. */
-  ColdStore open(ConfigFile file, UUID cluster);
+  ClusterStore open(ConfigFile file, UUID cluster);
+
+  /** Whether it lies in the folder of {@code cluster.yaml}, and so is copied with that. */
+  default boolean isWithin(ConfigFile file) {
+    return false;
+  }
 
   /** As it is written in the file. */
   Map<String, Object> keys();
@@ -29,7 +34,16 @@ public sealed interface ColdConfig {
     }
 
     @Override
-    public ColdStore open(ConfigFile file, UUID cluster) {
+    public boolean isWithin(ConfigFile file) {
+      try {
+        return beside(file).toRealPath().startsWith(file.folder().toRealPath());
+      } catch (IOException e) {
+        return false; // A mount that is away may turn out to be anywhere.
+      }
+    }
+
+    @Override
+    public ClusterStore open(ConfigFile file, UUID cluster) {
       return new ClusterStore(FolderStore.at(beside(file), cluster), cluster);
     }
 
@@ -84,7 +98,7 @@ public sealed interface ColdConfig {
     }
 
     @Override
-    public ColdStore open(ConfigFile file, UUID cluster) {
+    public ClusterStore open(ConfigFile file, UUID cluster) {
       return new ClusterStore(new S3Store(bucket, file.secrets().s3Access(), PATIENCE), cluster);
     }
 

@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 
 /** A node's data folder, locked for as long as it is open, and the record of whose it is. */
 final class DataFolder implements AutoCloseable {
+  /** The file that says whose the folder is. It is written once. */
+  static final String IDENTITY = "identity";
+
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
   private static final FileKind KIND = new FileKind("IDEN");
 
@@ -37,8 +40,7 @@ final class DataFolder implements AutoCloseable {
     TextFiles.restrict(path);
     LocalDisk.syncPathTo(path);
     file =
-        new SmallFile<>(
-            new LocalDisk(path, NO_CLUSTER), "identity", KIND, Codec.of(Identity.class));
+        new SmallFile<>(new LocalDisk(path, NO_CLUSTER), IDENTITY, KIND, Codec.of(Identity.class));
   }
 
   Path path() {

@@ -266,7 +266,15 @@ public final class Wiring {
                     size.engineBytes());
     HostSettings settings =
         HostSettings.standard(node.applyRowsPerSecond(), writeThreads(), size.heapBytes());
-    ColdStore cold = coldStore(disk.clusterId());
+    ColdStore cold =
+        config.cold() != null
+                && !config.cold().isWithin(file)
+                && disk.looksCopied(DataFolder.IDENTITY)
+            ? config
+                .cold()
+                .open(file, disk.clusterId())
+                .seenFromCopy(disk.describe(DataFolder.IDENTITY))
+            : coldStore(disk.clusterId());
     Encoder.serve(network, catalog, scheduler, cold, node.role());
     Supplier<HealthCalls.Report> reports =
         Host.start(

@@ -5,12 +5,35 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A store as one cluster's nodes read it. Where it holds nothing at all of that cluster, a missing
  * file is no sign of damage: the node is looking at an empty mount point, or at another bucket.
+ *
+ * @param copiedFile a file that shows this node's data folder to be a copy, where the store is not
  */
-public record ClusterStore(ColdStore store, UUID cluster) implements ColdStore {
+public record ClusterStore(ColdStore store, UUID cluster, @Nullable String copiedFile)
+    implements ColdStore {
+  public ClusterStore(ColdStore store, UUID cluster) {
+    this(store, cluster, null);
+  }
+
+  public ClusterStore seenFromCopy(String file) {
+    return new ClusterStore(store, cluster, file);
+  }
+
+  @Override
+  public void requireClaimable() {
+    if (copiedFile != null) {
+      throw SqlState.IO_ERROR.error(
+          ("the cold store may belong to the cluster that this one was copied from, so this one only"
+                  + " reads it; once it has a store of its own, or if the other is gone for good,"
+                  + " touch %s and restart that node")
+              .formatted(copiedFile));
+    }
+  }
+
   /** Throws unless the store has some file or mark of the cluster's. */
   public static void requirePresent(ColdStore store, UUID cluster) {
     if (store.list(ColdName.markPrefix(cluster)).isEmpty()

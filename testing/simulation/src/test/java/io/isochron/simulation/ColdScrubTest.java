@@ -52,6 +52,19 @@ class ColdScrubTest {
         });
   }
 
+  @Test
+  void aCopyOfAClusterIsNeverTheFirstToClaimItsStore() {
+    SimWorld world = new SimWorld(1);
+    SimCluster cluster = new SimCluster(world, Plant.NONE);
+    cluster.cold.foldersAreCopies = true;
+    world.run(
+        Duration.ofMinutes(10),
+        clock ->
+            assertThatThrownBy(() -> archive(cluster, clock))
+                .hasMessageContaining("was copied from"));
+    assertThat(cluster.cold.disk.files()).isEmpty();
+  }
+
   private static void fork(SimCluster cluster, Scheduler clock) {
     SqlClient sql = archive(cluster, clock);
     SimDisk store = cluster.cold.disk;

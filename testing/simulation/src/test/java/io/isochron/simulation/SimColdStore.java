@@ -1,5 +1,6 @@
 package io.isochron.simulation;
 
+import io.isochron.cold.ClusterStore;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.cold.store.FolderStore;
 import io.isochron.core.run.Scheduler;
@@ -20,6 +21,9 @@ final class SimColdStore {
 
   Predicate<String> hangsFor = _ -> false;
 
+  /** Whether the nodes' data folders look like copies. */
+  boolean foldersAreCopies;
+
   /** What each call takes at least. */
   Duration latency = Duration.ZERO;
 
@@ -30,16 +34,20 @@ final class SimColdStore {
   /** Each call takes time, in which other nodes move on and this one may die. */
   ColdStore seenBy(Scheduler process) {
     String node = ((SimProcess) process).name();
-    return new FolderStore(
-        () -> {
-          process.sleep(latency.plusMillis(process.random().nextInt(20)));
-          while (hangsFor.test(node)) {
-            process.sleep(Duration.ofSeconds(1));
-          }
-          if (away || awayFor.test(node)) {
-            throw new UncheckedIOException(new IOException("the mount is away"));
-          }
-          return disk.mount();
-        });
+    ColdStore store =
+        new FolderStore(
+            () -> {
+              process.sleep(latency.plusMillis(process.random().nextInt(20)));
+              while (hangsFor.test(node)) {
+                process.sleep(Duration.ofSeconds(1));
+              }
+              if (away || awayFor.test(node)) {
+                throw new UncheckedIOException(new IOException("the mount is away"));
+              }
+              return disk.mount();
+            });
+    return foldersAreCopies
+        ? new ClusterStore(store, SimDisk.CLUSTER).seenFromCopy("identity")
+        : store;
   }
 }

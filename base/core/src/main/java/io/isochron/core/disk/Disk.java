@@ -22,6 +22,11 @@ public interface Disk {
     return 0;
   }
 
+  /** Whether a file was made after it was last changed, as by a copy that keeps files' times. */
+  default boolean looksCopied(String name) {
+    return false;
+  }
+
   /** A folder in this one, created durably if it is missing. */
   Disk folder(String name);
 

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -71,6 +72,18 @@ public final class LocalDisk implements Disk {
   @Override
   public long identity() {
     return call(folder, () -> (Long) Files.getAttribute(folder, "unix:ino"));
+  }
+
+  /** Where the file system keeps no time of birth, Java gives that of the last change. */
+  @Override
+  public boolean looksCopied(String name) {
+    Path path = folder.resolve(name);
+    BasicFileAttributes times =
+        call(path, () -> Files.readAttributes(path, BasicFileAttributes.class));
+    return times
+        .creationTime()
+        .toInstant()
+        .isAfter(times.lastModifiedTime().toInstant().plusSeconds(1));
   }
 
   @Override

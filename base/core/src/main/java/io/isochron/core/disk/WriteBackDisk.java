@@ -56,6 +56,11 @@ public final class WriteBackDisk implements Disk {
   }
 
   @Override
+  public boolean looksCopied(String name) {
+    return !shared.files.containsKey(path + name) && below.looksCopied(name);
+  }
+
+  @Override
   public Disk folder(String name) {
     return new WriteBackDisk(below.folder(name), shared, path + name + "/");
   }

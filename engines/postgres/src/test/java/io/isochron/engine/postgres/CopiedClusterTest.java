@@ -2,6 +2,7 @@ package io.isochron.engine.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.isochron.core.disk.Disk;
 import io.isochron.core.disk.LocalDisk;
@@ -17,6 +18,9 @@ import io.isochron.testkit.postgres.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.LongStream;
@@ -100,6 +104,22 @@ class CopiedClusterTest {
     try (ServerEngine engine = new ServerEngine(client, disk("old"))) {
       addRows(engine, 30);
     }
+    assertThat(rows("old", SECRETS)).isEqualTo(30);
+  }
+
+  @Test
+  void aCopyOfAFolderOfFormatOneIsKnownByItsFilesTimes() throws IOException {
+    Server client = client(ServerEngine.namespace(cluster, "postgres-1"));
+    try (ServerEngine engine = new ServerEngine(client, disk("old"))) {
+      addRows(engine, 30);
+    }
+    Path claim = folder.resolve("old").resolve(ID.toString());
+    Files.setLastModifiedTime(claim, FileTime.from(Instant.EPOCH));
+    FileTime born = Files.readAttributes(claim, BasicFileAttributes.class).creationTime();
+    assumeTrue(born.toMillis() > 0, "this file system does not say when a file was made");
+
+    assertThatThrownBy(() -> rows("old", SECRETS)).hasMessageContaining("home.0.0");
+    disk("old").delete("home.0.0");
     assertThat(rows("old", SECRETS)).isEqualTo(30);
   }
 

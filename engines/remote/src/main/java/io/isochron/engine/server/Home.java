@@ -1,6 +1,7 @@
 package io.isochron.engine.server;
 
 import io.isochron.core.disk.Disk;
+import io.isochron.engine.CopyId;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,7 +23,15 @@ record Home(String namespace, @Nullable String foreign) {
 
   /** Looks at a folder and, unless it is a copy, records where it is now. */
   static Home settle(Disk disk, String node, long secretsFolder) {
+    if (matching(disk, NAMESPACE).isEmpty()
+        && new Claims(disk).copies().stream().map(CopyId::toString).anyMatch(disk::looksCopied)) {
+      // Format 1 recorded no place, so this one is known only to have been somewhere else.
+      record(disk, "home.0.0");
+      disk.sync();
+    }
     String namespace = namespace(disk, node, secretsFolder);
+    record(disk, "namespace." + namespace);
+    disk.sync();
     String data = Long.toHexString(disk.identity());
     String secrets = Long.toHexString(secretsFolder);
     List<Matcher> places = matching(disk, PLACE);
@@ -32,7 +41,6 @@ record Home(String namespace, @Nullable String foreign) {
       return new Home(namespace, disk.describe(places.getFirst().group()));
     }
     String place = "home." + data + "." + secrets;
-    record(disk, "namespace." + namespace);
     record(disk, place);
     places.stream().map(Matcher::group).filter(it -> !it.equals(place)).forEach(disk::delete);
     disk.sync();

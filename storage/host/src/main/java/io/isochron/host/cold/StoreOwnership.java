@@ -125,6 +125,9 @@ public final class StoreOwnership {
           // A mark on an empty mount point would make it pass for the store.
           ClusterStore.requirePresent(store, catalog.state().clusterId());
         }
+        if (catalog.state().coldClaims() == null) {
+          store.requireClaimable();
+        }
         return 0;
       }
       ColdClaims claims = freshClaims();
