@@ -32,6 +32,7 @@ void NamedOperator(List<Object> list, ExprContext exprContext, Span s) :
         final String name = id.getSimple();
         final int rank =
             name.equals("::") || name.equals("[]") ? 94
+            : name.equals("collate") ? 76
             : name.equals("at time zone") ? 74
             : name.equals("^") ? 70
             : name.equals("%") ? 60

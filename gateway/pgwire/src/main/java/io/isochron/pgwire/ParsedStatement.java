@@ -6,6 +6,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.schema.DataType;
 import io.isochron.pgvalues.PgTypes;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,9 @@ record ParsedStatement(
   private static final int BPCHAR = 1042;
 
   private static final int NAME_BYTES = 63;
+
+  /** Where a parameter lies in its message. The length of NULL is -1. */
+  private record Sent(byte[] body, int from, int length, boolean binary) {}
 
   static ParsedStatement of(Prepared prepared, int[] declared, Hold memory) {
     int[] oids = prepared.parameterTypes().stream().mapToInt(PgTypes::oid).toArray();
@@ -69,17 +73,22 @@ record ParsedStatement(
           "bind message supplies %d parameters, but the prepared statement requires %d"
               .formatted(count, oids.length));
     }
-    Vector[] values = new Vector[count];
+    Sent[] sent = new Sent[count];
     for (int i = 0; i < count; i++) {
-      try {
-        values[i] = readParameter(message, i, formats.isBinary(i), session);
-      } catch (IsochronException e) {
-        throw e.with(IsochronException.Field.CONTEXT, "portal parameter $" + (i + 1));
-      }
+      int length = message.readInt();
+      int from = length == -1 ? -1 : message.skip(length);
+      sent[i] = new Sent(message.body(), from, length, formats.isBinary(i));
     }
     FormatCodes resultFormats = FormatCodes.read(message);
     message.end();
-    return prepared.boundTo(values).thenApply(bound -> portal(bound, values, resultFormats, held));
+    return prepared
+        .boundTo(i -> read(sent[i], i, prepared, session))
+        .thenApply(
+            bound -> {
+              Vector[] values = new Vector[count];
+              Arrays.setAll(values, i -> read(sent[i], i, bound, session));
+              return portal(bound, values, resultFormats, held);
+            });
   }
 
   private Portal portal(Prepared bound, Vector[] values, FormatCodes formats, Hold held) {
@@ -106,16 +115,24 @@ record ParsedStatement(
     told.set(prepared.columns());
   }
 
-  private Vector readParameter(Message message, int index, boolean binary, Session session) {
-    DataType type = prepared.parameterTypes().get(index);
+  /** A parameter in the type that {@code bound} has for it. */
+  private Vector read(Sent sent, int index, Prepared bound, Session session) {
+    DataType type = bound.parameterTypes().get(index);
     Vector value = type.newVector(1);
-    int length = message.readInt();
-    if (length == -1) {
+    if (sent.length == -1) {
       value.appendNull();
-    } else {
-      int from = message.skip(length);
-      int to = endOfValue(oids[index], message.body(), from, from + length);
-      session.format(type, binary).parse(message.body(), from, to, value);
+      return value;
+    }
+    if (sent.binary && PgTypes.oid(type) != PgTypes.oid(prepared.parameterTypes().get(index))) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "parameter $%d is of type %s at this delta; declare its type, or send it as text"
+              .formatted(index + 1, type));
+    }
+    int to = endOfValue(oids[index], sent.body, sent.from, sent.from + sent.length);
+    try {
+      session.format(type, sent.binary).parse(sent.body, sent.from, to, value);
+    } catch (IsochronException e) {
+      throw e.with(IsochronException.Field.CONTEXT, "portal parameter $" + (index + 1));
     }
     return value;
   }

@@ -6,6 +6,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that can be run many times. The rules of {@link Session} hold for its calls. */
@@ -23,8 +24,11 @@ public interface Prepared {
         .with(IsochronException.Field.ROUTINE, "RevalidateCachedQuery");
   }
 
-  /** The statement for these parameters: itself, unless its result's columns depend on them. */
-  default CompletableFuture<Prepared> boundTo(Vector[] parameters) {
+  /**
+   * The statement for some parameters: itself, unless its result's columns or the types of the
+   * other parameters depend on them. It asks only for those that decide, and before it returns.
+   */
+  default CompletableFuture<Prepared> boundTo(IntFunction<Vector> parameters) {
     return CompletableFuture.completedFuture(this);
   }
 

@@ -17,11 +17,18 @@ import io.isochron.pgwire.Prepared;
 import io.isochron.pgwire.Result;
 import io.isochron.pgwire.ResultColumn;
 import io.isochron.sql.Tables;
+import io.isochron.sql.statement.Operand;
 import io.isochron.sql.statement.Statement;
+import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +40,14 @@ final class PreparedSql implements Prepared {
   private final @Nullable Statement statement;
   private final List<DataType> parameterTypes;
   private final @Nullable List<ResultColumn> columns;
-  private final boolean choosesDelta;
+  private final List<@Nullable DataType> declared;
+
+  /** The indexes of the parameters that name a delta or a time, and so decide the columns. */
+  private final Set<Integer> deciding;
+
+  /** The session's {@code delta}, by whose columns the types of the parameters were inferred. */
+  private final @Nullable Long typedAt;
+
   private @Nullable CompiledPlan plan;
 
   private PreparedSql(
@@ -48,10 +62,9 @@ final class PreparedSql implements Prepared {
     this.dispatch = dispatch;
     this.statement = statement;
     this.plan = plan;
-    choosesDelta =
-        statement instanceof Statement.Query
-            && requireNonNull(plan).planned().resolved().keySet().stream()
-                .anyMatch(Tables.Reference::hasParameter);
+    this.declared = declared;
+    deciding = plan == null ? Set.of() : deciding(plan);
+    typedAt = session.settings().delta();
     parameterTypes =
         plan == null
             ? declared.stream().map(type -> type == null ? DataType.TEXT : type).toList()
@@ -71,6 +84,28 @@ final class PreparedSql implements Prepared {
         };
   }
 
+  private static Set<Integer> deciding(CompiledPlan plan) {
+    Set<Integer> indexes = new HashSet<>();
+    for (Tables.Reference reference : plan.planned().resolved().keySet()) {
+      for (Operand argument : reference.arguments()) {
+        if (argument instanceof Operand.Parameter(int index)) {
+          indexes.add(index);
+        }
+      }
+    }
+    return indexes;
+  }
+
+  private static Statement.@Nullable Plannable plannable(@Nullable Statement statement) {
+    return switch (statement) {
+      case Statement.Plannable itself -> itself;
+      case Statement.Explain explain -> explain.statement();
+      case Statement.CopyOut copy -> copy.query();
+      case Statement.Declare declare -> declare.query();
+      case null, default -> null;
+    };
+  }
+
   /** The statement is null if the client's text was empty. */
   static CompletableFuture<Prepared> prepare(
       SessionState session,
@@ -81,14 +116,7 @@ final class PreparedSql implements Prepared {
     if (statement != null) {
       dispatch.requireUsable(statement);
     }
-    Statement.Plannable plannable =
-        switch (statement) {
-          case Statement.Plannable itself -> itself;
-          case Statement.Explain explain -> explain.statement();
-          case Statement.CopyOut copy -> copy.query();
-          case Statement.Declare declare -> declare.query();
-          case null, default -> null;
-        };
+    Statement.Plannable plannable = plannable(statement);
     Function<@Nullable CompiledPlan, Prepared> prepared =
         plan -> new PreparedSql(session, plans, dispatch, statement, declared, plan);
     if (plannable == null) {
@@ -96,13 +124,15 @@ final class PreparedSql implements Prepared {
     }
 
     Snapshot snapshot = new Snapshot(session, null);
+    ZoneId zone = session.settings().zone();
     Supplier<CompletableFuture<Prepared>> planAnew =
         () ->
             dispatch.blocking(
                 () ->
                     prepared.apply(
-                        snapshot.underAnyColumns(() -> plans.plan(plannable, declared, snapshot))));
-    CompiledPlan cached = plans.cached(plannable.source().text(), declared);
+                        snapshot.underAnyColumns(
+                            () -> plans.plan(plannable, declared, zone, snapshot))));
+    CompiledPlan cached = plans.cached(plannable.source().text(), declared, zone);
     if (cached == null || cached.pointRead() == null) {
       return planAnew.get();
     }
@@ -128,34 +158,43 @@ final class PreparedSql implements Prepared {
     return columns;
   }
 
-  /** A parameter may name a delta at which a table had other columns. */
+  /** At another delta a table may have had other columns, which give the parameters other types. */
   @Override
-  public CompletableFuture<Prepared> boundTo(Vector[] values) {
+  public CompletableFuture<Prepared> boundTo(IntFunction<Vector> given) {
     if (statement instanceof Statement.Fetch) {
       // The name may be another cursor's by now.
       return completedFuture(
           new PreparedSql(
               session, plans, dispatch, statement, new ArrayList<>(parameterTypes), null));
     }
-    if (!choosesDelta || !(statement instanceof Statement.Query query)) {
+    Statement.Plannable plannable = plannable(statement);
+    boolean deltaMoved =
+        !(plannable instanceof Statement.Change)
+            && !Objects.equals(typedAt, session.settings().delta())
+            && (declared.size() < parameterTypes.size()
+                || declared.stream().anyMatch(Objects::isNull));
+    if (plannable == null || deciding.isEmpty() && !deltaMoved) {
       return completedFuture(this);
     }
+    Vector[] values = new Vector[parameterTypes.size()];
+    Arrays.setAll(
+        values, i -> deciding.contains(i) ? given.apply(i) : parameterTypes.get(i).newVector(0));
     Parameters parameters = new Parameters(parameterTypes, values);
     if (new Snapshot(session, parameters).seemsToFit(requireNonNull(plan))) {
       return completedFuture(this);
     }
-    dispatch.requireUsable(query);
+    dispatch.requireUsable(plannable);
     session.startStatement();
-    List<@Nullable DataType> types = new ArrayList<>(parameterTypes);
+    ZoneId zone = session.settings().zone();
     return dispatch.blocking(
         () ->
             new PreparedSql(
                 session,
                 plans,
                 dispatch,
-                query,
-                types,
-                plans.plan(query, types, new Snapshot(session, parameters))));
+                statement,
+                declared,
+                plans.plan(plannable, declared, zone, new Snapshot(session, parameters))));
   }
 
   @Override
@@ -180,7 +219,8 @@ final class PreparedSql implements Prepared {
     if (last.holdsFor(tables)) {
       return last;
     }
-    CompiledPlan next = plans.plan(plannable, new ArrayList<>(parameterTypes), tables);
+    CompiledPlan next =
+        plans.plan(plannable, new ArrayList<>(parameterTypes), session.settings().zone(), tables);
     if (!next.columns().equals(last.columns())) {
       throw Prepared.columnsChanged();
     }

@@ -70,7 +70,7 @@ public final class SqlSession implements Session {
         amongOthers,
         Parameters.NONE,
         (plannable, tables) -> {
-          CompiledPlan plan = plans.plan(plannable, List.of(), tables);
+          CompiledPlan plan = plans.plan(plannable, List.of(), session.settings().zone(), tables);
           if (!plan.planned().parameterTypes().isEmpty()) {
             throw SqlState.UNDEFINED_PARAMETER.error("there is no parameter $1");
           }

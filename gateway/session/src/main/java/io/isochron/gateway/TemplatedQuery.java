@@ -19,6 +19,7 @@ import io.isochron.pgwire.Result;
 import io.isochron.sql.Template;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.Statements;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +34,7 @@ record TemplatedQuery(
 
   CompletableFuture<Result> run() {
     dispatch.requireUsable(template.query());
-    CompiledPlan cached = plans.cached(template.text(), template.types());
+    CompiledPlan cached = plans.cached(template.text(), template.types(), zone());
     Optional<Parameters> parameters =
         cached == null || cached.pointRead() == null
             ? Optional.empty()
@@ -48,15 +49,22 @@ record TemplatedQuery(
         () -> {
           Snapshot snapshot = new Snapshot(session, Parameters.NONE);
           Optional<CompiledPlan> shared =
-              attempt(() -> plans.plan(template.query(), template.types(), snapshot));
+              attempt(() -> plans.plan(template.query(), template.types(), zone(), snapshot));
           Optional<Parameters> parameters = shared.flatMap(plan -> attempt(() -> values(plan)));
           CompiledPlan plan =
               parameters.isPresent()
                   ? shared.orElseThrow()
                   : plans.plan(
-                      (Statement.Query) Statements.parse(sql).getFirst(), List.of(), snapshot);
+                      (Statement.Query) Statements.parse(sql).getFirst(),
+                      List.of(),
+                      zone(),
+                      snapshot);
           return new Queries(session, snapshot, parameters.orElse(Parameters.NONE)).select(plan);
         });
+  }
+
+  private ZoneId zone() {
+    return session.settings().zone();
   }
 
   private Parameters values(CompiledPlan plan) {
@@ -65,8 +73,7 @@ record TemplatedQuery(
     for (int i = 0; i < values.length; i++) {
       byte[] text = template.values().get(i).getBytes(UTF_8);
       values[i] = types.get(i).newVector(1);
-      ValueFormats.text(types.get(i), session.settings().zone())
-          .parse(text, 0, text.length, values[i]);
+      ValueFormats.text(types.get(i), zone()).parse(text, 0, text.length, values[i]);
     }
     return new Parameters(types, values);
   }

@@ -37,4 +37,11 @@ class TimeZonesTest extends GatewayTest {
     one.refuses(SqlState.INVALID_DATETIME, "SELECT TIMESTAMPTZ '2027-01-05 12:00 CST'");
     one.refuses(SqlState.INVALID_DATETIME, "SELECT now() AT TIME ZONE 'CST'");
   }
+
+  @Test
+  void oneTextIsPlannedForEachZoneThatSendsIt() throws SQLException {
+    String noon = "TIMESTAMPTZ '2027-01-05 12:00'";
+    assertThat(inZone("Asia/Tokyo", noon)).isEqualTo("2027-01-05 03:00:00");
+    assertThat(inZone("Europe/Oslo", noon)).isEqualTo("2027-01-05 11:00:00");
+  }
 }

@@ -125,3 +125,13 @@ DROP TABLE side CASCADE
 TABLE summit
 select quote_ident('numeric'), quote_ident('between'), quote_ident('value'), quote_ident('left')
 delete from sales where id in (with policy as (select 1 as keep) select id from sales order by id desc offset (select keep * 2 from policy)) returning id
+-- Only the rows that are written reach RETURNING, and a key that was written cannot come again.
+create table loads (id int primary key, kg int, code text default 007, size text default +1.50e1, part text default -.5)
+insert into loads (id, kg) values (1, 50) returning *
+insert into loads (id, kg) values (1, 0), (2, 25), (2, 0) on conflict do nothing returning id, 1000 / kg, (select count(*) from loads l where l.kg = loads.kg)
+insert into loads (id, kg) values (1, 0), (2, 20) on conflict (id) do update set kg = 100 / excluded.kg where excluded.kg > 0 returning id, 1000 / kg
+insert into loads (id, kg) values (1, 60), (1, 50) on conflict (id) do update set kg = excluded.kg where loads.kg <> excluded.kg
+insert into loads (id, kg) values (1, 50), (1, 50), (1, 60) on conflict (id) do update set kg = excluded.kg where loads.kg <> excluded.kg
+insert into loads (id, kg) values (3, 1), (3, 1) on conflict (id) do update set kg = excluded.kg where false
+insert into loads (id, kg) values (4, 0) on conflict do nothing returning 1000 / kg
+select * from loads

@@ -1,6 +1,7 @@
 package io.isochron.executor;
 
 import io.isochron.core.batch.LongVector;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.fragment.Work;
@@ -13,6 +14,7 @@ import io.isochron.executor.plan.SortKey;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.rows.Cursors;
 import io.isochron.executor.rows.RowCursor;
+import io.isochron.executor.rows.RowErrors;
 import io.isochron.executor.scan.Pipeline;
 import io.isochron.executor.scan.TableRead;
 import java.util.List;
@@ -117,8 +119,15 @@ final class OrderedSteps {
     if (limit == null) {
       return new Step(label, List.of(input), run -> first.open(run, Work.ALL));
     }
+    String limitedLabel = label.equals("Limit") ? label : label + " with limit";
+    if (limit.offset() == null && limit.count() == null) {
+      return new Step(
+          limitedLabel,
+          List.of(input),
+          run -> discreet(Cursors.lazy(() -> first.open(run, Work.ALL))));
+    }
     return new Step(
-        label.equals("Limit") ? label : label + " with limit",
+        limitedLabel,
         List.of(input),
         run -> {
           long offset = count(limit.offset(), 0, run, SqlState.INVALID_OFFSET, "OFFSET");
@@ -127,6 +136,22 @@ final class OrderedSteps {
           // Even for no rows the table is opened, so that a delta that cannot be read is refused.
           return Cursors.limit(first.open(run, count == 0 ? 1 : wanted), offset, count);
         });
+  }
+
+  /** Under a view's barrier an error may come from a hidden row, so it must quote no value. */
+  private static RowCursor discreet(RowCursor rows) {
+    RowCursor guarded =
+        () -> {
+          try {
+            return rows.next();
+          } catch (IsochronException e) {
+            throw RowErrors.isAboutData(e)
+                ? e.state()
+                    .error("a view's query has failed on a row; the view's owner can see why")
+                : e;
+          }
+        };
+    return guarded.onClose(rows::close);
   }
 
   private static long count(

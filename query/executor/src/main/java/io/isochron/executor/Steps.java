@@ -9,6 +9,7 @@ import io.isochron.core.schema.Interval;
 import io.isochron.executor.aggregate.Accumulators;
 import io.isochron.executor.aggregate.Groups;
 import io.isochron.executor.aggregate.SplitGroups;
+import io.isochron.executor.eval.Evaluators;
 import io.isochron.executor.fragment.Work;
 import io.isochron.executor.operator.Repetition;
 import io.isochron.executor.operator.Series;
@@ -148,8 +149,13 @@ final class Steps {
       input = of(filter.input());
     }
     List<Expr> columns = ExprTrees.columns(filter.types());
-    return input.map(
-        "Filter", evaluators -> evaluators.sieve(requireNonNull(travels.get(false)), columns));
+    List<Expr> here = requireNonNull(travels.get(false));
+    List<Expr> gates = here.stream().filter(Evaluators::isConstant).toList();
+    Step filtered = input.map("Filter", evaluators -> evaluators.sieve(here, columns));
+    return new Step(
+        filtered.label(),
+        filtered.inputs(),
+        run -> run.evaluators().allHold(gates) ? filtered.start().apply(run) : () -> null);
   }
 
   private static Step aggregate(Plan.Aggregate aggregate) {

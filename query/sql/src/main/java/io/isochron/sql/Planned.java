@@ -47,7 +47,8 @@ public sealed interface Planned {
     REFUSE,
     SKIP,
     /**
-     * The plan has already changed such rows, and the caller only refuses a key that comes twice.
+     * The plan has already changed such rows, and its last column says which rows to write. The
+     * caller refuses a key that comes again after it was written.
      */
     UPDATE
   }
@@ -59,6 +60,8 @@ public sealed interface Planned {
    *     named in an INSERT or UPSERT, all for an UPDATE, and the key's, in order, for a DELETE.
    *     Omitted columns and NOT NULL are left to the caller. An UPDATE never changes a key.
    * @param returning the names of the columns of RETURNING, which follow the others in the plan
+   * @param returned in their place under ON CONFLICT, a plan that computes them from the rows that
+   *     are written, which it reads as the system view {@link #WRITTEN}
    * @param namedKeys for a DELETE whose only condition is that the whole key is among given values,
    *     a plan that gives those keys, present or not, without reading the table
    * @param reads the ids of the tables that {@code plan} reads
@@ -70,9 +73,12 @@ public sealed interface Planned {
       Plan plan,
       Conflict conflict,
       List<String> returning,
+      @Nullable Plan returned,
       @Nullable Plan namedKeys,
       Set<Integer> reads,
       List<DataType> parameterTypes,
       Map<Tables.Reference, Tables.Relation> resolved)
-      implements Planned {}
+      implements Planned {
+    public static final String WRITTEN = "written rows";
+  }
 }

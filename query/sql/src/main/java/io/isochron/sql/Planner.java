@@ -1,15 +1,19 @@
 package io.isochron.sql;
 
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
 import io.isochron.sql.bind.Binding;
 import io.isochron.sql.bind.Changes;
+import io.isochron.sql.bind.ParameterTypes;
 import io.isochron.sql.bind.Selects;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.Statements;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,15 +26,33 @@ public final class Planner {
    * Plans a query or a change. Takes a millisecond or so, and may block while classes load.
    *
    * @param declared the types that the client gave its first parameters; null where it gave none
+   * @param zone the one in which the statement's literals are read
    */
   public static Planned plan(
-      Statement.Plannable statement, List<? extends @Nullable DataType> declared, Tables tables) {
+      Statement.Plannable statement,
+      List<? extends @Nullable DataType> declared,
+      ZoneId zone,
+      Tables tables) {
+    ParameterTypes asPostgres = new ParameterTypes(declared, false);
     try {
-      Binding binding = new Binding(tables, declared);
-      Planned planned = plan(statement, binding);
-      return binding.typesAreDeclared()
-          ? planned
-          : plan(statement, new Binding(tables, planned.parameterTypes()));
+      return plan(statement, asPostgres, zone, tables);
+    } catch (IsochronException e) {
+      if (!asPostgres.anyInferred()
+          || !e.state().code().startsWith("42")
+          || e.state() == SqlState.AMBIGUOUS_PARAMETER) {
+        throw e;
+      }
+      return plan(statement, new ParameterTypes(declared, true), zone, tables);
+    }
+  }
+
+  private static Planned plan(
+      Statement.Plannable statement, ParameterTypes parameters, ZoneId zone, Tables tables) {
+    try {
+      Planned planned = plan(statement, new Binding(tables, parameters, zone));
+      return parameters.anyInferred()
+          ? plan(statement, new ParameterTypes(planned.parameterTypes(), false), zone, tables)
+          : planned;
     } catch (StackOverflowError e) {
       // The limits on nesting leave a few long chains, as of LIKE, on which Calcite recurses.
       throw SqlState.TOO_COMPLEX.error("the statement is nested too deeply; split it up", e);
@@ -38,8 +60,9 @@ public final class Planner {
   }
 
   /** For each table that a query reads itself, by name, the ids of the columns that it names. */
-  public static Map<String, List<Integer>> namedColumns(Statement.Query query, Tables tables) {
-    Binding binding = new Binding(tables, List.of());
+  public static Map<String, List<Integer>> namedColumns(
+      Statement.Query query, ZoneId zone, Tables tables) {
+    Binding binding = new Binding(tables, new ParameterTypes(List.of(), false), zone);
     Planned _ = plan(query, binding);
     return binding.uses().byTable();
   }
@@ -62,7 +85,7 @@ public final class Planner {
         DELETE FROM t WHERE k IN (1, '2')
         """;
     for (Statement sample : Statements.parse(samples)) {
-      plan((Statement.Plannable) sample, List.of(), _ -> table);
+      plan((Statement.Plannable) sample, List.of(), ZoneOffset.UTC, _ -> table);
     }
   }
 }

@@ -6,6 +6,7 @@ import io.isochron.core.schema.Schema;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.sql.statement.Operand;
 import io.isochron.sql.statement.TableName;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 public interface Tables {
   /**
    * The table that a name means, with the columns of the last delta that the reference reads, or an
-   * error such as 42P01 or 42501. For a parameter whose value is not known yet, give today's
-   * columns.
+   * error such as 42P01 or 42501. For a parameter whose value is not known yet, give columns that
+   * it may mean.
    */
   Relation resolve(Reference reference);
 
@@ -64,13 +65,19 @@ public interface Tables {
    * @param seen by name, what the query's tables and views were when it was made
    * @param barrier whether the rows that it leaves out must be kept from the reader's conditions,
    *     whose errors could show their values
+   * @param zone the one in which its literals were written; null if that is not known
    */
   record View(
-      String name, String query, List<Column> columns, Map<String, Relation> seen, boolean barrier)
+      String name,
+      String query,
+      List<Column> columns,
+      Map<String, Relation> seen,
+      boolean barrier,
+      @Nullable ZoneId zone)
       implements Relation {
     /** One that says only what columns it has, or that anyone may see through. */
     public View(String name, String query, List<Column> columns) {
-      this(name, query, columns, Map.of(), false);
+      this(name, query, columns, Map.of(), false, null);
     }
   }
 

@@ -66,7 +66,7 @@ final class BadInputTest {
         Template.of(sql);
         for (Statement statement : Statements.parse(sql)) {
           if (statement instanceof Statement.Plannable plannable) {
-            Planned planned = Planner.plan(plannable, List.of(), database);
+            Planned planned = Planner.plan(plannable, List.of(), database.timeZone(), database);
             if (planned instanceof Planned.Select) {
               database.run(planned, new String[planned.parameterTypes().size()]);
             }

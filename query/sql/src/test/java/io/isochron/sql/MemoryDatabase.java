@@ -49,7 +49,8 @@ final class MemoryDatabase implements Tables, QueryContext {
       if (statement instanceof Statement.CreateTable create) {
         tables.put(create.table().name(), new MemoryTable(++nextId, create));
       } else {
-        answer = run(Planner.plan((Statement.Plannable) statement, List.of(), this), values);
+        answer =
+            run(Planner.plan((Statement.Plannable) statement, List.of(), timeZone(), this), values);
       }
     }
     return answer;
@@ -66,7 +67,10 @@ final class MemoryDatabase implements Tables, QueryContext {
 
   Planned plan(String sql, DataType... declared) {
     return Planner.plan(
-        (Statement.Plannable) Statements.parse(sql).getFirst(), Arrays.asList(declared), this);
+        (Statement.Plannable) Statements.parse(sql).getFirst(),
+        Arrays.asList(declared),
+        timeZone(),
+        this);
   }
 
   Answer run(Planned planned, String... values) {

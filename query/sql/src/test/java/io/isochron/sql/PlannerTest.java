@@ -62,7 +62,7 @@ final class PlannerTest {
     assertThat(planned.resolved().keySet())
         .map(it -> it.name() + " " + it.period() + " " + it.arguments())
         .containsExactly(
-            "t AS_OF_TIME [Literal[text=2027-01-05 12:00+00]]",
+            "t AS_OF_TIME [Literal[text=2027-01-05 12:00:00+00]]",
             "u AS_OF_TIME [Parameter[index=0]]",
             "v CHANGES [Literal[text=1], Parameter[index=1]]",
             "sys.deltas CURRENT []");
@@ -205,7 +205,8 @@ final class PlannerTest {
     assertThat(queries).hasSizeGreaterThan(5);
     for (String sql : queries) {
       Template template = Template.of(sql);
-      Planned planned = Planner.plan(template.query(), template.types(), database);
+      Planned planned =
+          Planner.plan(template.query(), template.types(), database.timeZone(), database);
       assertThat(database.run(planned, template.values().toArray(String[]::new)))
           .as(sql)
           .isEqualTo(database.run(sql));
@@ -215,5 +216,13 @@ final class PlannerTest {
   @Test
   void warmingUpPlansItsSamples() {
     assertThatCode(Planner::warmUp).doesNotThrowAnyException();
+  }
+
+  /** PostgreSQL fails here when it chooses to hash the subquery. */
+  @Test
+  void aCorrelatedExistsRaisesNoErrorForARowThatDoesNotReachIt() {
+    String exists = "exists (select 1 from u where u.reference = t.id and 10 / (u.a - 20) < 0)";
+    assertThat(database.run("select id from t where id = 4 or " + exists).rows())
+        .containsExactlyInAnyOrder("1", "4");
   }
 }

@@ -114,6 +114,26 @@ final class PostgresAgreementTest {
         });
   }
 
+  @Test
+  void aParameterThatTwoColumnsWouldReadDifferentlyIsRefused() {
+    for (String sql :
+        List.of(
+            "insert into u (id, day, at) values (9, $1, $1)",
+            "update u set day = $1, at = $1",
+            "insert into u (id, at) select id, $1 from u where day <= $1")) {
+      assertThat(oracle.ours.attempt(sql, "2027-01-05 18:00").state())
+          .as(sql)
+          .isEqualTo(oracle.postgres("prepare refused as " + sql).state())
+          .isEqualTo("42P08");
+    }
+  }
+
+  @Test
+  void aLaterUseTypesAParameterThatCannotBeText() {
+    assertThat(oracle.ours.plan("select $1 || 'x' from t where id = $1").parameterTypes())
+        .containsExactly(DataType.BIGINT);
+  }
+
   /** Replay with -Dseed=N; run more with -Dqueries=N. */
   @Test
   void randomJoinsAndSubqueriesGiveTheSameRows() {

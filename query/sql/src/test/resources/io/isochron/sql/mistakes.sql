@@ -101,3 +101,14 @@ select percentile_cont(2) within group (order by a) from t
 select (a > 5 and b > 1) and count(*) > 0 from t group by a > 5 and b > 1
 select id, (select sum(100 / (t.a - 20)) from t where t.id = u.id) from u
 select id, (select count(*) from t where t.id = u.id and 100 / (t.a - 20) < 0) from u
+select sum(id) over (order by id rows 1 following) from t
+select sum(id) over (order by id rows unbounded following) from t
+select 'a{1' ~ 'a{1'
+select id from u where at not in ('2026-01-31 00:00+00', '2026-02-30 00:00+00')
+select id from u where id < 0 and at = '2026-02-30 00:00+00'
+select id from t where id = 1 or a > (select id from u)
+select id from t where a > (select 1000 / count(*) from u where id < 0)
+select id, case when b = 3 then (select count(*) from u where u.reference = 4 / (t.b - 3)) end from t
+select id, case when id = 2 then (select count(*) from u where 10 / (u.id - 1) = t.id) end from t
+select id, id <> 4 or exists (select 1 from u where u.reference = t.id and 10 / (u.a - 20) < 0) from t
+delete from t where id > 5 returning information_schema._pg_expandarray(array[id])

@@ -14,3 +14,26 @@ insert into stock (item, count) values ($1, $2 + 1)
 insert into stock (count, item) select $1, label from t
 update stock set price = $1 where count = $2
 delete from t where id = $1
+select count(*) filter (where at < $1) from u where day <= $1
+select count(*) filter (where day < $1) from u where at <= $1
+insert into u (id, at) select id, $1::timestamptz from u where day <= $1
+select a * 1.5 * $1 from u where delta > $1
+select $1::text from t where id = $1::int
+select $1 || 'x' from t where id = $1::int
+select id from t where exists (select 1 from u where at < $1) and $1 > date '2027-01-01'
+select (select max(id) from u where at < $1) from u where day < $1
+select count(*) from u where day <= $1 group by at < $1
+select at < $1, count(*) from u where day <= $1 group by 1 having max(day) < $1
+select id from u where $1 between day and at
+select id from u where $1 in (select at from u) and day < $1
+select case when id = 1 then at < $1 when day < $1 then true end from u
+select lag(delta, $1) over (), delta * $1 from u
+select string_agg(label, $1), max($1::int) from t
+select * from (select id from t limit $1) x where 1.5::float8 > $1
+select at from u union select $1 union select day from u where day < $1
+insert into u (id, at, day) values (1, $1::timestamptz, $1)
+insert into u (id, at, day) values (1, $1, null), (2, null, $1)
+insert into u (id, at, day) values (0 + 1, $1, null), (2, null, $1)
+update u set day = $1 where at < $1
+update u set day = $1 returning at < $1
+insert into u (id) values (1) on conflict (id) do update set at = $1 where u.day < $1

@@ -203,3 +203,35 @@ select id, (select sum(100 / (t.a - 20)) from t where t.id = u.id) from u where 
 select id, case when id <> 2 then (select sum(100 / (t.a - 20)) from t where t.id = u.id) end from u
 select id, case when id <> 2 then (select count(*) filter (where 100 / (t.a - 20) < 0) from t where t.id = u.id) end from u
 select id, case when id <> 2 then (select count(*) from t where t.id = u.id and 100 / (t.a - 20) < 0) end from u
+select lower(name) as name from (values ('Zeta'), ('alfa')) v (name) order by name collate "C"
+select label collate "C", 'a' || label collate "C" from t order by 1, 2
+select 2 operator(pg_catalog.*) 3 + 4, 2 operator(pg_catalog.+) 3 * 4, 7 operator(pg_catalog.%) 3 + 1, 2 operator(pg_catalog.^) 1 + 2, 1 operator(pg_catalog.<) 2 = true, 1 operator(pg_catalog.=) any (array[1])
+select id in (9007199254740992, weight), id not in (1, 2, weight), id in (weight) from (values (9007199254740993, 1.5::float8)) v (id, weight)
+select a in (1, b, 20), count(*) from t group by a in (1, b, 20)
+select nullif(timestamp '2026-01-01 10:00', timestamptz '2026-01-02 10:00+00'), nullif(timestamp '2026-01-01 10:00', timestamptz '2026-01-01 10:00+00'), date '2026-03-31' - nullif(date '2026-03-01', timestamp '1970-01-01')
+select g, ntile(case when g % 5 > 1 then g end) over (partition by g / 5 order by g) from generate_series(1, 14) g
+select k from (values (1)) a (k) join (values (1.00)) b (k) using (k)
+select k from (values (1.0)) a (k) join (values (1.000), (2)) b (k) using (k)
+select value from (values (7), (0)) a (value) join t using (value)
+select value from t join (values (7.0000)) a (value) using (value)
+select value from (select a - 13 as value from t) a join (select value * 1.0 as value from t) b using (value)
+select value from (select a - 13 as value from t) a join (select value::decimal(9,3) as value from t) b using (value)
+select 'INV-0042' ~ '^INV-[0-9]{04}$', 'aaa' ~ '^a{01,003}$', 'aaa' ~ '^a{00,}$', 'b' ~ '^a{00}b', 'a{,2}' ~ '^a{,2}$', chr(11) ~ '\s', chr(11) ~ '\S'
+select string_agg(distinct c, ',') from (values ('USD'), ('EUR'), ('USD'), ('GBP')) v (c)
+-- An expression raises an error only for a row that reaches it.
+select id from t where (select count(*) from u where id < 0) = 0 or a > (select 1000 / count(*) from u where id < 0)
+select id from t where id > 0 or a > (select id from u)
+select id from t where (select count(*) from u where id < 0) > 0 and a > (select 1000 / count(*) from u where id < 0)
+select id from t where (select count(*) from u where id < 0) > 0 and id = 1000 / (select count(*) from u where id < 0)
+select id from t where label like 'zz%' and a > (select 1000 / count(*) from u where id < 0)
+select (select 1000 / count(*) from u where id < 0) from t where length(label) > 100
+select sum(a / (select id from u)) from t where a > 1000
+select t.id from t join v on t.a = v.a where (select count(*) from u where id < 0) > 0 and t.b > (select id from u) and v.line > (select id from u)
+select t.id from t left join v on t.a = v.a and v.line > (select id from u) where (select count(*) from u where id < 0) > 0
+select id, case when b <> 3 then (select count(*) from u where u.reference = 4 / (t.b - 3) + 5) end from t
+select id, case when b <> 3 then exists (select 1 from u where u.reference = 4 / (t.b - 3) + 5) end from t
+select id, case when id > 100 then (select count(*) from u where 10 / (u.id - 1) = t.id) end from t
+select id, case when id <> 4 then (select max(x.q) from (select reference, 10 / (a - 20) as q from u) x where x.reference = t.id) end from t
+select id, case when id <> 4 then (select count(*) from u join v on v.a = u.a or v.line = 1 where u.reference = t.id and 10 / (u.a - 20) < v.line) end from t
+select id, case when id > 100 then (select sum(u.a / (select count(*) from v where line < 0)) from u where u.reference = t.id) end from t
+select id, case when id > 100 then (select count(*) from u where u.reference = t.id and u.a > (select line from v)) end from t

@@ -63,3 +63,6 @@ select to_date('2027 5', 'YYYY DDD')
 select format('%s', 1)
 select corr(a, b) over () from t
 select unnest(array_agg(a)) from t
+select id = any (array[1, 3])::int from t
+select id = any (select id from u)::int from t
+select operator(pg_catalog.-) 2 + 3

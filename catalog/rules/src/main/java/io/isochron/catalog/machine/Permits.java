@@ -89,8 +89,7 @@ final class Permits {
 
   /** A view keeps its tables from being dropped, so their owners may drop it too. */
   private static void requireDroppable(Rights rights, View view) {
-    if (view.tables().values().stream()
-        .noneMatch(id -> rights.has(Right.OWNER, Securable.table(id)))) {
+    if (view.allTables().noneMatch(id -> rights.has(Right.OWNER, Securable.table(id)))) {
       rights.require(Right.OWNER, Securable.view(view.id()));
     }
   }

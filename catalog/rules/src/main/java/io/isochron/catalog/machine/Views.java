@@ -48,6 +48,7 @@ final class Views {
     if (overtaken) {
       throw SqlState.ROLLED_BACK.error("what the view reads has changed meanwhile; try again");
     }
+    view.pastTables().forEach(draft::table);
     int id =
         old != null
             ? old.id()
@@ -63,7 +64,9 @@ final class Views {
                 view.madeAt(),
                 view.tables(),
                 view.used(),
-                view.views()));
+                view.views(),
+                view.pastTables(),
+                view.zone()));
     if (draft.views.values().stream().mapToLong(Views::bytes).sum() > MAX_BYTES) {
       throw SqlState.LIMIT_EXCEEDED.error(
           "all views together can take at most %d MB; drop some first".formatted(MAX_BYTES >> 20));
@@ -76,7 +79,7 @@ final class Views {
 
   private static long bytes(View view) {
     long names = 1L + view.columns().size() + view.tables().size() + view.views().size();
-    long ids = view.used().values().stream().mapToLong(List::size).sum();
+    long ids = view.pastTables().size() + view.used().values().stream().mapToLong(List::size).sum();
     return view.query().length() + Integer.BYTES * ids + NAME_BYTES * names;
   }
 
@@ -137,7 +140,7 @@ final class Views {
 
   private static List<View> readers(Draft draft, int table) {
     return draft.views.values().stream()
-        .filter(view -> view.tables().containsValue(table))
+        .filter(view -> view.allTables().anyMatch(id -> id == table))
         .toList();
   }
 

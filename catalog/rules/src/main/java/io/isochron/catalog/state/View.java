@@ -1,8 +1,11 @@
 package io.isochron.catalog.state;
 
+import io.isochron.core.bytes.Since;
 import io.isochron.core.schema.Column;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A query under a name. It has no history: whatever delta is read, its latest text counts.
@@ -13,6 +16,9 @@ import java.util.Map;
  * @param tables the ids of those that it reads itself, by name
  * @param used for each of those tables, the ids of the columns that its query names
  * @param views those that it reads itself, each with the number of columns that it had then
+ * @param pastTables the ids of those that it reads itself at a delta that it names
+ * @param zone the id of its writer's time zone; null in a view of format 1, which recorded neither
+ *     this nor its past tables
  */
 public record View(
     int id,
@@ -22,4 +28,11 @@ public record View(
     long madeAt,
     Map<String, Integer> tables,
     Map<String, List<Integer>> used,
-    Map<String, Integer> views) {}
+    Map<String, Integer> views,
+    @Since(2) List<Integer> pastTables,
+    @Since(2) @Nullable String zone) {
+  /** The ids of the tables that it reads itself, at any delta. */
+  public Stream<Integer> allTables() {
+    return Stream.concat(tables.values().stream(), pastTables.stream());
+  }
+}

@@ -33,7 +33,9 @@ class StaleCommandsTest {
 
   private static Command.Definition view(String name, Column column) {
     return new Command.CreateView(
-        new View(0, name, "query", List.of(column), 1, Map.of(), Map.of(), Map.of()), false);
+        new View(
+            0, name, "query", List.of(column), 1, Map.of(), Map.of(), Map.of(), List.of(), "UTC"),
+        false);
   }
 
   @Test
@@ -86,7 +88,17 @@ class StaleCommandsTest {
   @Test
   void aViewIsNotMadeOverOneThatHasBeenMadeAgainWithOtherColumns() {
     View outer =
-        new View(0, "outer", "query", List.of(NUMBER), 1, Map.of(), Map.of(), Map.of("inner", 1));
+        new View(
+            0,
+            "outer",
+            "query",
+            List.of(NUMBER),
+            1,
+            Map.of(),
+            Map.of(),
+            Map.of("inner", 1),
+            List.of(),
+            "UTC");
     Command create = new Command.CreateView(outer, false, Map.of("inner", List.of(NUMBER)));
     script.submit(view("inner", OTHER));
     assertThat(script.refusal(create).state()).isEqualTo(SqlState.ROLLED_BACK);

@@ -5,6 +5,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.error.IsochronException;
@@ -196,13 +197,13 @@ public final class Changes {
             layout.arrange(
                 rows.columns(), LongVector.filled(op, rows.count()), ChangeLayout.Locator.NOWHERE);
     Query namedKeys = plan.namedKeys();
+    int width = change.columns().size();
     Consumer<Batch> sink =
         switch (change.verb()) {
           case INSERT ->
               switch (change.conflict()) {
                 case REFUSE -> batch -> writer.insert(batch, layout);
-                case SKIP -> writer::add;
-                case UPDATE -> writer::addOnce;
+                case SKIP, UPDATE -> writer::add;
               };
           case UPSERT, UPDATE ->
               batch -> writer.upsert(batch, layout, ChangeLayout.Locator.NOWHERE);
@@ -213,13 +214,21 @@ public final class Changes {
         .drain(
             rows -> {
               Rows kept = rows;
-              if (change.conflict() == Planned.Conflict.SKIP) {
-                int[] absent = writer.claimAbsent(arrange.apply(rows).keys());
-                kept = rows.select(absent, absent.length);
+              if (change.conflict() != Planned.Conflict.REFUSE) {
+                BytesVector keys = arrange.apply(rows).keys();
+                int[] chosen =
+                    change.conflict() == Planned.Conflict.SKIP
+                        ? writer.claimAbsent(keys)
+                        : writer.claimOnce(keys, (LongVector) rows.column(rows.width() - 1));
+                kept = rows.select(chosen, chosen.length).columnRange(0, width);
               }
               if (kept.count() > 0) {
                 sink.accept(arrange.apply(kept));
-                returned.add(kept.columnRange(change.columns().size(), kept.width()));
+                if (plan.returned() == null) {
+                  returned.add(kept.columnRange(width, kept.width()));
+                } else {
+                  plan.returned().run(run.with(Planned.Change.WRITTEN, kept)).drain(returned::add);
+                }
               }
             });
   }
@@ -233,7 +242,8 @@ public final class Changes {
           session,
           delete,
           Parameters.NONE,
-          tables -> CompiledPlan.of(Planner.plan(delete, List.of(), tables)));
+          tables ->
+              CompiledPlan.of(Planner.plan(delete, List.of(), session.settings().zone(), tables)));
     }
     return new Result.Completed("TRUNCATE TABLE");
   }

@@ -55,7 +55,8 @@ final class CopyFilter {
     String head = "SELECT " + PLACE + " FROM " + Statement.quoted(table) + " WHERE (";
     Source text = new Source(head + condition.text() + "\n)", condition.offset() - head.length());
     Tables.Relation rows = new Tables.SystemView(table, columns);
-    Planned planned = Planner.plan(new Statement.Query(text), List.of(), _ -> rows);
+    Planned planned =
+        Planner.plan(new Statement.Query(text), List.of(), session.settings().zone(), _ -> rows);
     if (!planned.parameterTypes().isEmpty()) {
       throw SqlState.UNDEFINED_PARAMETER.error("there is no parameter $1");
     }

@@ -151,15 +151,22 @@ final class TableWriter {
         .toArray();
   }
 
-  /** Sends whole rows whose keys must all differ. */
-  void addOnce(Batch changes) {
-    for (int row = 0; row < changes.rows(); row++) {
-      if (!keys.add(changes.keys().get(row))) {
+  /**
+   * The places of the wanted keys. Refuses a key, wanted or not, that comes after it was wanted.
+   */
+  int[] claimOnce(BytesVector offered, LongVector wanted) {
+    IntStream.Builder places = IntStream.builder();
+    for (int row = 0; row < offered.size(); row++) {
+      if (keys.contains(offered, row)) {
         throw SqlState.CARDINALITY_VIOLATION.error(
             "ON CONFLICT DO UPDATE command cannot affect row a second time; send each key once, or use UPSERT");
       }
+      if (!wanted.isNull(row) && wanted.get(row) != 0) {
+        keys.add(offered.get(row));
+        places.add(row);
+      }
     }
-    add(changes);
+    return places.build().toArray();
   }
 
   /** Sends whole rows, and deletes of rows that are known to exist. */

@@ -18,10 +18,13 @@ import io.isochron.sql.Tables;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
 import io.isochron.sql.statement.TableStatements;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** CREATE VIEW and DROP VIEW, which take no delta. They block. */
@@ -43,12 +46,15 @@ public final class ViewDefinitions {
     }
     session.transaction().forgetSnapshot();
     Snapshot snapshot = new Snapshot(session, Parameters.NONE);
-    Planned.Select query = (Planned.Select) Planner.plan(statement.query(), List.of(), snapshot);
+    ZoneId zone = session.settings().zone();
+    Planned.Select query =
+        (Planned.Select) Planner.plan(statement.query(), List.of(), zone, snapshot);
     if (!query.parameterTypes().isEmpty()) {
       throw SqlState.UNDEFINED_PARAMETER.error("a view cannot have parameters");
     }
     Map<String, Integer> tables = new TreeMap<>();
     Map<String, Integer> views = new TreeMap<>();
+    Set<Integer> pastTables = new TreeSet<>();
     query
         .resolved()
         .forEach(
@@ -58,6 +64,8 @@ public final class ViewDefinitions {
               }
               if (relation instanceof Tables.Stored table && reference.isLatest()) {
                 tables.put(table.name(), table.id());
+              } else if (relation instanceof Tables.Stored table) {
+                pastTables.add(table.id());
               } else if (relation instanceof Tables.View view
                   && snapshot.state().views().containsKey(view.name())) {
                 views.put(view.name(), view.columns().size());
@@ -71,8 +79,10 @@ public final class ViewDefinitions {
             columns(statement.columns(), query),
             snapshot.state().lastDelta(),
             tables,
-            Planner.namedColumns(statement.query(), snapshot),
-            views);
+            Planner.namedColumns(statement.query(), zone, snapshot),
+            views,
+            List.copyOf(pastTables),
+            zone.getId());
     Map<String, List<Column>> planned = new TreeMap<>();
     views
         .keySet()

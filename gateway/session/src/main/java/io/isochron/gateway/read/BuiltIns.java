@@ -14,6 +14,7 @@ import io.isochron.sql.statement.TableName;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -67,7 +68,8 @@ final class BuiltIns {
       Map<String, List<Column>> columns = new TreeMap<>();
       for (String name : BY_NAME.keySet()) {
         Statement.Query query = new Statement.Query(new Source("TABLE " + name, 0));
-        Planned plan = Planner.plan(query, List.of(), it -> requireNonNull(find(it.name())));
+        Planned plan =
+            Planner.plan(query, List.of(), ZoneOffset.UTC, it -> requireNonNull(find(it.name())));
         columns.put(name, ((Planned.Select) plan).columns());
       }
       return columns;

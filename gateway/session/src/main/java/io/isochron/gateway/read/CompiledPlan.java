@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A planned statement, ready to run. Thread-safe.
  *
  * @param namedKeys see {@link Planned.Change#namedKeys}
+ * @param returned see {@link Planned.Change#returned}
  * @param light the same query, if it may be run on the event loop
  * @param columns of a query's result; for a change, those of its RETURNING
  */
@@ -23,6 +24,7 @@ public record CompiledPlan(
     Planned planned,
     Query query,
     @Nullable Query namedKeys,
+    @Nullable Query returned,
     @Nullable LightQuery light,
     List<ResultColumn> columns) {
   public static CompiledPlan of(Planned planned) {
@@ -30,14 +32,17 @@ public record CompiledPlan(
     return switch (planned) {
       case Planned.Select select ->
           new CompiledPlan(
-              planned, query, null, light(select), columns(select.names(), query.types()));
-      case Planned.Change change ->
-          new CompiledPlan(
-              planned,
-              query,
-              change.namedKeys() == null ? null : Query.prepare(change.namedKeys()),
-              null,
-              columns(change.returning(), query.types()));
+              planned, query, null, null, light(select), columns(select.names(), query.types()));
+      case Planned.Change change -> {
+        Query returned = change.returned() == null ? null : Query.prepare(change.returned());
+        yield new CompiledPlan(
+            planned,
+            query,
+            change.namedKeys() == null ? null : Query.prepare(change.namedKeys()),
+            returned,
+            null,
+            columns(change.returning(), (returned == null ? query : returned).types()));
+      }
     };
   }
 

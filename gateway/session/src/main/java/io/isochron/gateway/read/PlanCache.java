@@ -6,6 +6,7 @@ import io.isochron.core.schema.DataType;
 import io.isochron.sql.Planner;
 import io.isochron.sql.Tables;
 import io.isochron.sql.statement.Statement;
+import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ public final class PlanCache {
 
   private static final int BASE_WEIGHT = 400;
 
-  private record Key(String text, List<@Nullable DataType> declared) {}
+  private record Key(String text, List<@Nullable DataType> declared, ZoneId zone) {}
 
   private final Cache<Key, CompiledPlan> plans =
       Caffeine.newBuilder()
@@ -29,17 +30,21 @@ public final class PlanCache {
           .build();
 
   /** The last plan for a statement, which may no longer hold. Does not block. */
-  public @Nullable CompiledPlan cached(String text, List<@Nullable DataType> declared) {
-    return plans.getIfPresent(new Key(text, declared));
+  public @Nullable CompiledPlan cached(
+      String text, List<@Nullable DataType> declared, ZoneId zone) {
+    return plans.getIfPresent(new Key(text, declared, zone));
   }
 
   /** A plan that holds for these tables. */
   public CompiledPlan plan(
-      Statement.Plannable statement, List<@Nullable DataType> declared, Tables tables) {
-    Key key = new Key(statement.source().text(), declared);
+      Statement.Plannable statement,
+      List<@Nullable DataType> declared,
+      ZoneId zone,
+      Tables tables) {
+    Key key = new Key(statement.source().text(), declared, zone);
     CompiledPlan plan = plans.getIfPresent(key);
     if (plan == null || !plan.holdsFor(tables)) {
-      plan = CompiledPlan.of(Planner.plan(statement, declared, tables));
+      plan = CompiledPlan.of(Planner.plan(statement, declared, zone, tables));
       if (key.text.length() <= MAX_STATEMENT_CHARACTERS) {
         plans.put(key, plan);
       }

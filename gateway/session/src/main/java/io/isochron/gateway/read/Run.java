@@ -49,6 +49,16 @@ public class Run implements QueryContext {
     calls = new SessionCalls(session, snapshot);
   }
 
+  /** A run like this one, in which the system view of a name has these rows. */
+  public Run with(String view, Rows rows) {
+    return new Run(session, settings, snapshot, parameters, currentRows) {
+      @Override
+      public RowCursor systemView(String name, Map<Integer, Vector> wanted) {
+        return name.equals(view) ? RowCursor.of(rows) : super.systemView(name, wanted);
+      }
+    };
+  }
+
   Answerers answerers() {
     return answerers;
   }

@@ -21,7 +21,9 @@ import io.isochron.gateway.settings.Settings;
 import io.isochron.sql.Tables;
 import io.isochron.sql.logical.Relation;
 import io.isochron.sql.statement.Operand;
+import io.isochron.sql.statement.TableName;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -52,11 +54,7 @@ public final class Snapshot implements Tables {
   private final @Nullable Parameters parameters;
   private @Nullable Long delta;
   private @Nullable CatalogState state;
-
-  /** While preparing: how many changes of columns to look past, and how many there are. */
-  private int stepsBack;
-
-  private int mostSteps;
+  private final Guesses guesses = new Guesses();
 
   /** The parameters are null while a statement is only being prepared. */
   public Snapshot(SessionState session, @Nullable Parameters parameters) {
@@ -96,22 +94,14 @@ public final class Snapshot implements Tables {
    * may be meant for columns that are gone, so ever older ones are tried.
    */
   public CompiledPlan underAnyColumns(Supplier<CompiledPlan> planning) {
-    for (; ; stepsBack++) {
-      try {
-        return planning.get();
-      } catch (IsochronException e) {
-        if (e.state() != SqlState.UNDEFINED_COLUMN || stepsBack >= mostSteps) {
-          throw e;
-        }
-      }
-    }
+    return guesses.firstThatFits(planning);
   }
 
   /** Whether, by what this gateway knows without waiting, a plan is for the right columns. */
   public boolean seemsToFit(CompiledPlan plan) {
     CatalogState known = session.cluster().catalog().state();
     for (Map.Entry<Reference, Relation> name : plan.planned().resolved().entrySet()) {
-      if (name.getKey().hasParameter()
+      if ((name.getKey().hasParameter() || name.getKey().isLatest())
           && name.getValue() instanceof Stored planned
           && !seemsToFit(name.getKey(), planned, known)) {
         return false;
@@ -121,13 +111,17 @@ public final class Snapshot implements Tables {
   }
 
   private boolean seemsToFit(Reference reference, Stored planned, CatalogState known) {
-    if (reference.period() == TableRef.Period.AS_OF_TIME
+    long last;
+    if (reference.isLatest()) {
+      last = delta == null ? known.lastDelta() : delta;
+    } else if (reference.period() == TableRef.Period.AS_OF_TIME
         || reference.arguments().getLast() instanceof Operand.Tag) {
       return false;
+    } else {
+      last =
+          requireNonNull(parameters)
+              .evaluate(reference.arguments().getLast(), DataType.BIGINT, settings.zone(), known);
     }
-    long last =
-        requireNonNull(parameters)
-            .evaluate(reference.arguments().getLast(), DataType.BIGINT, settings.zone(), known);
     Table table = known.tables().get(planned.id());
     return last <= known.lastDelta()
         && table != null
@@ -143,18 +137,54 @@ public final class Snapshot implements Tables {
     }
     String name = ReadRules.storedName(reference.name());
     var view = state().views().get(name);
-    // A view yields to a table that had its name at the delta that is read.
-    if (view != null
-        && (reference.isLatest()
-            ? state().table(name, delta()).isEmpty()
-            : !state().tableIds().containsKey(name))) {
+    if (view != null && meansView(reference, name)) {
       require(reference, Securable.view(view.id()));
       boolean barrier = !rights().isSuperuser() && !owner(view).equals(session.user());
-      return new View(name, view.query(), view.columns(), seenBy(view), barrier);
+      ZoneId zone = view.zone() == null ? null : ZoneId.of(view.zone());
+      return new View(name, view.query(), view.columns(), seenBy(view), barrier, zone);
     }
     Span span = span(reference);
+    requireSameTable(reference, span);
     require(reference, Securable.table(span.table.id()));
     return new Stored(span.table.id(), span.table.name(), span.table.schemaAt(span.last));
+  }
+
+  /** The user's view whose query holds a reference, if one does. */
+  private io.isochron.catalog.state.@Nullable View holder(Reference reference) {
+    return reference.view() == null ? null : state().views().get(reference.view());
+  }
+
+  /**
+   * In a statement, a view yields to a table that had its name at the delta that is read. In a
+   * view, a name keeps the meaning that it had to its writer.
+   */
+  private boolean meansView(Reference reference, String name) {
+    if (!reference.isLatest()) {
+      return !state().tableIds().containsKey(name);
+    }
+    var holder = holder(reference);
+    return holder == null
+        ? state().table(name, delta()).isEmpty()
+        : holder.views().containsKey(name);
+  }
+
+  /**
+   * A view lends its owner's rights to the tables that it was made over, and not to their names.
+   */
+  private void requireSameTable(Reference reference, Span span) {
+    var holder = holder(reference);
+    if (holder == null) {
+      return;
+    }
+    boolean same =
+        reference.isLatest()
+            ? holder.tables().containsValue(span.table.id())
+            : holder.zone() == null || holder.pastTables().contains(span.table.id());
+    if (!same) {
+      throw SqlState.UNDEFINED_TABLE.error(
+          "the table \"%s\" that view \"%s\" reads did not exist at delta %d"
+              .formatted(span.table.name(), holder.name(), span.last));
+    }
   }
 
   /** Refuses a read, unless it names a delta, of a table that this transaction has changed. */
@@ -175,7 +205,7 @@ public final class Snapshot implements Tables {
 
   /** A view reads with its owner's rights, so that it can show a part of what they may see. */
   private void require(Reference reference, Securable thing) {
-    var view = reference.view() == null ? null : state().views().get(reference.view());
+    var view = holder(reference);
     Rights rights = view == null ? rights() : state().rights(owner(view));
     if (parameters == null && rights.sees(thing)) {
       return; // Preparing shows only columns, which is how a writer learns them.
@@ -226,7 +256,7 @@ public final class Snapshot implements Tables {
   Span span(Reference reference) {
     String name = ReadRules.storedName(reference.name());
     if (parameters == null && reference.hasParameter()) {
-      return latestNamed(name);
+      return guesses.of(reference, everMeant(reference.name()));
     }
     DataType type =
         reference.period() == TableRef.Period.AS_OF_TIME ? DataType.TIMESTAMPTZ : DataType.BIGINT;
@@ -238,18 +268,18 @@ public final class Snapshot implements Tables {
     return span(name, reference.period(), arguments);
   }
 
-  /** The last table of a name, even if it is dropped, as a parameter may name one of its deltas. */
-  private Span latestNamed(String name) {
-    long last = state().lastDelta();
-    for (int id : state().tableIds().getOrDefault(name, List.of())) {
-      Table table = state().tables().get(id);
-      last = table == null || table.droppedAt() == 0 ? state().lastDelta() : table.droppedAt() - 1;
+  /** Each set of columns of each table that has had a name, newest first. */
+  private List<Span> everMeant(TableName name) {
+    List<Span> all =
+        ReadRules.everNamed(state(), name)
+            .flatMap(
+                table ->
+                    table.schemas().stream().map(it -> new Span(table, it.since(), it.since())))
+            .toList();
+    if (all.isEmpty()) {
+      throw ReadRules.undefined(name.name());
     }
-    Table table = ReadRules.table(state(), name, last);
-    List<Table.Columns> schemas = table.schemas();
-    mostSteps = Math.max(mostSteps, schemas.size() - 1);
-    long since = schemas.get(Math.max(0, schemas.size() - 1 - stepsBack)).since();
-    return new Span(table, since, since);
+    return all.reversed();
   }
 
   Span span(String name, TableRef.Period period, long... arguments) {

@@ -56,6 +56,11 @@ public final class Evaluators {
     return compile(expr).evaluate(Rows.ONE);
   }
 
+  /** Whether conditions that read no column all hold. None is tested after one that does not. */
+  public boolean allHold(List<Expr> constants) {
+    return constants.isEmpty() || matcher(constants).apply(Rows.ONE).size() > 0;
+  }
+
   /** Computes a column for each expression. */
   public UnaryOperator<Rows> projection(List<Expr> exprs) {
     List<Branch> branches = branches(exprs);
@@ -141,6 +146,10 @@ public final class Evaluators {
       case Expr.Mapped mapped -> new Mapping(mapped, this);
       case Expr.IsNull isNull -> Logic.isNull(of(isNull.operand()));
       case Expr.Fails fails -> Logic.fails(branches(List.of(fails.operand())).getFirst());
+      case Expr.Raise raise ->
+          _ -> {
+            throw raise.state().error(raise.message());
+          };
       case Expr.Not not -> Logic.not(of(not.operand()));
       case Expr.And and -> Logic.connective(branches(and.operands()), 0);
       case Expr.Or or -> Logic.connective(branches(or.operands()), 1);

@@ -51,6 +51,16 @@ public final class Casts {
         || Types.wholeDigits(from) <= Types.wholeDigits(to) && from.scale() <= to.scale();
   }
 
+  /** Whether a cast takes every value of its operand's type. */
+  public static boolean cannotFail(Expr.Cast cast) {
+    DataType from = cast.operand().type();
+    return changesNothing(from, cast.type())
+        || losesNothing(from, cast.type())
+        || cast.type().equals(DataType.DOUBLE)
+            && Types.isExact(from.kind())
+            && !from.equals(DataType.NUMERIC);
+  }
+
   /** The expression less the casts around it that neither fail nor change how values compare. */
   public static Expr widened(Expr expr) {
     return expr instanceof Expr.Cast cast

@@ -66,11 +66,8 @@ public final class Functions {
               && Types.isInteger(call.type().kind());
       // And it compares VARCHAR as TEXT.
       boolean text = generic == GenericFunction.NULLIF && Types.isText(call.type().kind());
-      if (generic == GenericFunction.NULLIF
-          && first.equals(DataType.TIMESTAMP)
-          && !first.equals(call.type())) {
-        throw SqlState.NOT_SUPPORTED.error(
-            "NULLIF of a timestamp and one with a time zone is not supported");
+      if (generic == GenericFunction.NULLIF && first.equals(DataType.TIMESTAMP)) {
+        return new Expr.Call(name, List.of(arguments.getFirst(), coerced.getLast()), first);
       }
       if (generic == GenericFunction.NULLIF && first.equals(DataType.DATE)) {
         return Exprs.cast(call, first);

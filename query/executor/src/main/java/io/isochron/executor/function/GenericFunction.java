@@ -6,6 +6,7 @@ import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.DataType.Kind;
+import io.isochron.core.schema.Moments;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
@@ -77,10 +78,16 @@ enum GenericFunction implements Kernel {
     ValueOrder order = ValueOrder.of(in.result());
     Vector value = in.vector(0);
     Vector other = in.vector(1);
+    // A timestamp is compared with an instant as one, and stays what it is.
+    Vector compared =
+        in.result().kind() != Kind.TIMESTAMP || in.types().getLast().kind() == Kind.TIMESTAMP
+            ? value
+            : in.toLongs(
+                row -> value.isNull(row) ? 0 : Moments.toInstant(in.integer(0, row), in.zone()));
     return in.build(
         (row, out) -> {
           if (value.isNull(row)
-              || !other.isNull(row) && order.compare(value, row, other, row) == 0) {
+              || !other.isNull(row) && order.compare(compared, row, other, row) == 0) {
             out.appendNull();
           } else {
             out.append(value, row);

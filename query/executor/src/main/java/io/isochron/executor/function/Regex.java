@@ -23,7 +23,12 @@ final class Regex {
       Pattern.compile(
           "\\\\[0-9a-ceg-mo-qux-zA-CE-RT-VX-Z]|\\(\\?[^:]|\\[[.=].+[.=]\\]\\]|\\[:[<>^]|^\\*\\*\\*");
 
-  private static final Pattern BOUND = Pattern.compile("\\{(?:\\d+,)?(\\d{1,9}),?\\}");
+  private static final Pattern BOUND = Pattern.compile("\\{(?:\\d+,)?0*(\\d{1,9}),?\\}");
+
+  /** To PostgreSQL a brace before a digit always opens a bound. RE2 takes an odd one for text. */
+  private static final Pattern WHOLE_BOUND = Pattern.compile("\\{\\d+(?:,\\d*)?\\}");
+
+  private static final Pattern LEADING_ZEROS = Pattern.compile("([{,])0+(\\d)");
 
   private final Pattern pattern;
 
@@ -36,6 +41,12 @@ final class Regex {
     StringBuilder shape = new StringBuilder();
     for (int at = 0, end; at < regex.length(); at = end) {
       char first = regex.charAt(at);
+      if (first == '{' && at + 1 < regex.length() && Character.isDigit(regex.charAt(at + 1))) {
+        end = Math.max(at, regex.indexOf('}', at)) + 1;
+        rewritten.append(bound(regex.substring(at, end)));
+        shape.append(regex, at, end);
+        continue;
+      }
       end = first == '[' ? endOfBracket(regex, at) : endOfMember(regex, at, false);
       rewritten.append(rewrite(regex.substring(at, end), anyCase));
       shape.append(end - at == 1 ? first : '.');
@@ -128,6 +139,13 @@ final class Regex {
     if (regex.length() > MAX_LENGTH || steps > MAX_STEPS) {
       throw SqlState.INVALID_REGEX.error("invalid regular expression: it is too complex");
     }
+  }
+
+  private static String bound(String written) {
+    if (!WHOLE_BOUND.matches(written)) {
+      throw SqlState.INVALID_REGEX.error("invalid regular expression: invalid repetition count");
+    }
+    return LEADING_ZEROS.matcher(written).replaceAll("$1$2");
   }
 
   private static int endOfBracket(String regex, int start) {

@@ -13,6 +13,9 @@ final class Positions implements Windows.Computation {
   private final Rows arguments;
   private final LongConsumer onGrowth;
 
+  /** How many of this partition's first rows had no argument for {@code ntile}. */
+  private int untiled;
+
   /** {@code onGrowth} hears of the bytes of each result. */
   Positions(WindowCall.Positional call, Rows arguments, LongConsumer onGrowth) {
     this.call = call;
@@ -47,14 +50,20 @@ final class Positions implements Windows.Computation {
     ((LongVector) out).append(Double.doubleToLongBits(value));
   }
 
-  /** The first tiles take one row more than the others. */
-  private void appendTile(Partition partition, int row, Vector out) {
+  /**
+   * The first tiles take one row more than the others. As in PostgreSQL, they begin at the first
+   * row whose argument is not NULL, and are sized for the whole partition.
+   */
+  private void appendTile(Partition partition, int place, Vector out) {
     LongVector counts = (LongVector) arguments.column(0);
-    if (counts.isNull(partition.first())) {
+    untiled = place == 0 ? 0 : untiled;
+    if (counts.isNull(partition.first() + untiled)) {
+      untiled++;
       out.appendNull();
       return;
     }
-    long tiles = positive(counts.get(partition.first()), SqlState.INVALID_NTILE);
+    int row = place - untiled;
+    long tiles = positive(counts.get(partition.first() + untiled), SqlState.INVALID_NTILE);
     long small = partition.size() / tiles;
     long largeTiles = partition.size() % tiles;
     long tile = row < largeTiles * (small + 1) ? row / (small + 1) : (row - largeTiles) / small;

@@ -6,6 +6,7 @@ import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.Bytes;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Decimals;
 import java.math.BigDecimal;
@@ -102,8 +103,13 @@ public sealed interface Expr {
    *
    * @param text a {@link Literal} or a {@link Parameter}, of type TEXT. Once a type is decided, a
    *     literal is cast to it, and a parameter is replaced by one of that type.
+   * @param zone the id of the time zone in which a literal was written, if that is known
    */
-  record Untyped(Expr text) implements Expr {
+  record Untyped(Expr text, @Nullable String zone) implements Expr {
+    public Untyped(Expr text) {
+      this(text, null);
+    }
+
     @Override
     public DataType type() {
       return DataType.TEXT;
@@ -136,6 +142,9 @@ public sealed interface Expr {
 
   /** Whether computing a value raises an error about the row's data. Only the planner makes it. */
   record Fails(Expr operand) implements Condition {}
+
+  /** Raises an error for any row that reaches it. It stands for a subquery that has failed. */
+  record Raise(SqlState state, String message, DataType type) implements Expr {}
 
   record Not(Expr operand) implements Condition {}
 

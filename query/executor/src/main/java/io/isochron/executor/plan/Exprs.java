@@ -1,10 +1,13 @@
 package io.isochron.executor.plan;
 
+import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.DataType.Kind;
+import io.isochron.pgvalues.ValueFormats;
 import java.math.BigDecimal;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BinaryOperator;
@@ -19,6 +22,11 @@ public final class Exprs {
   public static Expr untyped(@Nullable String text) {
     return new Expr.Untyped(
         text == null ? new Expr.Literal(DataType.TEXT, null) : Expr.Literal.text(text));
+  }
+
+  /** A quoted string that, if it is taken for an instant, means one in its writer's zone. */
+  public static Expr untyped(String text, ZoneId zone) {
+    return new Expr.Untyped(Expr.Literal.text(text), zone.getId());
   }
 
   /** CAST, or {@code ::}. */
@@ -48,7 +56,15 @@ public final class Exprs {
   }
 
   private static Expr convert(Expr operand, DataType type, boolean explicit) {
-    if (operand instanceof Expr.Untyped(Expr text)) {
+    if (operand instanceof Expr.Untyped(Expr.Literal(_, byte[] text), String zone)
+        && text != null
+        && zone != null
+        && (type.isArray() ? type.element() : type).kind() == Kind.TIMESTAMPTZ) {
+      Vector parsed = type.newVector(1);
+      ValueFormats.text(type, ZoneId.of(zone)).parse(text, 0, text.length, parsed);
+      return Expr.Literal.of(type, parsed, 0);
+    }
+    if (operand instanceof Expr.Untyped(Expr text, _)) {
       Expr typed =
           text instanceof Expr.Parameter parameter
               ? new Expr.Parameter(parameter.index(), type.unlimited())
@@ -193,7 +209,7 @@ public final class Exprs {
         values.stream()
             .anyMatch(
                 it ->
-                    it instanceof Expr.Untyped(Expr text)
+                    it instanceof Expr.Untyped(Expr text, _)
                         && !(text instanceof Expr.Literal literal && literal.value() == null));
     DataType type = open ? known.unlimited() : known;
     return values.stream().map(it -> coerce(it, type)).toList();

@@ -8,6 +8,7 @@ import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Sharding;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.batch.Vector;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.engine.Scan;
 import io.isochron.executor.context.FewRows;
@@ -25,6 +26,7 @@ import io.isochron.executor.plan.ScanColumn;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.rows.Memory;
 import io.isochron.executor.rows.RowCursor;
+import io.isochron.executor.rows.RowErrors;
 import io.isochron.executor.rows.Rows;
 import io.isochron.executor.rows.Selection;
 import java.util.ArrayList;
@@ -43,9 +45,18 @@ import org.jspecify.annotations.Nullable;
 public final class TableRead {
   private static final List<Integer> ALL_SHARDS = IntStream.range(0, Shards.COUNT).boxed().toList();
 
+  private final Pipeline pipeline;
+  private final Work wanted;
   private final TableRef table;
   private final Layout layout;
   private final List<Expr> conditions;
+
+  /** The conditions that read no column. If one does not hold, nothing else is computed. */
+  private final List<Expr> gates;
+
+  /** The pipeline's restrictions whose values may fail only for a row that reaches them. */
+  private final List<Expr> deferrable;
+
   private final Work work;
   private final List<Restriction> restrictions = new ArrayList<>();
   private final @Nullable KeyLookup lookup;
@@ -58,6 +69,8 @@ public final class TableRead {
 
   /** The work's columns are over the scan's. Those that nothing needs are not read. */
   public TableRead(Pipeline pipeline, Work work) {
+    this.pipeline = pipeline;
+    wanted = work;
     table = pipeline.scan().table();
     Narrowing used =
         new Narrowing(
@@ -80,6 +93,16 @@ public final class TableRead {
       conditions.add(restriction == null ? conditions.size() : restrictions.size(), condition);
       Stream.ofNullable(restriction).forEach(restrictions::add);
     }
+    gates = conditions.stream().filter(Evaluators::isConstant).toList();
+    deferrable =
+        pipeline.conditions().stream()
+            .filter(it -> Restriction.of(it, pipeline.scan().columns()) != null)
+            .filter(
+                it ->
+                    ExprTrees.walk(it)
+                        .anyMatch(
+                            part -> part instanceof Expr.Subquery || part instanceof Expr.Outer))
+            .toList();
     sharding = table.schema().sharding();
     shardColumns = table.schema().shardColumns().size();
     lookup = hasVersions() ? null : KeyLookup.of(conditions, layout, sharding);
@@ -136,6 +159,13 @@ public final class TableRead {
       QueryContext context, Evaluators evaluators, Memory memory, long limit, boolean byKey) {
     Work limited = work.limitedTo(limit);
     OpenTable open = context.open(table, arguments(evaluators));
+    if (!evaluators.allHold(gates)) {
+      return () -> null;
+    }
+    List<Expr> failing = deferrable.stream().filter(it -> valuesFail(it, evaluators)).toList();
+    if (!failing.isEmpty()) {
+      return testingInPlace(failing).open(context, evaluators, memory, limit, byKey);
+    }
     RowCursor rows;
     if (lookup != null) {
       rows = lookup.open(open, evaluators, memory, context::checkCancelled);
@@ -144,8 +174,8 @@ public final class TableRead {
       if (ranges.isEmpty()) {
         return () -> null;
       }
-      FewRows wanted = fewRows(ranges, evaluators, open.last());
-      Optional<List<KeyedRow>> few = wanted == null ? Optional.empty() : open.fewRows(wanted);
+      FewRows sought = fewRows(ranges, evaluators, open.last());
+      Optional<List<KeyedRow>> few = sought == null ? Optional.empty() : open.fewRows(sought);
       if (few.isEmpty()) {
         ShardScans scans = scans(open, ranges, limited, context, evaluators);
         return byKey ? scans.inKeyOrder() : scans.inTurn();
@@ -158,6 +188,20 @@ public final class TableRead {
     }
     return limited.over(
         rows.map(evaluators.sieve(conditions, limited.columns())), evaluators, memory);
+  }
+
+  private static boolean valuesFail(Expr restriction, Evaluators evaluators) {
+    return ExprTrees.operands(restriction).stream()
+        .anyMatch(
+            it -> Evaluators.isConstant(it) && evaluators.allHold(List.of(new Expr.Fails(it))));
+  }
+
+  /** This read with some conditions in a form that is no restriction. */
+  private TableRead testingInPlace(List<Expr> some) {
+    List<Expr> all =
+        ExprTrees.map(
+            pipeline.conditions(), it -> some.contains(it) ? new Expr.Not(new Expr.Not(it)) : it);
+    return new TableRead(new Pipeline(pipeline.scan(), all, pipeline.columns()), wanted);
   }
 
   /** The values of the table's {@link TableRef#arguments}. */
@@ -204,11 +248,19 @@ public final class TableRead {
         open, scan, program, shards(ranges, scan.keys(), evaluators), context::checkCancelled);
   }
 
-  /** Replaces what only the gateway knows with its value. */
+  /** Replaces what only the gateway knows with its value, or with the error that it gives. */
   private static Expr bind(Expr expr, Evaluators evaluators) {
     return switch (expr) {
-      case Expr.Parameter _, Expr.Outer _, Expr.SessionCall _, Expr.Subquery _ ->
-          Expr.Literal.of(expr.type(), evaluators.value(expr), 0);
+      case Expr.Parameter _, Expr.Outer _, Expr.SessionCall _, Expr.Subquery _ -> {
+        try {
+          yield Expr.Literal.of(expr.type(), evaluators.value(expr), 0);
+        } catch (IsochronException e) {
+          if (!RowErrors.isAboutData(e)) {
+            throw e;
+          }
+          yield new Expr.Raise(e.state(), e.getMessage(), expr.type());
+        }
+      }
       default -> ExprTrees.mapOperands(expr, operand -> bind(operand, evaluators));
     };
   }

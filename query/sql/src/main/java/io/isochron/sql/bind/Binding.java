@@ -1,15 +1,15 @@
 package io.isochron.sql.bind;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
-import io.isochron.executor.plan.Expr;
-import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Plan;
 import io.isochron.sql.Tables;
 import io.isochron.sql.logical.Nodes;
 import io.isochron.sql.logical.Relation;
 import io.isochron.sql.logical.Workspace;
-import java.util.ArrayList;
+import java.time.ZoneId;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,18 +29,24 @@ public final class Binding {
   private final Tables tables;
   private final Map<Tables.Reference, Tables.Relation> resolved = new LinkedHashMap<>();
   private final Set<Integer> reads = new TreeSet<>();
-  private final List<@Nullable DataType> declared;
-  private final List<@Nullable DataType> inferred;
+  private final ParameterTypes parameters;
   private int depth;
   private @Nullable String view;
+  private ZoneId zone;
 
-  public Binding(Tables tables, List<? extends @Nullable DataType> declared) {
+  public Binding(Tables tables, ParameterTypes parameters, ZoneId zone) {
     this.tables = tables;
-    this.declared = new ArrayList<>();
-    for (DataType type : declared) {
-      this.declared.add(type == null ? null : type.unlimited());
-    }
-    inferred = new ArrayList<>(this.declared);
+    this.parameters = parameters;
+    this.zone = zone;
+  }
+
+  ParameterTypes parameters() {
+    return parameters;
+  }
+
+  /** The time zone of whoever wrote the text that is being bound. */
+  ZoneId zone() {
+    return zone;
   }
 
   Workspace workspace() {
@@ -83,59 +89,30 @@ public final class Binding {
     return view;
   }
 
-  <T> T inView(String name, Supplier<T> binder) {
+  <T> T inView(Tables.View inner, Supplier<T> binder) {
     String outer = view;
-    view = name;
+    ZoneId outerZone = zone;
+    view = inner.name();
+    zone = requireNonNullElse(inner.zone(), zone);
     try {
       return binder.get();
     } finally {
       view = outer;
+      zone = outerZone;
     }
   }
 
-  Expr parameter(int index) {
-    while (declared.size() <= index) {
-      declared.add(null);
-      inferred.add(null);
-    }
-    DataType type = declared.get(index);
-    return type == null
-        ? new Expr.Untyped(new Expr.Parameter(index, DataType.TEXT))
-        : new Expr.Parameter(index, type);
-  }
-
-  /** The plan of the whole statement, from which the types of its parameters are learnt. */
+  /** The plan of the whole statement. */
   Plan plan(Relation relation) {
-    if (!typesAreDeclared()) {
-      Nodes.visitExpressions(relation.node(), this::inferTypes);
-      relation.values().forEach(this::inferTypes);
-      workspace.visitSubqueries(this::inferTypes);
+    if (parameters.anyInferred()) {
+      Nodes.visitExpressions(relation.node(), parameters::check);
+      relation.values().forEach(parameters::check);
+      workspace.visitSubqueries(parameters::check);
     }
     return workspace.plan(relation);
   }
 
-  /** A parameter's first use decides, except that text, the type of last resort, gives way. */
-  void inferTypes(Expr expr) {
-    if (expr instanceof Expr.Parameter(int index, DataType type)) {
-      DataType earlier = inferred.get(index);
-      if (earlier == null || earlier.equals(DataType.TEXT)) {
-        inferred.set(index, type);
-      }
-    } else if (!(expr instanceof Expr.Literal)) {
-      ExprTrees.operands(expr).forEach(this::inferTypes);
-    }
-  }
-
-  /** If not, the plan may give one parameter several types, and must be made again. */
-  public boolean typesAreDeclared() {
-    return !declared.contains(null);
-  }
-
   List<DataType> parameterTypes() {
-    List<DataType> types = new ArrayList<>();
-    for (DataType type : inferred) {
-      types.add(type == null ? DataType.TEXT : type);
-    }
-    return List.copyOf(types);
+    return parameters.all();
   }
 }

@@ -115,8 +115,8 @@ final class CallBinder {
       @Nullable SqlNode filter,
       SqlNodeList order) {
     ExprBinder inner = new ExprBinder(binder.queries, binder.scope, "aggregate functions");
-    List<SortKey> keys = order.stream().map(it -> SelectBinder.sortKey(it, inner::bind)).toList();
     List<Expr> arguments = inner.bindAll(given);
+    List<SortKey> keys = order.stream().map(it -> SelectBinder.sortKey(it, inner::bind)).toList();
     if (name.startsWith("percentile_")) {
       if (!Nodes.uses(arguments).isEmpty()
           || arguments.stream().anyMatch(it -> it.type().isArray())) {
@@ -127,6 +127,7 @@ final class CallBinder {
     }
     AggregateCall call =
         Functions.aggregate(name, arguments, distinct, Exprs.and(inner.conjuncts(filter)), keys);
+    binder.queries.binding.parameters().learn(call.values());
     BitSet used = Nodes.uses(call.values());
     used.or(Nodes.uses(List.of(call.filter())));
     if (!used.isEmpty() && !used.intersects(binder.scope.ownColumns())) {

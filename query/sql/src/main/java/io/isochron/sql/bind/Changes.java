@@ -3,6 +3,7 @@ package io.isochron.sql.bind;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
+import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
@@ -42,6 +43,7 @@ public final class Changes {
   private String alias;
   private Planned.Conflict conflict = Planned.Conflict.REFUSE;
   private List<String> returning = List.of();
+  private @Nullable Plan returned;
 
   private Changes(Statement.Change change, Binding binding) {
     this.change = change;
@@ -83,6 +85,7 @@ public final class Changes {
         plan,
         conflict,
         returning,
+        returned,
         namedKeys,
         binding.reads(),
         binding.parameterTypes(),
@@ -141,8 +144,8 @@ public final class Changes {
       if (text.hasConflict() || text.hasReturning()) {
         return inserting(columns, QueryBinder.values(binding.workspace(), rows));
       }
-      if (!binding.typesAreDeclared()) {
-        rows.forEach(row -> row.forEach(binding::inferTypes));
+      if (binding.parameters().anyInferred()) {
+        rows.forEach(row -> row.forEach(binding.parameters()::check));
       }
       return planned(columns, new Plan.Values(ExprTrees.types(rows.getFirst()), rows), null);
     }
@@ -157,15 +160,17 @@ public final class Changes {
       List<List<SqlNode>> cells = queries.cells((SqlCall) source);
       List<Column> columns = targets(named, cells.getFirst().size());
       ExprBinder binder = new ExprBinder(queries, Scope.EMPTY, "VALUES");
-      List<List<Expr>> rows =
-          cells.stream()
-              .map(row -> zip(row, columns, (cell, column) -> assign(binder, cell, column)))
-              .toList();
+      List<List<Expr>> rows = new ArrayList<>();
+      for (List<SqlNode> row : cells) {
+        rows.add(zip(row, columns, (cell, column) -> assign(binder, cell, column)));
+        binding.parameters().learn(rows.getLast());
+      }
       return inserting(columns, QueryBinder.values(queries.workspace, rows));
     }
     Relation query = queries.bind(source, Scope.EMPTY);
     List<Column> columns = targets(named, query.values().size());
     List<Expr> values = zip(query.values(), columns, Constants::assign);
+    binding.parameters().learn(values);
     return inserting(columns, query.withValues(values));
   }
 
@@ -188,15 +193,40 @@ public final class Changes {
                         : Constants.defaultOf(it))
             .toList();
     Relation rows = new Relation(given.node(), columns.stream().map(Column::name).toList(), whole);
-    if (text.hasConflict()) {
-      OnConflict clause = new OnConflict(text.conflict(), table);
-      conflict = clause.doesNothing() ? Planned.Conflict.SKIP : Planned.Conflict.UPDATE;
-      if (conflict == Planned.Conflict.UPDATE) {
-        showsRows();
-        rows = clause.update(rows, alias, binding);
-      }
+    if (!text.hasConflict()) {
+      return planned(columns, plan(rows, columns), null);
     }
-    return planned(columns, plan(rows, columns), null);
+    OnConflict clause = new OnConflict(text.conflict(), table);
+    conflict = clause.doesNothing() ? Planned.Conflict.SKIP : Planned.Conflict.UPDATE;
+    if (conflict == Planned.Conflict.UPDATE) {
+      showsRows();
+      rows = clause.update(rows, alias, binding);
+    }
+    Plan plan = binding.plan(binding.workspace().materialize(rows, Nodes::hasSubquery));
+    if (text.hasReturning()) {
+      returned = binding.plan(returning(written(columns)));
+    }
+    return planned(columns, plan, null);
+  }
+
+  /** The rows that the caller has chosen to write. */
+  private Relation written(List<Column> columns) {
+    List<DataType> types = columns.stream().map(Column::type).toList();
+    List<Expr.Input> inputs = types.stream().map(binding.workspace()::newColumn).toList();
+    return new Relation(
+        new Node.Leaf(new Plan.SystemView(Planned.Change.WRITTEN, types), inputs),
+        columns.stream().map(Column::name).toList(),
+        List.copyOf(inputs));
+  }
+
+  /** The list of RETURNING, over whole rows whose values are all columns. */
+  private Relation returning(Relation rows) {
+    Relation list =
+        SelectBinder.returning(
+            new QueryBinder(binding, new Syntax(text.returning())),
+            named(FromBinder.of(alias, rows)));
+    returning = list.names();
+    return list;
   }
 
   /** The plan of some columns of whole rows, and then of the list of RETURNING. */
@@ -206,12 +236,7 @@ public final class Changes {
     List<Expr> values = new ArrayList<>();
     columns.forEach(it -> values.add(rows.values().get(table.schema().columns().indexOf(it))));
     if (text.hasReturning()) {
-      Relation list =
-          SelectBinder.returning(
-              new QueryBinder(binding, new Syntax(text.returning())),
-              named(FromBinder.of(alias, rows)));
-      returning = list.names();
-      values.addAll(list.values());
+      values.addAll(returning(rows).values());
     }
     return binding.plan(rows.withValues(values));
   }
@@ -260,6 +285,9 @@ public final class Changes {
     QueryBinder queries = new QueryBinder(binding, new Syntax(text.head()));
     SqlUpdate update = (SqlUpdate) queries.syntax.root();
     Target target = target(queries, update.getAlias(), update.getCondition());
+    if (text.hasReturning() && binding.parameters().dependOnOrder(queries.syntax)) {
+      Relation _ = returning(target.rows()); // PostgreSQL types parameters by it before SET.
+    }
     ExprBinder binder = new ExprBinder(queries, target.scope(), "UPDATE");
     List<Column> columns = table.schema().columns();
     List<Expr> before = target.rows().values();
@@ -300,6 +328,7 @@ public final class Changes {
       }
       values.set(position, value);
     }
+    queries.binding.parameters().learn(values);
     return values;
   }
 

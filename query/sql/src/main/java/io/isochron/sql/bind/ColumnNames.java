@@ -6,6 +6,7 @@ import io.isochron.core.schema.DataType;
 import io.isochron.executor.function.ArrayFunctions;
 import io.isochron.sql.syntax.Syntax;
 import java.util.Locale;
+import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlFunction;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -24,6 +25,9 @@ final class ColumnNames {
     String name = own(item);
     if (name != null) {
       return name;
+    }
+    if (item instanceof SqlCall call && call.getOperator().getName().equals(Syntax.COLLATE)) {
+      return of(call.operand(0), syntax);
     }
     String objectId = ObjectIds.castOf(item, syntax);
     return objectId != null
@@ -48,7 +52,9 @@ final class ColumnNames {
       case SqlWith with -> own(with.body);
       case SqlCall call when call.getOperator() instanceof SqlFunction ->
           CallBinder.name(call).replace(Syntax.ARRAY_OF_QUERY, "array");
-      case SqlCall call when call.getOperator().getName().equals(ArrayFunctions.SUBSCRIPT) ->
+      case SqlCall call
+          when Set.of(ArrayFunctions.SUBSCRIPT, Syntax.COLLATE)
+              .contains(call.getOperator().getName()) ->
           own(call.operand(0));
       case SqlCall call ->
           switch (call.getKind()) {

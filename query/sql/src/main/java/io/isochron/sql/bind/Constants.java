@@ -28,8 +28,8 @@ final class Constants {
   static Expr of(Token token, Binding binding) {
     return switch (token.kind()) {
       case NUMBER -> number(token.text());
-      case STRING -> Exprs.untyped(token.text());
-      case PARAMETER -> binding.parameter(token.parameterIndex());
+      case STRING -> Exprs.untyped(token.text(), binding.zone());
+      case PARAMETER -> binding.parameters().use(token.parameterIndex());
       default ->
           switch (token.text()) {
             case "true" -> Expr.Literal.TRUE;
@@ -78,7 +78,7 @@ final class Constants {
 
   /**
    * A cast of a literal as a literal, where that is plain: text read as any type that does not
-   * depend on the session, and a widened integer. So a bad literal is an error even with no rows.
+   * depend on a time zone, and a widened integer. So a bad literal is an error even with no rows.
    */
   static Expr fold(Expr expr) {
     if (!(expr instanceof Expr.Cast(Expr.Literal literal, DataType type, boolean explicit))) {

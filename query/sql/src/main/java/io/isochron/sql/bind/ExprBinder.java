@@ -105,7 +105,8 @@ final class ExprBinder {
   private Expr finish(SqlNode node, Supplier<Expr> binder) {
     try {
       queries.workspace.spend(Workspace.EXPRESSION_STEPS);
-      return asKey(ArrayBinder.comparable(Constants.foldOperands(queries.binding.nested(binder))));
+      Expr bound = queries.binding.parameters().learn(queries.binding.nested(binder));
+      return asKey(ArrayBinder.comparable(Constants.foldOperands(bound)));
     } catch (IsochronException e) {
       throw syntax.locate(e, node);
     }
@@ -130,16 +131,22 @@ final class ExprBinder {
       case SqlIdentifier id when !id.isStar() ->
           queries.binding.uses().note(scope.column(id.names));
       case SqlLiteral _ when SqlUtil.isNullLiteral(node, false) -> Exprs.untyped(null);
-      case SqlCase choice ->
-          Exprs.when(
-              bindAll(choice.getWhenOperands()),
-              bindAll(choice.getThenOperands()),
-              bind(requireNonNull(choice.getElseOperand())));
+      case SqlCase choice -> choice(choice);
       case SqlCall call when call.isA(SqlKind.QUERY) -> queries.workspace.scalar(column(call));
       case SqlCall call when CallBinder.isCall(call) -> new CallBinder(this).bind(call);
       case SqlCall call -> operator(call);
       default -> throw syntax.unsupported("this expression", node);
     };
+  }
+
+  private Expr choice(SqlCase choice) {
+    List<Expr> conditions = new ArrayList<>();
+    List<Expr> results = new ArrayList<>();
+    for (SqlNode when : choice.getWhenOperands()) {
+      conditions.add(bind(when));
+      results.add(bind(choice.getThenOperands().get(results.size())));
+    }
+    return Exprs.when(conditions, results, bind(requireNonNull(choice.getElseOperand())));
   }
 
   static boolean isCast(SqlNode node) {
@@ -150,7 +157,7 @@ final class ExprBinder {
 
   private Expr operator(SqlCall call) {
     List<SqlNode> operands = call.getOperandList();
-    String name = call.getOperator().getName();
+    String name = call.getOperator().getName().replace(Syntax.QUALIFIED, "");
     return switch (call.getKind()) {
       case AND -> Exprs.and(bindAll(chain(call, SqlKind.AND)));
       case OR -> Exprs.or(bindAll(chain(call, SqlKind.OR)));
@@ -168,6 +175,8 @@ final class ExprBinder {
             }
             case "at time zone" -> Functions.call("timezone", bindAll(operands).reversed());
             case "is distinct from", "is not distinct from" -> new Predicates(this).bind(call);
+            case "=", "<>", "<", "<=", ">", ">=" -> new Predicates(this).compare(name, call);
+            case Syntax.COLLATE -> bind(operands.getFirst());
             case "from" -> throw syntax.syntaxError(call);
             default -> Functions.call(name, bindAll(operands));
           };

@@ -2,12 +2,14 @@ package io.isochron.sql.bind;
 
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.DataType;
 import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Plan.JoinKind;
 import io.isochron.sql.bind.Scope.Field;
 import io.isochron.sql.bind.Scope.Range;
+import io.isochron.sql.logical.Digits;
 import io.isochron.sql.logical.Node;
 import io.isochron.sql.logical.Relation;
 import io.isochron.sql.statement.TableStatements;
@@ -118,7 +120,9 @@ final class FromBinder {
     if (source.isA(SqlKind.QUERY)) {
       return derived("", queries.bindTyped(source, outer));
     }
-    return new TableBinder(queries).bind(source, outer);
+    From table = new TableBinder(queries).bind(source, outer);
+    queries.binding.parameters().learn(table.node());
+    return table;
   }
 
   /** PostgreSQL would look for such a name among the earlier items first. */
@@ -209,8 +213,12 @@ final class FromBinder {
       List<Expr> pair = List.of(shared(left, name, "left"), shared(right, name, "right"));
       List<Expr> unified = Exprs.unify(pair, "JOIN/USING");
       conditions.add(Exprs.compare(Comparison.EQUAL, pair.getFirst(), pair.getLast()));
+      // PostgreSQL takes the side that needs no cast, not even one that drops declared digits.
       boolean rightAsIs =
-          !(unified.getFirst() instanceof Expr.Input) && unified.getLast() instanceof Expr.Input;
+          unified.getFirst().type().kind() == DataType.Kind.DECIMAL
+              ? !isPlainNumeric(pair.getFirst(), left) && isPlainNumeric(pair.getLast(), right)
+              : !(unified.getFirst() instanceof Expr.Input)
+                  && unified.getLast() instanceof Expr.Input;
       merged.add(
           switch (kind) {
             case FULL -> Exprs.coalesce(unified);
@@ -224,6 +232,11 @@ final class FromBinder {
     List<Field> columns = new ArrayList<>(front.columns());
     joined.columns().stream().filter(it -> !names.contains(it.name())).forEach(columns::add);
     return new From(front.node(), joined.ranges(), columns);
+  }
+
+  private static boolean isPlainNumeric(Expr column, From from) {
+    return column.type().kind() == DataType.Kind.DECIMAL
+        && !Digits.areDeclared(column, from.node());
   }
 
   private Expr shared(From from, String name, String side) {

@@ -12,6 +12,7 @@ import io.isochron.sql.bind.FromBinder.From;
 import io.isochron.sql.lex.Lexer;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
+import io.isochron.sql.logical.Definition;
 import io.isochron.sql.logical.Node;
 import io.isochron.sql.logical.Relation;
 import io.isochron.sql.syntax.Syntax;
@@ -58,7 +59,8 @@ final class OnConflict {
   }
 
   /**
-   * The rows to write for DO UPDATE: each proposed row, or its key's present row as SET changes it.
+   * The rows for DO UPDATE: each proposed row, or its key's present row as SET changes it. A last
+   * value says whether to write it. The others are needed too, since their keys may be repeats.
    */
   Relation update(Relation proposed, String alias, Binding binding) {
     tokens.expect("update");
@@ -89,15 +91,21 @@ final class OnConflict {
         new FromBinder(queries, Scope.EMPTY).join(Plan.JoinKind.LEFT, excluded, present, sameKey);
     Scope scope = Scope.EMPTY.inner(both.ranges(), both.columns());
     Expr isNew = new Expr.IsNull(present.ranges().getFirst().key().getFirst());
-    Expr wanted =
-        Exprs.and(new ExprBinder(queries, scope, "WHERE").conjuncts(update.getCondition()));
     List<Expr> after =
         Changes.assigned(update, before, table, new ExprBinder(queries, scope, "UPDATE"));
+    Expr wanted =
+        Exprs.and(new ExprBinder(queries, scope, "WHERE").conjuncts(update.getCondition()));
+    Definition<Expr> written =
+        queries.workspace.define(new Expr.Case(List.of(isNew), List.of(Expr.Literal.TRUE), wanted));
     List<Expr> values = new ArrayList<>();
     for (int i = 0; i < columns.size(); i++) {
-      values.add(new Expr.Case(List.of(isNew), List.of(offered.get(i)), after.get(i)));
+      values.add(
+          new Expr.Case(
+              List.of(isNew, written.column()),
+              List.of(offered.get(i), after.get(i)),
+              before.get(i)));
     }
-    Expr written = new Expr.Case(List.of(isNew), List.of(Expr.Literal.TRUE), wanted);
-    return new Relation(Node.filter(both.node(), List.of(written)), proposed.names(), values);
+    values.add(written.column());
+    return new Relation(Node.extend(both.node(), List.of(written)), proposed.names(), values);
   }
 }

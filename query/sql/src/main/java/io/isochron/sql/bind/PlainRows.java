@@ -47,6 +47,7 @@ final class PlainRows {
         return null;
       }
       rows.add(row);
+      binding.parameters().learn(row);
       if ((long) rows.size() * row.size() > MAX_VALUES) {
         throw SqlState.LIMIT_EXCEEDED.error(
             "a statement can have at most " + MAX_VALUES + " values; use COPY for more rows");
@@ -88,7 +89,7 @@ final class PlainRows {
   private @Nullable Expr value() {
     if (TypeNames.atTypedLiteral(tokens) && !tokens.at("interval")) {
       DataType type = TypeNames.read(tokens);
-      return Constants.fold(Exprs.cast(Exprs.untyped(tokens.string()), type));
+      return Constants.fold(Exprs.cast(Exprs.untyped(tokens.string(), binding.zone()), type));
     }
     Token token = tokens.next();
     if (token.is("-") && tokens.peek().kind() == Token.Kind.NUMBER) {
@@ -103,6 +104,8 @@ final class PlainRows {
       return null;
     }
     Expr value = Constants.of(token, binding);
-    return tokens.accept("::") ? Constants.fold(Exprs.cast(value, TypeNames.read(tokens))) : value;
+    return tokens.accept("::")
+        ? binding.parameters().learn(Constants.fold(Exprs.cast(value, TypeNames.read(tokens))))
+        : value;
   }
 }

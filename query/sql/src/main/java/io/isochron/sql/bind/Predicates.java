@@ -1,5 +1,7 @@
 package io.isochron.sql.bind;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.function.ArrayFunctions;
@@ -9,13 +11,18 @@ import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.sql.logical.Node;
+import io.isochron.sql.logical.Nodes;
 import io.isochron.sql.logical.Relation;
 import io.isochron.sql.logical.Workspace;
 import io.isochron.sql.syntax.Syntax;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
@@ -31,11 +38,13 @@ final class Predicates {
   private final ExprBinder binder;
   private final Workspace workspace;
   private final Syntax syntax;
+  private final ParameterTypes parameters;
 
   Predicates(ExprBinder binder) {
     this.binder = binder;
     workspace = binder.queries.workspace;
     syntax = binder.queries.syntax;
+    parameters = binder.queries.binding.parameters();
   }
 
   /** The values of {@code (a, b)}, or just the one that a node is. */
@@ -103,7 +112,11 @@ final class Predicates {
   }
 
   private Expr overArray(SqlCall call) {
-    SqlNodeList enclosed = call.operand(1);
+    if (!(call.operand(1) instanceof SqlNodeList enclosed)) {
+      throw syntax.unsupported(
+          "an operator right after ANY (...) or ALL (...); put the comparison in parentheses",
+          call);
+    }
     if (enclosed.size() != 1) {
       throw syntax.syntaxError(enclosed.getLast());
     }
@@ -146,8 +159,20 @@ final class Predicates {
     };
   }
 
-  private static Expr compare(Comparison comparison, Expr left, Expr right) {
-    return Constants.foldOperands(Exprs.compare(comparison, left, right));
+  /** A comparison that came as an operator of this name. */
+  Expr compare(String symbol, SqlCall call) {
+    Comparison comparison =
+        Stream.of(Comparison.values())
+            .filter(it -> it.symbol().equals(symbol))
+            .findFirst()
+            .orElseThrow();
+    return compare(comparison, values(call, 0), values(call, 1));
+  }
+
+  private Expr compare(Comparison comparison, Expr left, Expr right) {
+    return parameters.learn(
+        Constants.foldOperands(
+            Exprs.compare(comparison, parameters.again(left), parameters.again(right))));
   }
 
   /** Rows are ordered by the first pair of values that differ. */
@@ -187,12 +212,29 @@ final class Predicates {
           "an operator right after IN (...); put the IN in parentheses", call);
     }
     if (left.size() == 1) {
-      return Exprs.in(left.getFirst(), binder.bindAll(candidates));
+      return in(left.getFirst(), binder.bindAll(candidates));
     }
     return Exprs.or(
         candidates.stream()
             .map(it -> compare(Comparison.EQUAL, again(left), binder.bindAll(row(it))))
             .toList());
+  }
+
+  /**
+   * As in PostgreSQL, only the constants share a type. Each of the others is compared by itself.
+   */
+  private Expr in(Expr value, List<Expr> candidates) {
+    Map<Boolean, List<Expr>> constant =
+        candidates.stream()
+            .collect(Collectors.partitioningBy(it -> Nodes.uses(List.of(it)).isEmpty()));
+    List<Expr> tests = new ArrayList<>();
+    if (!requireNonNull(constant.get(true)).isEmpty()) {
+      tests.add(parameters.learn(Constants.foldOperands(Exprs.in(value, constant.get(true)))));
+    }
+    for (Expr candidate : requireNonNull(constant.get(false))) {
+      tests.add(compare(Comparison.EQUAL, workspace.again(value), candidate));
+    }
+    return Exprs.or(tests);
   }
 
   private Expr between(SqlCall call, SqlBetweenOperator operator) {
@@ -222,8 +264,8 @@ final class Predicates {
 
     Quantified(SqlCall call) {
       negated = call.getKind() == SqlKind.NOT_IN || call.getKind() == SqlKind.ALL;
-      left = values(call, 0);
       query = binder.queries.bindTyped(call.operand(1), binder.scope);
+      left = values(call, 0);
       if (left.size() != query.values().size()) {
         throw SqlState.SYNTAX_ERROR.error(
             "subquery has too "

@@ -78,7 +78,9 @@ final class QueryBinder {
   /** As {@link #bind}, with every value that nothing has typed taken as text. */
   Relation bindTyped(SqlNode query, Scope outer) {
     Relation relation = bind(query, outer);
-    return relation.withValues(ExprTrees.map(relation.values(), Constants::typed));
+    List<Expr> values = ExprTrees.map(relation.values(), Constants::typed);
+    binding.parameters().learn(values);
+    return relation.withValues(values);
   }
 
   private Relation bind(SqlNode query, Ending ending, Scope outer) {
@@ -129,7 +131,9 @@ final class QueryBinder {
             ? new ExprBinder(this, outer, clause).bind(count)
             : new ExprBinder(new QueryBinder(binding, inner, seen), outer, clause)
                 .bind(((SqlSelect) inner.root()).getSelectList().getFirst());
-    return Constants.fold(Exprs.assign(value, DataType.BIGINT, "argument of " + clause));
+    return binding
+        .parameters()
+        .learn(Constants.fold(Exprs.assign(value, DataType.BIGINT, "argument of " + clause)));
   }
 
   private Relation with(SqlWith with, Ending ending, Scope outer) {
@@ -192,6 +196,7 @@ final class QueryBinder {
           call.operand(1));
     }
     List<List<Expr>> rows = unify(List.of(left.values(), right.values()), operator.name());
+    rows.forEach(binding.parameters()::learn);
     List<Expr.Input> columns = newColumns(ExprTrees.types(rows.getFirst()));
     Node node =
         new Node.Combine(
@@ -205,7 +210,9 @@ final class QueryBinder {
 
   private List<List<Expr>> rows(SqlCall values, Scope outer) {
     ExprBinder binder = new ExprBinder(this, outer, "VALUES");
-    return unify(cells(values).stream().map(binder::bindAll).toList(), "VALUES");
+    List<List<Expr>> rows = unify(cells(values).stream().map(binder::bindAll).toList(), "VALUES");
+    rows.forEach(binding.parameters()::learn);
+    return rows;
   }
 
   /** The rows of a VALUES, which all have one length. */

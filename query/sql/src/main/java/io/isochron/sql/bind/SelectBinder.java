@@ -80,15 +80,16 @@ final class SelectBinder {
   }
 
   Relation bind(SqlNodeList order) {
-    Node node =
-        Node.filter(
-            from.node(), new ExprBinder(queries, scope, "WHERE").conjuncts(select.getWhere()));
+    if (select.getGroup() != null && queries.binding.parameters().dependOnOrder(syntax)) {
+      typeParametersBeforeKeys();
+    }
     Grouping grouping = new Grouping(queries.workspace, from, groupingSets());
     Windows windows = new Windows(queries, select.getWindowList());
     Expansion expansion = new Expansion(queries.workspace);
     ExprBinder binder = new ExprBinder(queries, scope, "SELECT", grouping, windows, expansion);
     List<String> names = items.stream().map(Item::name).toList();
     List<Expr> values = items.stream().map(it -> it.binder().apply(binder)).toList();
+    Node node = Node.filter(from.node(), where());
     List<Expr> having =
         new ExprBinder(queries, scope, "HAVING", grouping, null).conjuncts(select.getHaving());
     List<SortKey> keys = sortKeys(syntax, order, names, values, binder::bind);
@@ -121,6 +122,26 @@ final class SelectBinder {
     // Subqueries may become joins, which keep no order, so they go below the sort.
     rows = queries.workspace.materialize(rows, Nodes::hasSubquery);
     return sorted(rows, values, keys);
+  }
+
+  private List<Expr> where() {
+    return new ExprBinder(queries, scope, "WHERE").conjuncts(select.getWhere());
+  }
+
+  /** PostgreSQL reads GROUP BY after the select list and WHERE, but here those need its keys. */
+  private void typeParametersBeforeKeys() {
+    ExprBinder binder =
+        new ExprBinder(
+            queries,
+            scope,
+            "SELECT",
+            new Grouping(queries.workspace, from, List.of(List.of())),
+            new Windows(queries, select.getWindowList()),
+            new Expansion(queries.workspace));
+    for (Item item : items) {
+      Expr _ = item.binder().apply(binder);
+    }
+    List<Expr> _ = where();
   }
 
   private void addItems(SqlNode item) {

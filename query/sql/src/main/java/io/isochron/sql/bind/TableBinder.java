@@ -1,7 +1,9 @@
 package io.isochron.sql.bind;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
@@ -13,6 +15,7 @@ import io.isochron.executor.plan.ScanColumn.Hidden;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.plan.TableRef.Period;
 import io.isochron.executor.plan.Types;
+import io.isochron.pgvalues.ValueFormats;
 import io.isochron.sql.SessionFunction;
 import io.isochron.sql.Tables;
 import io.isochron.sql.bind.FromBinder.From;
@@ -26,6 +29,7 @@ import io.isochron.sql.statement.Operand;
 import io.isochron.sql.statement.Statements;
 import io.isochron.sql.statement.TableName;
 import io.isochron.sql.syntax.Syntax;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -105,7 +109,8 @@ final class TableBinder {
   private From table(TableName name, Period period, List<SqlNode> arguments) {
     DataType type = period == Period.AS_OF_TIME ? DataType.TIMESTAMPTZ : DataType.BIGINT;
     ExprBinder binder = new ExprBinder(queries, Scope.EMPTY, "FOR SYSTEM_TIME");
-    List<Operand> operands = arguments.stream().map(it -> operand(it, type)).toList();
+    List<Operand> operands =
+        new ArrayList<>(arguments.stream().map(it -> operand(it, type)).toList());
     List<Expr> values = new ArrayList<>();
     for (int i = 0; i < operands.size(); i++) {
       // A plan outlives a tag, which may then be made anew for another delta.
@@ -118,9 +123,14 @@ final class TableBinder {
               : Constants.fold(
                   Exprs.assign(
                       binder.bind(arguments.get(i)), type, "argument of FOR SYSTEM_TIME")));
+      if (period == Period.AS_OF_TIME
+          && operands.get(i) instanceof Operand.Literal
+          && values.getLast() instanceof Expr.Literal instant) {
+        operands.set(i, withOffset(instant));
+      }
     }
     Tables.Reference reference =
-        new Tables.Reference(name, period, operands, false, queries.binding.view());
+        new Tables.Reference(name, period, List.copyOf(operands), false, queries.binding.view());
     Tables.Relation relation = queries.binding.resolve(reference);
     From from =
         switch (relation) {
@@ -152,6 +162,13 @@ final class TableBinder {
     }
     return from.inSchema(
         requireNonNullElse(name.schema(), name.name().startsWith("pg_") ? "pg_catalog" : "public"));
+  }
+
+  /** An instant in a form that means the same to every reader. */
+  private static Operand withOffset(Expr.Literal instant) {
+    ByteSink text = new ByteSink();
+    ValueFormats.text(instant.type(), ZoneOffset.UTC).write(instant.toVector(), 0, text);
+    return new Operand.Literal(new String(text.toArray(), UTF_8));
   }
 
   /** Columns are resolved at this delta, so it must be known without running anything. */

@@ -22,7 +22,7 @@ final class Views {
     QueryBinder queries =
         new QueryBinder(binding, new Syntax(new Source(view.query(), 0).tokens()), view.seen());
     Relation query =
-        binding.inView(view.name(), () -> queries.bindTyped(queries.syntax.root(), Scope.EMPTY));
+        binding.inView(view, () -> queries.bindTyped(queries.syntax.root(), Scope.EMPTY));
     if (view.columns().isEmpty()) {
       return query;
     }

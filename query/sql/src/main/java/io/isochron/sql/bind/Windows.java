@@ -56,6 +56,7 @@ final class Windows {
                 .map(it -> SelectBinder.sortKey(it, binder::bind))
                 .toList());
     WindowCall call = Functions.window(name, arguments, filter, frame(window));
+    queries.binding.parameters().learn(Nodes.operands(call).toList());
     return calls
         .computeIfAbsent(ordering, _ -> new LinkedHashMap<>())
         .computeIfAbsent(call, it -> queries.workspace.newColumn(it.type()));
@@ -110,6 +111,10 @@ final class Windows {
   private WindowCall.Frame frame(SqlWindow window) {
     SqlNode lower = window.getLowerBound();
     SqlNode upper = window.getUpperBound();
+    if (lower == null && upper != null) {
+      throw error(
+          "a frame with one bound ends at the current row, so it cannot start after it", upper);
+    }
     if (lower == null) {
       return WindowCall.Frame.DEFAULT;
     }

@@ -1,5 +1,6 @@
 package io.isochron.sql.logical;
 
+import io.isochron.executor.function.Casts;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 
@@ -40,7 +41,7 @@ public final class Barrier {
                       Expr.And _,
                       Expr.Or _ ->
                       true;
-                  case Expr.Cast cast -> ExprTrees.inputs(cast).isEmpty();
+                  case Expr.Cast cast -> Casts.cannotFail(cast);
                   default -> false;
                 });
   }

@@ -6,6 +6,7 @@ import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The rows for which an aggregating subquery cannot be computed. As a join it computes every group,
@@ -17,10 +18,17 @@ final class FailingRows {
   private final Node input;
   private final List<Expr> tests = new ArrayList<>();
 
+  /** What is computed on the way to the rows, and has no test. */
+  private final List<Expr> untested = new ArrayList<>();
+
   FailingRows(Workspace workspace, Node rows, List<Definition<AggregateCall>> calls) {
     this.workspace = workspace;
-    input =
-        rows instanceof Node.Filter(Node.Leaf table, List<Expr> all) ? filter(table, all) : rows;
+    if (rows instanceof Node.Filter(Node.Leaf table, List<Expr> all)) {
+      input = filter(table, all);
+    } else {
+      input = rows;
+      Nodes.visitExpressions(rows, untested::add);
+    }
     for (Definition<AggregateCall> definition : calls) {
       AggregateCall call = definition.value();
       if (mayFail(call.filter())) {
@@ -37,20 +45,39 @@ final class FailingRows {
     List<Expr> risky =
         conditions.stream().filter(it -> mayFail(it) && !Nodes.hasSubquery(it)).toList();
     List<Expr> kept = new ArrayList<>(conditions);
-    if (kept.removeAll(risky)) {
+    kept.removeAll(risky);
+    untested.addAll(kept);
+    if (!risky.isEmpty()) {
       tests.add(new Expr.Fails(Exprs.and(risky)));
       kept.add(Exprs.or(List.of(test(), Exprs.and(risky))));
     }
     return new Node.Filter(table, kept);
   }
 
-  /** Errs toward yes. What reads no column fails for all groups or none. */
-  private static boolean mayFail(Expr expr) {
-    return !Nodes.acts(expr)
-        && ExprTrees.walk(expr)
-            .filter(it -> !(it instanceof Expr.Condition || it instanceof Expr.Input))
-            .filter(it -> !(it instanceof Expr.Cast cast) || cast.explicit())
-            .anyMatch(it -> !Nodes.uses(List.of(it)).isEmpty());
+  /** Whether some rows may fail. Errs toward yes. */
+  static boolean mayFail(Expr expr) {
+    return risks(expr).anyMatch(it -> !Nodes.uses(List.of(it)).isEmpty());
+  }
+
+  /** Whether a part that reads no column may fail, and so fail for every row. */
+  static boolean mayFailForAll(Expr expr) {
+    return risks(expr).anyMatch(it -> Nodes.uses(List.of(it)).isEmpty());
+  }
+
+  private static Stream<Expr> risks(Expr expr) {
+    return Nodes.acts(expr)
+        ? Stream.empty()
+        : ExprTrees.walk(expr)
+            .filter(
+                it ->
+                    it instanceof Expr.Call
+                        || it instanceof Expr.Subquery
+                        || it instanceof Expr.Cast cast && cast.explicit());
+  }
+
+  /** Whether the {@link #input} may still fail as a whole. */
+  boolean mayEscape() {
+    return untested.stream().anyMatch(FailingRows::mayFail);
   }
 
   boolean arePossible() {

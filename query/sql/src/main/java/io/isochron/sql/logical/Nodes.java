@@ -90,7 +90,7 @@ public final class Nodes {
     return Stream.concat(call.values().stream(), Stream.of(call.filter()));
   }
 
-  static Stream<Expr> operands(WindowCall call) {
+  public static Stream<Expr> operands(WindowCall call) {
     return switch (call) {
       case WindowCall.Aggregated it -> operands(it.call());
       case WindowCall.Positional it -> it.arguments().stream();

@@ -3,6 +3,7 @@ package io.isochron.sql.logical;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.function.Casts;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Plan;
@@ -80,6 +81,11 @@ final class Pushdown {
     return requireNonNull(moves.get(true));
   }
 
+  /** Those that read no column go to every input of a join, so that none is read in vain. */
+  private static List<Expr> takeConstants(List<Expr> conditions) {
+    return take(conditions, Nodes.uses(conditions));
+  }
+
   /** Only plain conditions are copied into the branches, or nested unions could double them. */
   private static Node unionAll(Node.Combine union, List<Expr> conditions) {
     BitSet computed = new BitSet();
@@ -98,8 +104,9 @@ final class Pushdown {
         new Node.Combine(union.operator(), true, left, right, union.columns()), above);
   }
 
+  /** A cast that may fail must stay above its branch's conditions, which may be what guards it. */
   private static boolean isPlain(Expr value) {
-    Expr core = value instanceof Expr.Cast cast ? cast.operand() : value;
+    Expr core = value instanceof Expr.Cast cast && Casts.cannotFail(cast) ? cast.operand() : value;
     return core instanceof Expr.Input || core instanceof Expr.Literal;
   }
 
@@ -118,6 +125,7 @@ final class Pushdown {
     BitSet rightColumns = Nodes.columns(join.right());
     List<Expr> above = new ArrayList<>(conditions);
     List<Expr> on = new ArrayList<>(Conditions.factor(join.conditions()));
+    List<Expr> gates = takeConstants(above);
     List<Expr> left = List.of();
     List<Expr> right = List.of();
     if (join.kind() == JoinKind.RIGHT) {
@@ -130,7 +138,12 @@ final class Pushdown {
       right = take(on, leftColumns);
     }
     return Node.filter(
-        new Node.Join(join.kind(), push(join.left(), left), push(join.right(), right), on), above);
+        new Node.Join(
+            join.kind(),
+            push(join.left(), concat(gates, left)),
+            push(join.right(), concat(gates, right)),
+            on),
+        above);
   }
 
   private static Node inner(Node.Join join, List<Expr> given) {
@@ -138,13 +151,14 @@ final class Pushdown {
     List<Expr> conditions = new ArrayList<>();
     flatten(join, inputs, conditions);
     conditions.addAll(given);
+    List<Expr> gates = takeConstants(conditions);
     conditions.addAll(Conditions.derive(conditions));
     BitSet all = Nodes.columns(join);
     List<Node> filtered = new ArrayList<>();
     for (Node input : inputs) {
       BitSet others = (BitSet) all.clone();
       others.andNot(Nodes.columns(input));
-      List<Expr> own = take(conditions, others);
+      List<Expr> own = concat(gates, take(conditions, others));
       filtered.add(push(input, concat(own, Conditions.weaken(conditions, others))));
     }
     List<Node> ordered = JoinOrder.choose(filtered, conditions);

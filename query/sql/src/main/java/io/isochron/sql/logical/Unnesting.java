@@ -22,6 +22,9 @@ final class Unnesting {
   /** A subquery with its correlated conditions taken out. */
   private record Split(Node rest, List<Expr> conditions) {}
 
+  /** A subquery as a value that is computed from aggregates of its rows. */
+  private record Totals(Split rows, List<Definition<AggregateCall>> calls, Expr value) {}
+
   private final Workspace workspace;
 
   Unnesting(Workspace workspace) {
@@ -40,7 +43,7 @@ final class Unnesting {
       Outer outer = new Outer(input);
       List<Definition<Expr>> replaced =
           definitions.stream()
-              .map(it -> new Definition<>(it.column(), outer.replace(it.value())))
+              .map(it -> new Definition<>(it.column(), outer.replace(it.value(), false)))
               .toList();
       return new Node.Extend(outer.node, replaced);
     }
@@ -78,97 +81,139 @@ final class Unnesting {
         JoinKind kind = wanted ? JoinKind.SEMI : JoinKind.ANTI;
         node = new Node.Join(kind, node, rewrite(split.rest()), split.conditions());
       } else {
-        filter(replace(condition));
+        filter(replace(condition, false));
       }
     }
 
-    Expr replace(Expr expr) {
+    /** {@code guarded} says that some rows may not reach the expression, or even all. */
+    Expr replace(Expr expr, boolean guarded) {
       Workspace.Nested nested =
           expr instanceof Expr.Subquery subquery ? workspace.source(subquery) : null;
       if (nested != null) {
-        Expr joined =
-            nested.value() == null
-                ? mark(nested.node())
-                : total(nested.node(), nested.value(), expr);
+        Totals totals =
+            nested.value() == null ? mark(nested.node()) : total(nested.node(), nested.value());
+        Expr joined = totals == null ? null : join(totals, expr, guarded);
         return joined == null ? expr : joined;
       }
-      return ExprTrees.mapOperands(expr, this::replace);
-    }
-
-    /** TRUE where a subquery has rows, and NULL where it has none. */
-    private @Nullable Expr mark(Node subquery) {
-      Definition<AggregateCall> count = workspace.count(Expr.Literal.TRUE);
-      Split split = split(subquery, false);
-      return split != null && joinGroups(split, List.of(count))
-          ? Exprs.compare(Comparison.EQUAL, count.column(), count.column())
-          : null;
+      boolean chooses =
+          expr instanceof Expr.Case
+              || expr instanceof Expr.Coalesce
+              || expr instanceof Expr.And
+              || expr instanceof Expr.Or;
+      Expr first = chooses ? ExprTrees.operands(expr).getFirst() : null;
+      return ExprTrees.mapOperands(
+          expr, it -> replace(it, guarded || first != null && !it.equals(first)));
     }
 
     /**
-     * The value of a subquery that aggregates all its rows into one.
+     * Joins each row to the aggregates of its subquery, if only equalities correlate that. The join
+     * computes more than the rows ask for, and must raise no error for it.
      *
-     * @param original the subquery, which is still run to raise the error of a group that has one
+     * @param original the subquery, which is still run for a row whose group cannot be computed
      */
-    private @Nullable Expr total(Node subquery, Expr value, Expr original) {
-      if (!(subquery instanceof Node.Group group)
-          || !group.keys().isEmpty()
-          || Nodes.hasSubquery(value)) {
-        return null;
-      }
-      Split split =
-          split(group.input(), group.calls().stream().anyMatch(it -> it.value().followsOrder()));
-      if (split == null) {
-        return null;
-      }
-      FailingRows failing = new FailingRows(workspace, split.rest(), group.calls());
-      List<Definition<AggregateCall>> calls = new ArrayList<>();
-      Map<Expr.Input, Expr> results = new HashMap<>();
-      for (Definition<AggregateCall> call : group.calls()) {
-        Expr.Input column = workspace.newColumn(call.column().type());
-        calls.add(new Definition<>(column, failing.skippedBy(call.value())));
-        // A row that finds no group must see the aggregate of no rows, which is NULL for most.
-        switch (call.value().name()) {
-          case "count" ->
-              results.put(
-                  call.column(),
-                  Exprs.coalesce(List.of(column, Expr.Literal.of(DataType.BIGINT, 0))));
-          case "sys_checksum" -> {
-            return null;
-          }
-          default -> results.put(call.column(), column);
-        }
-      }
-      Expr total = ExprTrees.mapInputs(value, it -> results.getOrDefault(it, it));
-      if (failing.arePossible()) {
-        calls.add(workspace.count(failing.test()));
-        Expr failed =
-            Exprs.compare(
-                Comparison.GREATER, calls.getLast().column(), Expr.Literal.of(DataType.BIGINT, 0));
-        total = new Expr.Case(List.of(failed), List.of(original), total);
-      }
-      return joinGroups(new Split(failing.input(), split.conditions()), calls) ? total : null;
-    }
-
-    /** Joins each row to the aggregates of its subquery, if only equalities correlate that. */
-    private boolean joinGroups(Split split, List<Definition<AggregateCall>> calls) {
-      BitSet inner = Nodes.columns(split.rest());
+    private @Nullable Expr join(Totals totals, Expr original, boolean guarded) {
+      BitSet inner = Nodes.columns(totals.rows().rest());
       List<Definition<Expr>> keys = new ArrayList<>();
       List<Expr> conditions = new ArrayList<>();
-      for (Expr condition : split.conditions()) {
+      List<Expr> failures = new ArrayList<>();
+      for (Expr condition : totals.rows().conditions()) {
         Conditions.Equality sides = Conditions.equality(condition, inner);
         if (sides == null) {
-          return false;
+          return null;
         }
         keys.add(workspace.define(sides.own()));
-        conditions.add(new Expr.Compare(Comparison.EQUAL, sides.other(), keys.getLast().column()));
+        Expr sought = sides.other();
+        if (guarded && (FailingRows.mayFail(sought) || FailingRows.mayFailForAll(sought))) {
+          failures.add(new Expr.Fails(workspace.again(sought)));
+          Expr none = new Expr.Literal(sought.type(), null);
+          sought = new Expr.Case(List.of(failures.getLast()), List.of(none), sought);
+        }
+        conditions.add(new Expr.Compare(Comparison.EQUAL, sought, keys.getLast().column()));
       }
-      Node groups = new Node.Group(split.rest(), keys, calls);
+      FailingRows failing = new FailingRows(workspace, totals.rows().rest(), totals.calls());
+      List<Definition<AggregateCall>> calls = new ArrayList<>();
+      totals
+          .calls()
+          .forEach(it -> calls.add(new Definition<>(it.column(), failing.skippedBy(it.value()))));
+      if (failing.arePossible()) {
+        calls.add(workspace.count(failing.test()));
+        failures.add(
+            Exprs.compare(
+                Comparison.GREATER, calls.getLast().column(), Expr.Literal.of(DataType.BIGINT, 0)));
+      }
+      Node.Group groups = new Node.Group(failing.input(), keys, calls);
       if (!Nodes.outerColumns(groups, List.of()).isEmpty()) {
-        return false;
+        return null;
       }
-      node = new Node.Join(JoinKind.LEFT, node, rewrite(groups), conditions);
-      return true;
+      Node right = rewrite(groups);
+      List<Expr> computed = new ArrayList<>();
+      Nodes.visitExpressions(groups, computed::add);
+      if (failing.mayEscape()
+          || keys.stream().anyMatch(it -> FailingRows.mayFail(it.value()))
+          || guarded && computed.stream().anyMatch(FailingRows::mayFailForAll)) {
+        failures.add(trial(groups));
+        // Nothing moves below a limit, and a condition without columns is tested before any row.
+        Node fenced = new Node.Limit(right, Expr.Literal.of(DataType.BIGINT, 0), null);
+        right = new Node.Filter(fenced, List.of(Exprs.not(failures.getLast())));
+      }
+      node = new Node.Join(JoinKind.LEFT, node, right, conditions);
+      return failures.isEmpty()
+          ? totals.value()
+          : new Expr.Case(List.of(Exprs.or(failures)), List.of(original), totals.value());
     }
+  }
+
+  /** Whether computing all the groups fails. It costs computing them once more. */
+  private Expr trial(Node.Group groups) {
+    Definition<AggregateCall> readsAll =
+        workspace.count(
+            Exprs.or(
+                groups.calls().stream().<Expr>map(it -> new Expr.IsNull(it.column())).toList()));
+    Node total = new Node.Group(groups, List.of(), List.of(readsAll));
+    return new Expr.Fails(
+        workspace.scalar(new Relation(total, List.of(""), List.of(readsAll.column()))));
+  }
+
+  /** TRUE where a subquery has rows, and NULL where it has none. */
+  private @Nullable Totals mark(Node subquery) {
+    Definition<AggregateCall> count = workspace.count(Expr.Literal.TRUE);
+    Split split = split(subquery, false);
+    return split == null
+        ? null
+        : new Totals(
+            split, List.of(count), Exprs.compare(Comparison.EQUAL, count.column(), count.column()));
+  }
+
+  /** The value of a subquery that aggregates all its rows into one. */
+  private @Nullable Totals total(Node subquery, Expr value) {
+    if (!(subquery instanceof Node.Group group)
+        || !group.keys().isEmpty()
+        || Nodes.hasSubquery(value)) {
+      return null;
+    }
+    Split split =
+        split(group.input(), group.calls().stream().anyMatch(it -> it.value().followsOrder()));
+    if (split == null) {
+      return null;
+    }
+    List<Definition<AggregateCall>> calls = new ArrayList<>();
+    Map<Expr.Input, Expr> results = new HashMap<>();
+    for (Definition<AggregateCall> call : group.calls()) {
+      Expr.Input column = workspace.newColumn(call.column().type());
+      calls.add(new Definition<>(column, call.value()));
+      // A row that finds no group must see the aggregate of no rows, which is NULL for most.
+      switch (call.value().name()) {
+        case "count" ->
+            results.put(
+                call.column(),
+                Exprs.coalesce(List.of(column, Expr.Literal.of(DataType.BIGINT, 0))));
+        case "sys_checksum" -> {
+          return null;
+        }
+        default -> results.put(call.column(), column);
+      }
+    }
+    return new Totals(split, calls, ExprTrees.mapInputs(value, it -> results.getOrDefault(it, it)));
   }
 
   /**

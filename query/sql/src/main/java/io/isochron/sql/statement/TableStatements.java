@@ -1,12 +1,19 @@
 package io.isochron.sql.statement;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.isochron.core.batch.Vector;
+import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
+import io.isochron.pgvalues.ValueFormat;
+import io.isochron.pgvalues.ValueFormats;
 import io.isochron.sql.lex.Keywords;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.lex.TypeNames;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -267,7 +274,23 @@ public final class TableStatements {
     if (!literal || goesOn || converts) {
       throw tokens.unsupported("a default other than a constant of the column's type");
     }
-    return first.is("null") ? null : value;
+    if (value == null || first.is("null")) {
+      return null;
+    }
+    return first.kind() == Token.Kind.STRING || first.kind() == Token.Kind.WORD
+        ? value
+        : asPrinted(value);
+  }
+
+  /** A number stands for its value, however it is spelt. */
+  private static String asPrinted(String number) {
+    ValueFormat format = ValueFormats.text(DataType.NUMERIC, ZoneOffset.UTC);
+    byte[] written = number.getBytes(UTF_8);
+    Vector value = DataType.NUMERIC.newVector(1);
+    format.parse(written, 0, written.length, value);
+    ByteSink printed = new ByteSink();
+    format.write(value, 0, printed);
+    return new String(printed.toArray(), UTF_8);
   }
 
   private Map<String, String> options() {

@@ -45,6 +45,8 @@ final class QueryText {
   private static final Set<String> SIGNS = Keywords.of("( ) , . + - * / = < > <= >= <>");
   private static final Set<String> OPERATORS =
       Keywords.of("% ^ || & | # << >> ~ ~* !~ !~* ~~ ~~* !~~ !~~*");
+  private static final Set<String> INFIXES = Keywords.of("+ - * / = < > <= >= <>");
+  private static final Set<String> QUANTIFIERS = Keywords.of("any some all");
   private static final Set<String> VALUES = Keywords.of("null true false default");
   private static final Set<String> FRAME_WORDS =
       Keywords.of("rows range unbounded preceding following current row");
@@ -112,8 +114,8 @@ final class QueryText {
     return lines.get(Math.clamp(line - 1L, 0, lines.size() - 1));
   }
 
-  Syntax.Slot slot(int index) {
-    return slots.get(index);
+  List<Syntax.Slot> slots() {
+    return slots;
   }
 
   private void checkSize() {
@@ -335,8 +337,7 @@ final class QueryText {
     } else if (tokens.accept("at", "time", "zone")) {
       operator(token, "at time zone");
     } else if (tokens.accept("operator", "(", "pg_catalog", ".")) {
-      symbol(tokens.peek());
-      tokens.expect(")");
+      qualifiedOperator();
     } else if (tokens.accept("for", "system_time")) {
       period(token);
     } else if (tokens.accept("collate")) {
@@ -344,7 +345,10 @@ final class QueryText {
       if (!Set.of("C", "POSIX", "default").contains(tokens.peek().text())) {
         throw tokens.unsupported("a collation other than \"C\"");
       }
-      tokens.label();
+      // It changes no order, but it makes an expression of a name, which ORDER BY reads
+      // differently.
+      operator(token, Syntax.COLLATE);
+      value(new Token(Kind.STRING, tokens.label(), token.start(), token.end()));
     } else if (last.equals("as") && atMaterialized()) {
       tokens.accept("not");
       tokens.next();
@@ -355,6 +359,20 @@ final class QueryText {
       return Set.of("from", "join", "update").contains(last) && tokens.accept("only");
     }
     return true;
+  }
+
+  /** Whatever symbol it names, OPERATOR(...) ranks below + and above LIKE. */
+  private void qualifiedOperator() {
+    Token symbol = tokens.peek();
+    if (!followsOperand()) {
+      throw tokens.unsupported("OPERATOR(...) before its only operand");
+    }
+    if (tokens.peek(2).isAny(QUANTIFIERS) || !(symbol.isAny(OPERATORS) || symbol.isAny(INFIXES))) {
+      symbol(symbol);
+    } else {
+      operator(tokens.next(), Syntax.QUALIFIED + symbol.text());
+    }
+    tokens.expect(")");
   }
 
   private void typedLiteral(Token first) {

@@ -9,6 +9,7 @@ import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
 import java.io.StringReader;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.avatica.util.Quoting;
 import org.apache.calcite.sql.SqlCall;
@@ -47,6 +48,12 @@ public final class Syntax {
 
   /** GROUPING SETS comes as a call of this name, as ROLLUP and CUBE do of theirs. */
   public static final String GROUPING_SETS = "grouping sets";
+
+  /** COLLATE comes as an operator of this name, whose right operand means nothing. */
+  public static final String COLLATE = "collate";
+
+  /** {@code OPERATOR(pg_catalog.+)} comes as an operator whose name is this and the symbol. */
+  public static final String QUALIFIED = "pg_catalog.";
 
   private static final SqlParser.Config CONFIG =
       SqlParser.config()
@@ -109,7 +116,15 @@ public final class Syntax {
 
   /** What a node stands for, if it is a {@code ?}. */
   public @Nullable Slot slot(SqlNode node) {
-    return node instanceof SqlDynamicParam mark ? text.slot(mark.getIndex()) : null;
+    return node instanceof SqlDynamicParam mark ? text.slots().get(mark.getIndex()) : null;
+  }
+
+  /** The index of each parameter that is written. */
+  public IntStream parameters() {
+    return text.slots().stream()
+        .map(Slot::token)
+        .filter(token -> token.kind() == Token.Kind.PARAMETER)
+        .mapToInt(Token::parameterIndex);
   }
 
   /** The token of a node that is a plain value. */

@@ -1,0 +1,132 @@
+package io.isochron.gateway;
+
+import static io.isochron.core.error.SqlState.DEPENDED_ON;
+import static io.isochron.core.error.SqlState.UNDEFINED_TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A view shows the rows that its writer meant, and no others. */
+class ViewsTest extends WithUsers {
+  private void share(String view, String query) throws SQLException {
+    one.run("CREATE VIEW %s AS %s".formatted(view, query));
+    one.run("GRANT SELECT ON " + view + " TO #_ann");
+  }
+
+  @Test
+  void aViewNeverReadsAnEarlierTableOfTheSameName() throws SQLException {
+    one.run("DROP TABLE #");
+    one.run("CREATE TABLE # (id BIGINT PRIMARY KEY, name TEXT, room INTEGER)");
+    share("#_rooms", "TABLE #");
+    ann.run("SET delta = " + loaded);
+    ann.refuses(UNDEFINED_TABLE, "TABLE #_rooms");
+  }
+
+  @Test
+  void aViewOverAViewNeverReadsATableThatHadThatName() throws SQLException {
+    one.run("CREATE TABLE #_all (id BIGINT PRIMARY KEY, name TEXT, n INTEGER)");
+    long both = one.commit("INSERT INTO #_all TABLE #");
+    one.run("DROP TABLE #");
+    one.run("CREATE VIEW # AS SELECT * FROM #_all WHERE name = 'a'");
+    share("#_names", "SELECT name FROM #");
+    ann.run("SET delta = " + both);
+    assertThat(ann.run("TABLE #_names")).isEqualTo("a");
+  }
+
+  @Test
+  void aTagThatIsMadeAnewCannotLeadAViewToAnotherTable() throws SQLException {
+    one.run("DROP TABLE #");
+    one.run("CREATE TABLE # (id BIGINT PRIMARY KEY, name TEXT, room INTEGER)");
+    one.run("CREATE TAG #_close FOR TABLE #");
+    share("#_closed", "SELECT name FROM # FOR SYSTEM_TIME AS OF TAG #_close");
+    one.run("DROP TAG #_close");
+    one.run("CREATE TAG #_close AS OF DELTA " + loaded);
+    try {
+      ann.refuses(UNDEFINED_TABLE, "TABLE #_closed");
+    } finally {
+      one.run("DROP TAG #_close");
+    }
+  }
+
+  @Test
+  void aTableCannotBeDroppedUnderAViewOfItsPast() throws SQLException {
+    for (String past : List.of("# FOR SYSTEM_TIME AS OF DELTA %2$d", "changes('#', %1$d, %2$d)")) {
+      one.run("CREATE VIEW #_past AS SELECT sum(n) FROM " + past.formatted(loaded - 1, loaded));
+      one.refuses(DEPENDED_ON, "DROP TABLE #");
+      one.refuses(DEPENDED_ON, "DROP TABLE # PURGE");
+      assertThat(one.run("TABLE #_past")).isEqualTo("30");
+      one.run("DROP VIEW #_past");
+    }
+  }
+
+  @Test
+  void aDroppedTableIsPurgedOnlyWithTheViewsOfItsPast() throws SQLException {
+    one.run("ALTER TABLE # OWNER TO #_bob");
+    bob.run("DROP TABLE #");
+    for (String view : List.of("#_a", "#_b")) {
+      share(view, "SELECT sum(n) FROM # FOR SYSTEM_TIME AS OF DELTA " + loaded);
+    }
+    bob.refuses(DEPENDED_ON, "DROP TABLE # PURGE");
+    assertThat(ann.run("TABLE #_a")).isEqualTo("30");
+    bob.run("DROP VIEW #_a");
+    bob.run("DROP TABLE # CASCADE PURGE");
+    one.refuses(UNDEFINED_TABLE, "DROP VIEW #_b");
+  }
+
+  @Test
+  void aTimeInAViewIsInItsWritersZone() throws SQLException {
+    one.run("SET TimeZone = 'Asia/Tokyo'");
+    String now = one.run("SELECT committed_at::timestamp FROM sys.deltas WHERE delta = " + loaded);
+    share(
+        "#_times",
+        """
+        SELECT TIMESTAMPTZ '2027-01-05 12:00' AS typed, ('{2027-01-05 12:00}'::timestamptz[])[1] AS element,
+          coalesce(NULL::timestamptz, '2027-01-05 12:00') AS bare, '2027-01-05 12:00'::text::timestamptz AS computed
+        FROM # FOR SYSTEM_TIME AS OF TIMESTAMPTZ '%s' WHERE id = 1\
+        """
+            .formatted(now));
+    one.run("DELETE FROM #");
+    ann.run("SET TimeZone = 'UTC'");
+    assertThat(ann.run("TABLE #_times"))
+        .isEqualTo("2027-01-05 03:00:00+00,".repeat(3) + "2027-01-05 12:00:00+00");
+  }
+
+  @Test
+  void whetherAQueryFailsTellsNothingOfAHiddenRow() throws SQLException {
+    share(
+        "#_v",
+        "SELECT * FROM # WHERE EXISTS (SELECT 1 FROM generate_series(10, 11) s (i) WHERE i >= n)");
+    for (String failing : List.of("99999::smallint = 1", "1e400::float8 = 1")) {
+      assertThat(ann.run("SELECT id FROM #_v WHERE id <> 2 OR name < 'b' OR " + failing))
+          .isEqualTo("1");
+    }
+  }
+
+  @Test
+  void aCastInABranchOfAUnionSeesNoHiddenRow() throws SQLException {
+    one.run("UPDATE # SET name = '17' WHERE id = 1");
+    share(
+        "#_v",
+        """
+        SELECT id, name::int AS ref FROM # WHERE EXISTS (SELECT 1 FROM generate_series(10, 11) s (i) WHERE i >= n)
+        UNION ALL SELECT id, n FROM # WHERE id < 0\
+        """);
+    assertThat(ann.run("SELECT * FROM #_v WHERE ref = 17")).isEqualTo("1,17");
+  }
+
+  @Test
+  void anErrorOfTheViewsOwnQuotesNoValueToAnotherReader() throws SQLException {
+    one.run("UPDATE # SET name = 'secret' WHERE id = 2");
+    share(
+        "#_v",
+        "SELECT id FROM # WHERE name::int > 0 AND EXISTS (SELECT 1 FROM generate_series(10, 11) s (i) WHERE i >= n)");
+    String query = "SELECT * FROM #_v WHERE id = 2";
+    assertThatThrownBy(() -> one.run(query)).hasMessageContaining("secret");
+    assertThatThrownBy(() -> ann.run(query))
+        .hasMessageContaining("view")
+        .hasMessageNotContaining("secret");
+  }
+}

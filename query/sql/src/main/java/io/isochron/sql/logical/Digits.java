@@ -1,0 +1,49 @@
+package io.isochron.sql.logical;
+
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.Plan;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Tells the decimals whose digits a table or a cast has declared from those whose digits the
+ * planner has worked out. To PostgreSQL the latter are plain NUMERIC.
+ */
+public final class Digits {
+  private Digits() {}
+
+  /** For a value over the columns of a node. */
+  public static boolean areDeclared(Expr value, Node node) {
+    return value.type().precision() != 0
+        && switch (value) {
+          case Expr.Cast cast -> cast.explicit();
+          case Expr.Input column -> inColumn(column, node);
+          default -> false;
+        };
+  }
+
+  private static boolean inColumn(Expr.Input column, Node node) {
+    return switch (node) {
+      case Node.Leaf(Plan.Values values, List<Expr.Input> columns) when columns.contains(column) ->
+          values.rows().stream().allMatch(it -> areDeclared(it.get(columns.indexOf(column)), node));
+      case Node.Leaf leaf -> leaf.columns().contains(column);
+      case Node.Combine union ->
+          union.columns().contains(column)
+              && Stream.of(union.left(), union.right())
+                  .allMatch(
+                      it ->
+                          areDeclared(it.values().get(union.columns().indexOf(column)), it.node()));
+      case Node.Extend extend -> areDeclared(valueOf(column, extend.definitions()), extend.input());
+      case Node.Group group -> areDeclared(valueOf(column, group.keys()), group.input());
+      default -> Nodes.inputs(node).stream().anyMatch(it -> inColumn(column, it));
+    };
+  }
+
+  private static Expr valueOf(Expr.Input column, List<Definition<Expr>> definitions) {
+    return definitions.stream()
+        .filter(it -> it.column().equals(column))
+        .map(Definition::value)
+        .findFirst()
+        .orElse(column);
+  }
+}
