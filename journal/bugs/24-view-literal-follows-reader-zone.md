@@ -1,0 +1,16 @@
+# A view's rows depended on its reader's time zone
+
+**Found by** the model testers of the clients and of SQL beside PostgreSQL.
+
+**How it showed.** A view with `issued < '2027-02-01'` summed to 120, 100 and 123 in three zones.
+
+**Cause.** A TIMESTAMPTZ literal was read at run time, in the zone of whoever ran it.
+
+**Fix.** It is read while planning, in its writer's zone, which a view records. That covers arrays and `AS OF`. As in PostgreSQL,
+a prepared statement now keeps its instants, and a bad literal fails even if no row reaches it.
+
+**Test.** `ViewsTest.aTimeInAViewIsInItsWritersZone`, seen to fail first. `view-literal-follows-reader-zone` and
+`zone-of-literal-in-view` pass on real processes.
+
+**Cost.** A new component in format 2, and a cached plan for each zone. A format 1 view did not record its zone, and follows its
+reader's until it is replaced.

@@ -1,0 +1,17 @@
+# A parameter that was used twice took the wrong type
+
+**Found by** the model tester of SQL beside PostgreSQL.
+
+**How it showed.** 18:00 was stored as 00:00, money was computed in doubles, and `007` became `7`.
+
+**Cause.** Types were read off the finished plan, in its order, which puts WHERE before the select list.
+
+**Fix.** `ParameterTypes` learns them while binding, and clauses are bound in PostgreSQL's order. Uses that would read one value
+differently, as a DATE and a TIMESTAMP column do, get 42P08. Text gives way to a later use only if the statement cannot be planned
+otherwise.
+
+**Test.** `PostgresAgreementTest.parametersGetTheSameTypes` and `aParameterThatTwoColumnsWouldReadDifferentlyIsRefused`; 15 of
+their cases were seen to fail first. `parameter-typed-by-later-use` exits 0.
+
+**Cost.** A grouped query with untyped parameters has its select list bound once more. A statement with such parameters that fails
+is planned twice.
