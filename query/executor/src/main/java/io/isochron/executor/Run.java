@@ -8,7 +8,7 @@ import io.isochron.executor.aggregate.SingleValue;
 import io.isochron.executor.context.QueryContext;
 import io.isochron.executor.eval.Evaluators;
 import io.isochron.executor.eval.Scope;
-import io.isochron.executor.function.Arguments;
+import io.isochron.executor.function.Allowance;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Plan;
 import io.isochron.executor.rows.Memory;
@@ -30,6 +30,9 @@ final class Run implements Scope {
 
   private static final int KEPT_ANSWER_BYTES = 256;
 
+  private static final String KEPT = "a list or a long constant";
+  private static final String COMPUTING = "computing long values";
+
   /** The last failure is kept too, since a batch that fails is tried again in halves. */
   private record Subquery(
       Step step,
@@ -42,12 +45,16 @@ final class Run implements Scope {
   private final IdentityHashMap<Plan, Subquery> subqueries;
   private final List<Expr.Literal> outerValues;
   private final @Nullable Trace trace;
+  private final Memory.Share kept;
+  private final Memory.Share computing;
   private final Evaluators evaluators = new Evaluators(this);
 
   Run(QueryContext context, @Nullable Trace trace, Hold hold) {
     this.trace = trace;
     this.context = context;
     memory = new Memory(context.memoryLimit(), hold);
+    kept = memory.share(KEPT);
+    computing = memory.share(COMPUTING);
     sessionValues = new HashMap<>();
     subqueries = new IdentityHashMap<>(0);
     outerValues = List.of();
@@ -57,6 +64,8 @@ final class Run implements Scope {
     context = parent.context;
     trace = parent.trace;
     memory = parent.memory;
+    kept = memory.share(KEPT);
+    computing = memory.share(COMPUTING);
     sessionValues = parent.sessionValues;
     subqueries = parent.subqueries;
     this.outerValues = outerValues;
@@ -97,6 +106,21 @@ final class Run implements Scope {
   }
 
   @Override
+  public void keep(long bytes) {
+    kept.add(bytes);
+  }
+
+  @Override
+  public void hold(long bytes, boolean severalRows) {
+    computing.set(bytes);
+  }
+
+  @Override
+  public void checkCancelled() {
+    context.checkCancelled();
+  }
+
+  @Override
   public Vector resolve(Expr external, Rows arguments) {
     return switch (external) {
       case Expr.Parameter parameter -> context.parameter(parameter.index());
@@ -129,7 +153,7 @@ final class Run implements Scope {
         }
       }
       out.append(answer, 0);
-      Arguments.checkSize(out.byteSize());
+      Allowance.checkSize(out.byteSize());
     }
     return out;
   }
@@ -150,7 +174,9 @@ final class Run implements Scope {
 
   private Vector onlyValue(Step step, DataType type) {
     context.checkCancelled();
-    try (RowCursor cursor = open(step)) {
+    try (kept;
+        computing;
+        RowCursor cursor = open(step)) {
       Rows rows = cursor.next();
       if (rows == null) {
         return new Expr.Literal(type, null).toVector();

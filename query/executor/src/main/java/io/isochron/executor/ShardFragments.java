@@ -9,7 +9,7 @@ import io.isochron.executor.fragment.Program;
 /** Runs, on an engine node, the programs that queries send with their scans. Thread-safe. */
 public final class ShardFragments implements Fragments {
   @Override
-  public PageCursor run(byte[] program, BatchCursor rows, Hold memory) {
-    return Program.run(program, rows, memory);
+  public PageCursor run(byte[] program, BatchCursor rows, Hold memory, Runnable check) {
+    return Program.run(program, rows, memory, check);
   }
 }

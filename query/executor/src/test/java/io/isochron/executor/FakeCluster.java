@@ -47,6 +47,9 @@ final class FakeCluster implements QueryContext {
   int openCursors;
   long memoryLimit = 1 << 28;
   int checksUntilCancelled = Integer.MAX_VALUE;
+  long programBytes;
+  MemoryBudget nodeMemory = new MemoryBudget(Long.MAX_VALUE);
+  Runnable nodeCheck = () -> {};
   ZoneId zone = ZoneOffset.UTC;
 
   private final History table;
@@ -162,13 +165,14 @@ final class FakeCluster implements QueryContext {
     @Override
     public PageCursor scan(int shard, Scan scan, byte[] program) {
       scans.add(scan);
+      programBytes += program.length;
       openCursors++;
       return new PageCursor() {
         private PageCursor copy = start(scan);
 
         private PageCursor start(Scan part) {
           return new ShardFragments()
-              .run(program, batches(shard, part), MemoryBudget.unlimited().hold("a test"));
+              .run(program, batches(shard, part), nodeMemory.open().hold("a test"), nodeCheck);
         }
 
         @Override

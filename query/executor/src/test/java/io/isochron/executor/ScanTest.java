@@ -300,7 +300,8 @@ class ScanTest {
                     .run(
                         new byte[] {'Q', 99, 0},
                         () -> null,
-                        MemoryBudget.unlimited().hold("a test")))
+                        MemoryBudget.unlimited().hold("a test"),
+                        () -> {}))
         .isInstanceOf(IsochronException.class)
         .hasMessageContaining("version 1");
   }

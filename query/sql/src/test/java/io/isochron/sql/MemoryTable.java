@@ -103,7 +103,7 @@ final class MemoryTable {
       public PageCursor scan(int shard, Scan scan, byte[] program) {
         scans++;
         return new ShardFragments()
-            .run(program, rows(shard, scan), MemoryBudget.unlimited().hold("a test"));
+            .run(program, rows(shard, scan), MemoryBudget.unlimited().hold("a test"), () -> {});
       }
     };
   }

@@ -235,3 +235,5 @@ select id, case when id <> 4 then (select max(x.q) from (select reference, 10 / 
 select id, case when id <> 4 then (select count(*) from u join v on v.a = u.a or v.line = 1 where u.reference = t.id and 10 / (u.a - 20) < v.line) end from t
 select id, case when id > 100 then (select sum(u.a / (select count(*) from v where line < 0)) from u where u.reference = t.id) end from t
 select id, case when id > 100 then (select count(*) from u where u.reference = t.id and u.a > (select line from v)) end from t
+select a, a < any ('{10,null,20}'), a > any ('{null,10,20}'), a <> any ('{10,10}'), a <> any ('{10,20}'), a >= all ('{5,10}'), a <= any ('{null}'::int[]), a = any ('{}'), a < all ('{}'), a = any (null::int[]) from t
+select a, a = any (array[b, 20]), a < any (array[b, null]), a <> all (array[b, id]), value = any (array[a, 7]) from t

@@ -79,7 +79,8 @@ record OverlaidTable(TableAccess committed, NavigableMap<byte[], StoredRow> stag
     return FRAGMENTS.run(
         program,
         merged.map(batch -> upserts(batch).project(scan.columns())),
-        committed.session().memory().hold("a scan of staged rows"));
+        committed.session().memory().hold("a scan of staged rows"),
+        committed.session().cancellation()::check);
   }
 
   private Batch changes(int shard, KeyRange range, int[] ids) {

@@ -4,7 +4,7 @@ import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.schema.Elements;
-import io.isochron.executor.function.Arguments;
+import io.isochron.executor.function.Allowance;
 import io.isochron.executor.rows.Rows;
 import java.util.Arrays;
 import java.util.Objects;
@@ -28,7 +28,7 @@ final class Gathered implements Accumulator {
       bytes -= array.size();
       Elements.write(arguments.column(0), row, array);
       bytes += array.size();
-      Arguments.checkSize(array.size());
+      Allowance.checkSize(array.size());
     }
   }
 

@@ -3,7 +3,7 @@ package io.isochron.executor.aggregate;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
-import io.isochron.executor.function.Arguments;
+import io.isochron.executor.function.Allowance;
 import io.isochron.executor.rows.Rows;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ final class Joined implements Accumulator {
   }
 
   private void append(BytesVector strings, int row, ByteSink text) {
-    Arguments.checkSize((long) text.size() + strings.length(row));
+    Allowance.checkSize((long) text.size() + strings.length(row));
     text.write(strings.data(), strings.start(row), strings.length(row));
     bytes += strings.length(row);
   }

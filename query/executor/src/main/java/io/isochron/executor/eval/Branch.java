@@ -2,7 +2,7 @@ package io.isochron.executor.eval;
 
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.Vector;
-import io.isochron.executor.function.Arguments;
+import io.isochron.executor.function.Allowance;
 import io.isochron.executor.function.Casts;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
@@ -63,7 +63,7 @@ final class Branch {
       values[i] = branch.evaluator.evaluate(rows);
       if (values[i] instanceof BytesVector && !(branch.expr instanceof Expr.Input)) {
         made += values[i].byteSize();
-        Arguments.checkSize(made);
+        Allowance.checkSize(made);
       }
     }
     return new Rows(rows.count(), values);

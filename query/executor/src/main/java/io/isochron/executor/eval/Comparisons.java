@@ -60,7 +60,7 @@ final class Comparisons {
       if (scaled == SmallDecimals.TOO_LARGE || SmallDecimals.rescale(scaled, -digits) != unscaled) {
         return general.evaluate(rows);
       }
-      Evaluator bound = new Constant(DataType.BIGINT, () -> LongVector.filled(scaled, 1));
+      Evaluator bound = evaluators.constant(DataType.BIGINT, () -> LongVector.filled(scaled, 1));
       return withoutNulls(comparison, DataType.BIGINT, values, bound).evaluate(rows);
     };
   }

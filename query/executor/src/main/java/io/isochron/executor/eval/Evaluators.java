@@ -2,9 +2,11 @@ package io.isochron.executor.eval;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.function.Allowance;
 import io.isochron.executor.function.Arguments;
 import io.isochron.executor.function.Casts;
 import io.isochron.executor.function.Functions;
@@ -21,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +31,16 @@ import org.jspecify.annotations.Nullable;
 /** Turns expressions into evaluators for one run of a query. */
 public final class Evaluators {
   private final Scope scope;
+  private final Allowance allowance;
   private final Map<List<DataType>, KeyTable> numberings = new HashMap<>(0);
 
   public Evaluators(Scope scope) {
     this.scope = scope;
+    allowance = new Allowance(scope);
+  }
+
+  public Allowance allowance() {
+    return allowance;
   }
 
   /** Whether an expression has one value for the whole run of a plan. */
@@ -53,7 +62,12 @@ public final class Evaluators {
 
   /** The value of an expression that reads no column, as a vector of one row. */
   public Vector value(Expr expr) {
-    return compile(expr).evaluate(Rows.ONE);
+    long before = allowance.alive();
+    try {
+      return compile(expr).evaluate(Rows.ONE);
+    } finally {
+      allowance.settle(before);
+    }
   }
 
   /** Whether conditions that read no column all hold. None is tested after one that does not. */
@@ -63,12 +77,43 @@ public final class Evaluators {
 
   /** Computes a column for each expression. */
   public UnaryOperator<Rows> projection(List<Expr> exprs) {
+    return batchwise(operands(exprs))::apply;
+  }
+
+  /** Counts what an operator has made of one batch until it is given the next. */
+  private <T> Function<Rows, T> batchwise(Function<Rows, T> operator) {
+    return new Function<>() {
+      private long made;
+
+      @Override
+      public T apply(Rows rows) {
+        long others = allowance.alive() - made;
+        made = 0;
+        allowance.settle(others);
+        allowance.beginBatch(rows.count());
+        try {
+          T result = operator.apply(rows);
+          made = result instanceof Rows ? allowance.alive() - others : 0;
+          return result;
+        } finally {
+          allowance.settle(others + made);
+        }
+      }
+    };
+  }
+
+  /** As {@link #projection}, for use inside another expression. */
+  UnaryOperator<Rows> operands(List<Expr> exprs) {
     List<Branch> branches = branches(exprs);
     return rows -> Branch.evaluate(branches, rows);
   }
 
   /** Finds the rows that meet every condition. Each sees only the rows that met those before it. */
   public Function<Rows, Selection> matcher(List<Expr> conditions) {
+    return batchwise(matching(conditions));
+  }
+
+  private Function<Rows, Selection> matching(List<Expr> conditions) {
     List<Branch> branches = branches(conditions);
     return rows -> {
       Selection selection = new Selection(rows.count());
@@ -84,12 +129,9 @@ public final class Evaluators {
     if (conditions.isEmpty()) {
       return projection(columns);
     }
-    Function<Rows, Selection> matcher = matcher(conditions);
+    Function<Rows, Selection> matcher = matching(conditions);
     List<Branch> outputs = branches(columns);
-    return rows -> {
-      Selection selection = matcher.apply(rows);
-      return Branch.evaluate(outputs, rows, selection);
-    };
+    return batchwise(rows -> Branch.evaluate(outputs, rows, matcher.apply(rows)))::apply;
   }
 
   /** See {@link Scope#keep}. */
@@ -112,7 +154,11 @@ public final class Evaluators {
   }
 
   Evaluator of(Expr expr) {
-    return isConstant(expr) ? new Constant(expr.type(), () -> value(expr)) : compile(expr);
+    return isConstant(expr) ? constant(expr.type(), () -> value(expr)) : compile(expr);
+  }
+
+  Evaluator constant(DataType type, Supplier<Vector> value) {
+    return new Constant(type, value, this);
   }
 
   List<Branch> branches(List<Expr> exprs) {
@@ -123,7 +169,22 @@ public final class Evaluators {
     return branches;
   }
 
+  /** Once an expression is computed, its own values are alive and those of its operands are not. */
   private Evaluator compile(Expr expr) {
+    Evaluator bare = bare(expr);
+    if (expr instanceof Expr.Input || expr instanceof Expr.Literal || bare instanceof Constant) {
+      return bare;
+    }
+    return rows -> {
+      long before = allowance.alive();
+      Vector values = bare.evaluate(rows);
+      allowance.settle(before + (values instanceof BytesVector ? values.byteSize() : 0));
+      allowance.spend(values.byteSize());
+      return values;
+    };
+  }
+
+  private Evaluator bare(Expr expr) {
     return switch (expr) {
       case Expr.Input input -> rows -> rows.column(input.index());
       case Expr.Literal literal -> _ -> literal.toVector();
@@ -131,7 +192,7 @@ public final class Evaluators {
       case Expr.Cast cast when Casts.changesNothing(cast.operand().type(), cast.type()) ->
           of(cast.operand());
       case Expr.Cast cast -> call(Casts.kernel(cast), List.of(cast.operand()), cast.type(), true);
-      case Expr.Call call when ArrayReads.handles(call) -> ArrayReads.of(call, this);
+      case Expr.Call call when ArrayReads.handles(call) -> new ArrayReads(call, this);
       case Expr.Call call ->
           call(Functions.kernel(call), call.arguments(), call.type(), Functions.isStrict(call));
       case Expr.Compare compare -> Comparisons.compare(compare, this);
@@ -157,7 +218,7 @@ public final class Evaluators {
       case Expr.Coalesce coalesce -> Logic.coalesce(coalesce, this);
       case Expr.Parameter _, Expr.Outer _ -> rows -> scope.resolve(expr, rows);
       case Expr.SessionCall _, Expr.Subquery _ -> {
-        UnaryOperator<Rows> arguments = projection(ExprTrees.operands(expr));
+        UnaryOperator<Rows> arguments = operands(ExprTrees.operands(expr));
         yield rows ->
             rows.count() == 0
                 ? expr.type().newVector(0)
@@ -167,13 +228,13 @@ public final class Evaluators {
   }
 
   private Evaluator call(Kernel kernel, List<Expr> operands, DataType type, boolean strict) {
-    UnaryOperator<Rows> projection = projection(operands);
+    UnaryOperator<Rows> projection = operands(operands);
     List<DataType> types = ExprTrees.types(operands);
     return rows -> {
       Rows arguments = projection.apply(rows);
       Selection present = strict ? withoutNulls(arguments) : null;
       Rows given = present == null ? arguments : present.of(arguments);
-      Vector values = kernel.apply(new Arguments(given, types, type, scope.zone()));
+      Vector values = kernel.apply(new Arguments(given, types, type, scope.zone(), allowance));
       return given.count() == rows.count() ? values : requireNonNull(present).spread(values);
     };
   }

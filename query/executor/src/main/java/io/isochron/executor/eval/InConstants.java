@@ -3,6 +3,7 @@ package io.isochron.executor.eval;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.function.Allowance;
 import io.isochron.executor.rows.KeyTable;
 import io.isochron.executor.rows.Rows;
 import java.util.List;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** IN with constant candidates, which are computed when a row first needs them. */
 final class InConstants implements Evaluator {
+  /** What a table takes for each key while it is built. */
+  private static final int BUILDING_BYTES = 72;
+
   private record Candidates(KeyTable set, boolean haveNull) {}
 
   private final Evaluator operand;
@@ -31,9 +35,12 @@ final class InConstants implements Evaluator {
   private Candidates candidates() {
     if (candidates == null) {
       Vector values = compute.get();
+      Allowance allowance = evaluators.allowance();
+      allowance.use((long) BUILDING_BYTES * values.size() + 3 * values.byteSize());
       KeyTable set = new KeyTable(List.of(type));
       int[] _ = set.add(new Rows(values.size(), values));
-      evaluators.keep(set.byteSize() + values.byteSize());
+      allowance.settle(allowance.alive());
+      evaluators.keep(set.byteSize());
       candidates = new Candidates(set, values.mayHaveNulls());
     }
     return candidates;

@@ -4,7 +4,7 @@ import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.packed.PackedBatch;
-import io.isochron.executor.function.Arguments;
+import io.isochron.executor.function.Allowance;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.rows.KeyTable;
@@ -20,9 +20,11 @@ final class Mapping implements Evaluator {
   private final Vector values;
 
   private final long widest;
+  private final Allowance allowance;
 
   Mapping(Expr.Mapped mapped, Evaluators evaluators) {
-    keys = evaluators.projection(mapped.keys());
+    allowance = evaluators.allowance();
+    keys = evaluators.operands(mapped.keys());
     Batch entries = PackedBatch.wrap(new ByteSource(mapped.entries())).unpack();
     table =
         evaluators.numbering(
@@ -41,7 +43,7 @@ final class Mapping implements Evaluator {
     for (int row = 0; row < found.length; row++) {
       found[row] = found[row] == KeyTable.ABSENT ? none : found[row];
     }
-    Arguments.checkSize((long) found.length * widest);
+    allowance.grow((long) found.length * widest);
     return values.select(found, found.length);
   }
 }

@@ -8,8 +8,10 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.engine.fragment.PageCursor;
 import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.ExprTrees;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,22 @@ public record Program(
         layout, changesAfter, conditions, new Work.Pass(work.computed(), Work.ALL), zone);
   }
 
+  /** About how many bytes it takes, without making them. */
+  public long byteSize() {
+    return Stream.concat(conditions.stream(), work.computed().stream())
+        .flatMap(ExprTrees::walk)
+        .mapToLong(
+            part ->
+                Long.BYTES
+                    + switch (part) {
+                      case Expr.Literal(_, byte[] value) -> value == null ? 0L : value.length;
+                      case Expr.MayBeIn in -> in.filter().length;
+                      case Expr.Mapped mapped -> mapped.entries().length;
+                      default -> 0L;
+                    })
+        .sum();
+  }
+
   /** The bytes for each shard. */
   public IntFunction<byte[]> encoder() {
     ByteSink out = HEADER.begin(0);
@@ -43,12 +61,12 @@ public record Program(
   }
 
   /** Starts the program in these bytes. Closing the result closes the rows and the memory. */
-  public static PageCursor run(byte[] bytes, BatchCursor source, Hold memory) {
+  public static PageCursor run(byte[] bytes, BatchCursor source, Hold memory, Runnable check) {
     BatchCursor rows = source.onClose(memory::close);
     try {
       ByteSource in = HEADER.open(bytes);
       int shard = in.readByte();
-      return new ShardRun(CODEC.read(in), shard, rows, memory, bytes.length).pages();
+      return new ShardRun(CODEC.read(in), shard, rows, memory, bytes.length, check).pages();
     } catch (IsochronException e) {
       rows.close();
       throw e;

@@ -4,6 +4,7 @@ import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.engine.fragment.Page;
 import io.isochron.engine.fragment.PageCursor;
@@ -29,15 +30,27 @@ final class ShardRun implements Scope {
   private final ZoneId zone;
   private final BatchCursor batches;
   private final Memory memory;
+  private final Hold hold;
   private final Memory.Share kept;
+  private final Memory.Share computing;
+  private final Runnable check;
   private final Evaluators evaluators = new Evaluators(this);
   private final Function<Batch, Rows> reader;
   private final UnaryOperator<Rows> sieve;
 
-  ShardRun(Program program, int shard, BatchCursor batches, Hold hold, int programBytes) {
+  ShardRun(
+      Program program,
+      int shard,
+      BatchCursor batches,
+      Hold hold,
+      int programBytes,
+      Runnable check) {
+    this.hold = hold;
+    this.check = check;
     Memory all = new Memory(MEMORY_BYTES, hold);
     memory = all.timesOver(COPIES);
     kept = all.share("a shard's copy of a query");
+    computing = all.share("computing long values");
     kept.set(2L * programBytes); // As it came, and decoded.
     this.program = program;
     this.zone = ZoneId.of(program.zone());
@@ -95,7 +108,34 @@ final class ShardRun implements Scope {
 
   @Override
   public void keep(long bytes) {
-    kept.add(bytes);
+    insist(kept, kept.bytes() + bytes);
+  }
+
+  /** Several rows get only what can be spared, and are otherwise tried again in halves. */
+  @Override
+  public void hold(long bytes, boolean severalRows) {
+    if (!severalRows || bytes <= computing.bytes()) {
+      insist(computing, bytes);
+    } else if (!computing.trySet(bytes)) {
+      throw hold.refusal(bytes);
+    }
+  }
+
+  /** If only other scans are in the way, the gateway is told to try again. */
+  private void insist(Memory.Share share, long bytes) {
+    long all = hold.bytes() - share.bytes() + bytes;
+    try {
+      share.set(bytes);
+    } catch (IsochronException e) {
+      throw all > MEMORY_BYTES || hold.isHopeless(all)
+          ? e
+          : SqlState.UNAVAILABLE.error(e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public void checkCancelled() {
+    check.run();
   }
 
   @Override

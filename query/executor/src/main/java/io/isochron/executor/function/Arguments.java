@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
-import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Decimals;
 import io.isochron.core.schema.Interval;
@@ -30,13 +29,10 @@ import org.jspecify.annotations.Nullable;
  * @param result the type to return
  * @param zone the session's
  */
-public record Arguments(Rows rows, List<DataType> types, DataType result, ZoneId zone) {
-  /**
-   * The most that the values of one expression may take for one batch. Making them takes several
-   * copies.
-   */
-  public static final int MAX_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 24, 8 << 20, 128 << 20);
+public record Arguments(
+    Rows rows, List<DataType> types, DataType result, ZoneId zone, Allowance allowance) {
+  /** Rows of at most so many bytes are quick enough to be counted by the batch. */
+  private static final int SHORT_BYTES = 64;
 
   /** Appends one row's result. */
   @FunctionalInterface
@@ -44,13 +40,18 @@ public record Arguments(Rows rows, List<DataType> types, DataType result, ZoneId
     void append(int row, Vector out);
   }
 
-  /** Refuses a value or a batch of values that would take this many bytes, if that is too many. */
-  public static void checkSize(long bytes) {
-    if (bytes > MAX_BYTES) {
-      throw SqlState.OUT_OF_MEMORY.error(
-          "the values of one expression take more than %d MB for one batch of rows; use shorter ones"
-              .formatted(MAX_BYTES >> 20));
-    }
+  /** Other arguments, for a kernel that this one calls. */
+  Arguments with(Rows otherRows, List<DataType> otherTypes, DataType otherResult) {
+    return new Arguments(otherRows, otherTypes, otherResult, zone, allowance);
+  }
+
+  /** See {@link Allowance#grow}. */
+  void grow(long bytes) {
+    allowance.grow(bytes);
+  }
+
+  private long bytesPerRow() {
+    return rows.byteSize() / Math.max(count(), 1);
   }
 
   int count() {
@@ -114,16 +115,26 @@ public record Arguments(Rows rows, List<DataType> types, DataType result, ZoneId
 
   Vector build(RowWriter writer) {
     Vector out = result.newVector(count());
+    long steps = bytesPerRow();
     for (int row = 0; row < count(); row++) {
       writer.append(row, out);
-      checkSize(out.byteSize());
+      allowance.grow(out.byteSize());
+      allowance.spend(steps);
     }
     return out;
   }
 
   Vector toLongs(IntToLongFunction value) {
     long[] values = new long[count()];
-    Arrays.setAll(values, value);
+    long steps = bytesPerRow();
+    Arrays.setAll(
+        values,
+        steps <= SHORT_BYTES
+            ? value
+            : row -> {
+              allowance.spend(steps);
+              return value.applyAsLong(row);
+            });
     return new LongVector(values, values.length);
   }
 

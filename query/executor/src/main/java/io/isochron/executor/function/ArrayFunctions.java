@@ -34,6 +34,9 @@ public enum ArrayFunctions implements Kernel {
   /** The name of {@code array[index]}. Like {@link #any}, it has an evaluator and no kernel. */
   public static final String SUBSCRIPT = "[]";
 
+  /** How many times its size an array takes while it is taken apart and converted or sorted. */
+  public static final int UNPACKED_COPIES = 6;
+
   private static final String ANY = " any";
 
   static @Nullable ArrayFunctions named(String name) {
@@ -136,7 +139,7 @@ public enum ArrayFunctions implements Kernel {
         if (!values.isNull(i)) {
           out.write(separator);
           format.write(values, i, out);
-          Arguments.checkSize(out.size());
+          in.grow(out.size());
           separator = in.bytes(1).get(row);
         }
       }
@@ -148,11 +151,12 @@ public enum ArrayFunctions implements Kernel {
       } else if (!argument.isNull(row)) {
         out.write(((BytesVector) argument).get(row));
       }
-      Arguments.checkSize(out.size());
+      in.grow(out.size());
     }
   }
 
   private static Vector elements(Arguments in, int row) {
+    in.allowance().use((long) UNPACKED_COPIES * in.bytes(0).length(row));
     return Elements.unpack(in.types().getFirst(), in.vector(0), row);
   }
 
@@ -168,7 +172,6 @@ public enum ArrayFunctions implements Kernel {
     present.keep(i -> !values.isNull(present.get(i)));
     Kernel cast = Casts.kernel(new Expr.Cast(new Expr.Input(0, from), to, true));
     Rows given = present.of(new Rows(values.size(), values));
-    return Elements.pack(
-        present.spread(cast.apply(new Arguments(given, List.of(from), to, in.zone()))));
+    return Elements.pack(present.spread(cast.apply(in.with(given, List.of(from), to))));
   }
 }

@@ -111,7 +111,7 @@ public final class Casts {
       int[] offsets = new int[in.count() + 1];
       for (int row = 0; row < in.count(); row++) {
         format.write(in.vector(0), row, out);
-        Arguments.checkSize(out.size());
+        in.grow(out.size());
         offsets[row + 1] = out.size();
       }
       texts = new BytesVector(out.array(), offsets, in.count());

@@ -176,7 +176,8 @@ final class DecimalFunctions {
       if (scale > Numerics.MAX_SCALE || !SmallDecimals.tryAppend(type, product, scale, out)) {
         Decimals.append(
             type, Numerics.checked(in.decimal(0, row).multiply(in.decimal(1, row))), out);
-        Arguments.checkSize(out.byteSize());
+        in.grow(out.byteSize());
+        in.allowance().spend(out.byteSize());
       }
     }
     return out;

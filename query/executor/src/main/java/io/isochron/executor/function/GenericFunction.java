@@ -118,7 +118,7 @@ enum GenericFunction implements Kernel {
       if (!part.isNull(row)) {
         out.write(any ? separator : Bytes.EMPTY);
         out.write(part.data(), part.start(row), part.length(row));
-        Arguments.checkSize(out.size());
+        in.grow(out.size());
         any = true;
       }
     }

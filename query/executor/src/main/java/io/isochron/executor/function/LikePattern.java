@@ -48,7 +48,7 @@ final class LikePattern {
         IntStream.of(steps).map(step -> step >= 'A' && step <= 'Z' ? step | 0x20 : step).toArray());
   }
 
-  boolean matches(byte[] data, int from, int to) {
+  boolean matches(byte[] data, int from, int to, Allowance allowance) {
     int step = 0;
     int afterRun = -1;
     int runEnd = from;
@@ -67,6 +67,7 @@ final class LikePattern {
           return true;
         }
       } else if (afterRun >= 0) {
+        allowance.spend(step - afterRun + 1L);
         runEnd = nextTry(steps[afterRun], data, runEnd, to);
         at = runEnd;
         step = afterRun;

@@ -6,6 +6,7 @@ import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType.Kind;
+import io.isochron.executor.rows.Rows;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -42,6 +43,8 @@ final class PatternFunctions {
   }
 
   private static Vector like(Arguments in, BytesVector texts, UnaryOperator<LikePattern> adapt) {
+    // A pattern takes four bytes for each of its own, and is copied as it is parsed.
+    in.allowance().use(12 * new Rows(in.count(), in.vector(1)).widestRow());
     IntFunction<IntFunction<LikePattern>> byEscape;
     if (in.arity() == 2) {
       IntFunction<LikePattern> patterns =
@@ -53,7 +56,10 @@ final class PatternFunctions {
     }
     return in.toBooleans(
         row ->
-            byEscape.apply(row).apply(row).matches(texts.data(), texts.start(row), texts.end(row)));
+            byEscape
+                .apply(row)
+                .apply(row)
+                .matches(texts.data(), texts.start(row), texts.end(row), in.allowance()));
   }
 
   private static Vector likeInAnyCase(Arguments in) {
@@ -64,12 +70,12 @@ final class PatternFunctions {
   }
 
   private static Vector find(Arguments in, boolean anyCase, boolean wanted) {
-    IntFunction<Regex> patterns = in.parsed(1, it -> new Regex(it, anyCase));
+    IntFunction<Regex> patterns = in.parsed(1, it -> new Regex(it, anyCase, in.allowance()));
     return in.toBooleans(row -> patterns.apply(row).occursIn(in.text(0, row)) == wanted);
   }
 
   private static Vector extract(Arguments in) {
-    IntFunction<Regex> patterns = in.parsed(1, it -> new Regex(it, false));
+    IntFunction<Regex> patterns = in.parsed(1, it -> new Regex(it, false, in.allowance()));
     return in.build(
         (row, out) -> {
           String part = patterns.apply(row).extract(in.text(0, row));
@@ -82,8 +88,8 @@ final class PatternFunctions {
   }
 
   private static Vector replace(Arguments in) {
-    IntFunction<Regex> exact = in.parsed(1, it -> new Regex(it, false));
-    IntFunction<Regex> anyCase = in.parsed(1, it -> new Regex(it, true));
+    IntFunction<Regex> exact = in.parsed(1, it -> new Regex(it, false, in.allowance()));
+    IntFunction<Regex> anyCase = in.parsed(1, it -> new Regex(it, true, in.allowance()));
     return in.toTexts(
         row -> {
           String flags = in.arity() == 4 ? in.text(3, row) : "";

@@ -18,6 +18,9 @@ final class Regex {
   private static final int MAX_LENGTH = 1000;
   private static final long MAX_STEPS = 10_000;
 
+  /** One step of RE2 takes as long as comparing so many bytes. */
+  private static final int STEP_COST = 8;
+
   /** Most escaped letters and digits, options, collating elements and the edges of words. */
   private static final Pattern UNLIKE_POSTGRES =
       Pattern.compile(
@@ -35,8 +38,45 @@ final class Regex {
   /** The expression with each escape and each bracket as one plain character. */
   private final String outline;
 
-  Regex(String regex, boolean anyCase) {
-    requireSupported(regex);
+  private final Allowance allowance;
+
+  /** About the most that matching takes for one character. */
+  private final long steps;
+
+  /** A text that counts the work done on it, since RE2 has no other way to be stopped. */
+  private final class Watched implements CharSequence {
+    private final String text;
+
+    Watched(String text) {
+      this.text = text;
+    }
+
+    @Override
+    public char charAt(int index) {
+      allowance.spend(steps);
+      return text.charAt(index);
+    }
+
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.subSequence(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
+  }
+
+  Regex(String regex, boolean anyCase, Allowance allowance) {
+    this.allowance = allowance;
+    steps = STEP_COST * requireSupported(regex);
+    allowance.spend(STEP_COST * steps);
     StringBuilder rewritten = new StringBuilder();
     StringBuilder shape = new StringBuilder();
     for (int at = 0, end; at < regex.length(); at = end) {
@@ -56,7 +96,7 @@ final class Regex {
   }
 
   boolean occursIn(String text) {
-    return pattern.matcher(text).find();
+    return pattern.matcher(new Watched(text)).find();
   }
 
   /** The first group of the first match, or all of it if there are no groups. */
@@ -73,7 +113,7 @@ final class Regex {
     for (int from = 0; from <= text.length() && match.find(from); ) {
       out.append(text, copied, match.start());
       expand(replacement, match, out);
-      Arguments.checkSize(out.length());
+      allowance.grow(out.length());
       copied = match.end();
       if (!all || match.start() == text.length()) {
         break;
@@ -91,6 +131,7 @@ final class Regex {
         out.append(
             Objects.requireNonNullElse(
                 group > pattern.groupCount() ? null : group(match, group), ""));
+        allowance.grow(out.length());
         at++;
       } else {
         out.append(replacement.charAt(at));
@@ -105,7 +146,7 @@ final class Regex {
       throw SqlState.NOT_SUPPORTED.error(
           "a non-greedy quantifier is supported only in a test such as ~");
     }
-    return pattern.matcher(text);
+    return pattern.matcher(new Watched(text));
   }
 
   /**
@@ -123,7 +164,8 @@ final class Regex {
     return match.group(group);
   }
 
-  private static void requireSupported(String regex) {
+  /** Returns about how many steps the expression has. */
+  private static long requireSupported(String regex) {
     if (UNLIKE_POSTGRES.matcher(regex.replace("\\\\", "")).find()) {
       throw SqlState.NOT_SUPPORTED.error(
           "regular expressions with options, lookaround, back references or escapes other than"
@@ -139,6 +181,7 @@ final class Regex {
     if (regex.length() > MAX_LENGTH || steps > MAX_STEPS) {
       throw SqlState.INVALID_REGEX.error("invalid regular expression: it is too complex");
     }
+    return steps;
   }
 
   private static String bound(String written) {

@@ -20,6 +20,7 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.PrimitiveIterator;
 
 /** String functions under the C collation, in which only ASCII letters have a case. */
 final class TextFunctions {
@@ -81,7 +82,7 @@ final class TextFunctions {
         "strpos",
         TWO,
         INTEGER,
-        in -> in.toLongs(row -> position(in.text(0, row), in.text(1, row))));
+        in -> in.toLongs(row -> position(in, in.text(0, row), in.text(1, row))));
     table.add(
         "starts_with",
         TWO,
@@ -100,22 +101,22 @@ final class TextFunctions {
         "replace",
         THREE,
         TEXT,
-        in -> in.toTexts(row -> replace(in.text(0, row), in.text(1, row), in.text(2, row))));
+        in -> in.toTexts(row -> replace(in, in.text(0, row), in.text(1, row), in.text(2, row))));
     table.add(
         "translate",
         THREE,
         TEXT,
-        in -> in.toTexts(row -> translate(in.text(0, row), in.text(1, row), in.text(2, row))));
+        in -> in.toTexts(row -> translate(in, in.text(0, row), in.text(1, row), in.text(2, row))));
     table.add(
         "split_part",
         List.of(TEXT, TEXT, INTEGER),
         TEXT,
-        in -> in.toTexts(row -> part(in.text(0, row), in.text(1, row), in.integer(2, row))));
+        in -> in.toTexts(row -> part(in, in.text(0, row), in.text(1, row), in.integer(2, row))));
     table.add(
         "repeat",
         COUNTED,
         TEXT,
-        in -> in.toTexts(row -> repeat(in.text(0, row), in.integer(1, row))));
+        in -> in.toTexts(row -> repeat(in, in.text(0, row), in.integer(1, row))));
     table.add(
         "reverse",
         ONE,
@@ -144,6 +145,7 @@ final class TextFunctions {
     BytesVector right = in.bytes(1);
     return in.build(
         (row, out) -> {
+          in.grow(out.byteSize() + left.length(row) + right.length(row));
           int at = ((BytesVector) out).appendRoom(left.length(row) + right.length(row));
           byte[] data = ((BytesVector) out).data();
           System.arraycopy(left.data(), left.start(row), data, at, left.length(row));
@@ -240,8 +242,29 @@ final class TextFunctions {
         });
   }
 
-  private static int position(String text, String sought) {
-    int at = text.indexOf(sought);
+  /** As {@link String#indexOf}, whose time is the product of the lengths, a stretch at a time. */
+  private static int find(Arguments in, String text, String sought, int from) {
+    int stretch = Math.max(1, Allowance.STEPS_A_CHECK / Math.max(1, sought.length()));
+    for (int start = from; start <= text.length() - sought.length(); start += stretch) {
+      int end = Math.min(text.length(), start + stretch + sought.length());
+      int at = text.indexOf(sought, start, end);
+      in.allowance()
+          .spend((long) ((at < 0 ? end - sought.length() : at) - start + 1) * sought.length());
+      if (at >= 0) {
+        return at;
+      }
+    }
+    return -1;
+  }
+
+  /** Where a character is among some, or -1. */
+  private static int find(Arguments in, String characters, int character) {
+    in.allowance().spend(characters.length());
+    return characters.indexOf(character);
+  }
+
+  private static int position(Arguments in, String text, String sought) {
+    int at = find(in, text, sought, 0);
     return at < 0 ? 0 : text.codePointCount(0, at) + 1;
   }
 
@@ -252,10 +275,10 @@ final class TextFunctions {
           String unwanted = in.arity() == 1 ? " " : in.text(1, row);
           int from = 0;
           int to = text.length();
-          while (leading && from < to && unwanted.indexOf(text.codePointAt(from)) >= 0) {
+          while (leading && from < to && find(in, unwanted, text.codePointAt(from)) >= 0) {
             from = text.offsetByCodePoints(from, 1);
           }
-          while (trailing && from < to && unwanted.indexOf(text.codePointBefore(to)) >= 0) {
+          while (trailing && from < to && find(in, unwanted, text.codePointBefore(to)) >= 0) {
             to = text.offsetByCodePoints(to, -1);
           }
           return text.substring(from, to);
@@ -276,7 +299,7 @@ final class TextFunctions {
             return text;
           }
           int times = Math.ceilDiv(missing, fill.codePointCount(0, fill.length()));
-          String padding = first(repeat(fill, times), missing);
+          String padding = first(repeat(in, fill, times), missing);
           return left ? padding + text : text + padding;
         });
   }
@@ -285,24 +308,31 @@ final class TextFunctions {
     return text.substring(0, text.offsetByCodePoints(0, characters));
   }
 
-  private static String repeat(String text, long times) {
-    Arguments.checkSize(times * text.length());
+  private static String repeat(Arguments in, String text, long times) {
+    in.grow(times * text.length());
     return text.repeat((int) Math.max(times, 0));
   }
 
-  private static String replace(String text, String sought, String replacement) {
+  private static String replace(Arguments in, String text, String sought, String replacement) {
     if (sought.isEmpty()) {
       return text;
     }
-    Arguments.checkSize((long) (fields(text, sought) - 1) * replacement.length());
-    return text.replace(sought, replacement);
+    StringBuilder out = new StringBuilder();
+    int copied = 0;
+    for (int at = find(in, text, sought, 0); at >= 0; at = find(in, text, sought, copied)) {
+      out.append(text, copied, at).append(replacement);
+      in.grow(out.length());
+      copied = at + sought.length();
+    }
+    return out.append(text, copied, text.length()).toString();
   }
 
-  private static String translate(String text, String from, String to) {
+  private static String translate(Arguments in, String text, String from, String to) {
     int[] replacements = to.codePoints().toArray();
     StringBuilder out = new StringBuilder();
-    for (int character : text.codePoints().toArray()) {
-      int at = from.indexOf(character);
+    for (PrimitiveIterator.OfInt rest = text.codePoints().iterator(); rest.hasNext(); ) {
+      int character = rest.nextInt();
+      int at = find(in, from, character);
       int index = at < 0 ? -1 : from.codePointCount(0, at);
       if (index < replacements.length) {
         out.appendCodePoint(index < 0 ? character : replacements[index]);
@@ -312,28 +342,28 @@ final class TextFunctions {
   }
 
   /** A negative position counts from the end. */
-  private static String part(String text, String delimiter, long position) {
+  private static String part(Arguments in, String text, String delimiter, long position) {
     if (position == 0) {
       throw SqlState.INVALID_PARAMETER.error("field position must not be zero");
     }
-    int fields = delimiter.isEmpty() ? 1 : fields(text, delimiter);
+    int fields = delimiter.isEmpty() ? 1 : fields(in, text, delimiter);
     long index = position > 0 ? position - 1 : fields + position;
     if (index < 0 || index >= fields) {
       return "";
     }
     int from = 0;
     for (long i = 0; i < index; i++) {
-      from = text.indexOf(delimiter, from) + delimiter.length();
+      from = find(in, text, delimiter, from) + delimiter.length();
     }
     return text.substring(
-        from, index == fields - 1 ? text.length() : text.indexOf(delimiter, from));
+        from, index == fields - 1 ? text.length() : find(in, text, delimiter, from));
   }
 
-  private static int fields(String text, String delimiter) {
+  private static int fields(Arguments in, String text, String delimiter) {
     int count = 1;
-    for (int at = text.indexOf(delimiter);
+    for (int at = find(in, text, delimiter, 0);
         at >= 0;
-        at = text.indexOf(delimiter, at + delimiter.length())) {
+        at = find(in, text, delimiter, at + delimiter.length())) {
       count++;
     }
     return count;

@@ -124,8 +124,7 @@ final class TimeFunctions {
         result,
         in -> {
           Rows swapped = new Rows(in.count(), in.vector(1), in.vector(0));
-          return kernel.apply(
-              new Arguments(swapped, in.types().reversed(), in.result(), in.zone()));
+          return kernel.apply(in.with(swapped, in.types().reversed(), in.result()));
         });
   }
 

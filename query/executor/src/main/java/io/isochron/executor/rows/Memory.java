@@ -78,6 +78,10 @@ public final class Memory {
       return true;
     }
 
+    public long bytes() {
+      return held;
+    }
+
     public void add(long bytes) {
       set(held + bytes);
     }

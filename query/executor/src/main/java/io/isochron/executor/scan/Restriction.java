@@ -82,6 +82,7 @@ record Restriction(ScanColumn.Stored column, Comparison comparison, List<Expr> v
     for (Expr value : values) {
       Vector given = evaluators.value(value);
       boolean many = value.type().isArray() && !given.isNull(0);
+      evaluators.allowance().use(many ? ArrayFunctions.UNPACKED_COPIES * given.byteSize() : 0);
       Vector all = many ? Elements.unpack(value.type(), given, 0) : given;
       for (int row = 0; row < all.size(); row++) {
         if (!all.isNull(row)) {

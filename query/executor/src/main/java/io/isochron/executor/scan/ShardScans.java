@@ -7,6 +7,8 @@ import io.isochron.executor.context.OpenTable;
 import io.isochron.executor.fragment.Failure;
 import io.isochron.executor.fragment.Program;
 import io.isochron.executor.fragment.ShardRows;
+import io.isochron.executor.fragment.Work;
+import io.isochron.executor.plan.Expr;
 import io.isochron.executor.rows.Cursors;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
@@ -20,18 +22,29 @@ import java.util.stream.IntStream;
 record ShardScans(
     OpenTable table, Scan scan, Program program, List<Integer> shards, Runnable check) {
 
-  /** Each shard's rows in turn. */
-  RowCursor inTurn() {
+  /** In the order of their first column, which is then the key, or else each shard's in turn. */
+  RowCursor rows(boolean byKey) {
+    return byKey ? new ShardMerge(start()) : inTurn();
+  }
+
+  /** The same scans, giving these columns of every row. */
+  ShardScans passing(List<Expr> columns) {
+    Program plain =
+        new Program(
+            program.layout(),
+            program.changesAfter(),
+            List.of(),
+            new Work.Pass(columns, Work.ALL),
+            program.zone());
+    return new ShardScans(table, ordered(), plain, shards, check);
+  }
+
+  private RowCursor inTurn() {
     List<ShardRows> parts = start();
     return Cursors.concat(
         IntStream.range(0, parts.size())
             .mapToObj(i -> orError(shards.get(i), parts.get(i)))
             .toList());
-  }
-
-  /** The rows of all shards in the order of their first column, which is the key. */
-  RowCursor inKeyOrder() {
-    return new ShardMerge(start());
   }
 
   private List<ShardRows> start() {
@@ -67,17 +80,19 @@ record ShardScans(
 
   /** Which failing row an unordered scan meets first depends on the engine, so it is run again. */
   private Failure firstInKeyOrder(int shard, Failure found) {
-    Scan ordered =
-        new Scan(
-            scan.first(),
-            scan.last(),
-            scan.changedOnly(),
-            ColumnIds.union(scan.columns(), ColumnIds.KEY),
-            scan.keys(),
-            scan.bounds(),
-            true);
-    ShardRows again = start(shard, ordered, program.rowByRow().encoder());
+    ShardRows again = start(shard, ordered(), program.rowByRow().encoder());
     again.drain(_ -> {});
     return Objects.requireNonNullElse(again.failure(), found);
+  }
+
+  private Scan ordered() {
+    return new Scan(
+        scan.first(),
+        scan.last(),
+        scan.changedOnly(),
+        ColumnIds.union(scan.columns(), ColumnIds.KEY),
+        scan.keys(),
+        scan.bounds(),
+        true);
   }
 }

@@ -24,6 +24,7 @@ import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Narrowing;
 import io.isochron.executor.plan.ScanColumn;
 import io.isochron.executor.plan.TableRef;
+import io.isochron.executor.rows.Cursors;
 import io.isochron.executor.rows.Memory;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.RowErrors;
@@ -37,6 +38,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,11 @@ import org.jspecify.annotations.Nullable;
 /** The way to the rows of one pipeline, with some work done on them. Thread-safe. */
 public final class TableRead {
   private static final List<Integer> ALL_SHARDS = IntStream.range(0, Shards.COUNT).boxed().toList();
+
+  private static final int SMALL_PROGRAM_BYTES = 16 << 10;
+
+  /** For each shard: one that is kept for another try, and one on its way. */
+  private static final int PROGRAM_COPIES = 2;
 
   private final Pipeline pipeline;
   private final Work wanted;
@@ -177,8 +184,8 @@ public final class TableRead {
       FewRows sought = fewRows(ranges, evaluators, open.last());
       Optional<List<KeyedRow>> few = sought == null ? Optional.empty() : open.fewRows(sought);
       if (few.isEmpty()) {
-        ShardScans scans = scans(open, ranges, limited, context, evaluators);
-        return byKey ? scans.inKeyOrder() : scans.inTurn();
+        return start(
+            scans(open, ranges, limited, context, evaluators), limited, evaluators, memory, byKey);
       }
       List<KeyedRow> found = new ArrayList<>(few.get());
       if (byKey) {
@@ -188,6 +195,29 @@ public final class TableRead {
     }
     return limited.over(
         rows.map(evaluators.sieve(conditions, limited.columns())), evaluators, memory);
+  }
+
+  /** Each shard gets its own copy of the program. If those are too large, only the rows travel. */
+  private RowCursor start(
+      ShardScans scans, Work limited, Evaluators evaluators, Memory memory, boolean byKey) {
+    long bytes = scans.program().byteSize();
+    if (bytes <= SMALL_PROGRAM_BYTES) {
+      return scans.rows(byKey);
+    }
+    Memory.Share copies = memory.share("the copies of a query");
+    if (copies.trySet(PROGRAM_COPIES * bytes * scans.shards().size())) {
+      return Cursors.lazy(() -> scans.rows(byKey)).onClose(copies::close);
+    }
+    List<Expr> all = ExprTrees.columns(layout.columns().stream().map(ScanColumn::type).toList());
+    List<Expr> carried = new ArrayList<>(byKey ? limited.columns().subList(0, 1) : List.of());
+    carried.addAll(all);
+    UnaryOperator<Rows> sieve = evaluators.sieve(conditions, limited.columns());
+    RowCursor rows =
+        scans
+            .passing(carried)
+            .rows(byKey)
+            .map(it -> sieve.apply(it.columnRange(it.width() - all.size(), it.width())));
+    return limited.over(rows, evaluators, memory);
   }
 
   private static boolean valuesFail(Expr restriction, Evaluators evaluators) {

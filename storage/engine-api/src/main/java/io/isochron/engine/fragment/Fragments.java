@@ -10,6 +10,7 @@ public interface Fragments {
    * Starts a program over one shard's rows. Closing the result closes the rows and the memory.
    *
    * @param memory counts what the program keeps beyond a batch
+   * @param check throws once the scan is closed; a program that is slow over one batch runs it
    */
-  PageCursor run(byte[] program, BatchCursor rows, Hold memory);
+  PageCursor run(byte[] program, BatchCursor rows, Hold memory, Runnable check);
 }

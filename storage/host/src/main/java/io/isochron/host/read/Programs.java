@@ -46,9 +46,10 @@ final class Programs {
       ReadCalls.OpenScan request,
       BatchCursor rows,
       Function<byte[], StoredRow> lookUp,
-      Hold memory) {
+      Hold memory,
+      Runnable check) {
     return switch (request.program()) {
-      case Program.Fragment fragment -> fragments.run(fragment.bytes(), rows, memory);
+      case Program.Fragment fragment -> fragments.run(fragment.bytes(), rows, memory, check);
       case Program.Versions _ -> pages(() -> versions(rows.next()));
       case Program.Digest(long salt) ->
           onePage(Codec.of(ScrubDigest.class).encode(ScrubDigest.of(rows, salt, lookUp)));

@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +38,7 @@ final class RunningScan {
   private final ScanMemory.Share memory;
   private final boolean ordered;
   private final Supplier<BatchCursor> source;
-  private final Function<BatchCursor, PageCursor> program;
+  private final BiFunction<BatchCursor, Runnable, PageCursor> program;
   private volatile boolean closed;
 
   // Used by one step at a time.
@@ -59,7 +59,7 @@ final class RunningScan {
       ScanMemory.Share memory,
       boolean ordered,
       Supplier<BatchCursor> source,
-      Function<BatchCursor, PageCursor> program) {
+      BiFunction<BatchCursor, Runnable, PageCursor> program) {
     this.scheduler = scheduler;
     this.releaseCopy = releaseCopy;
     this.pool = pool;
@@ -92,7 +92,7 @@ final class RunningScan {
     return scheduler.nanoTime() - lastAsked > span.toNanos();
   }
 
-  /** Stops a running step at its next batch, and then lets go of the copy. */
+  /** Stops a running step at its next batch or sooner, and then lets go of the copy. */
   synchronized void close() {
     closed = true;
     Futures.always(step, () -> scheduler.start(this::release));
@@ -143,14 +143,19 @@ final class RunningScan {
                       Batch batch = unlessClosed(opened::next);
                       batchBytes = batch == null ? batchBytes : batch.byteSize();
                       return batch;
-                    }));
+                    },
+                    this::requireOpen));
     return pages;
   }
 
   private <T extends @Nullable Object> T unlessClosed(Supplier<T> read) {
+    requireOpen();
+    return read.get();
+  }
+
+  private void requireOpen() {
     if (closed) {
       throw SqlState.UNAVAILABLE.error("the scan was closed");
     }
-    return read.get();
   }
 }

@@ -118,14 +118,14 @@ public final class ScanServer {
                     request.scan(),
                     request.program().backfills(),
                     scan -> cold.scan(handle, request.copy(), scan, share::addForColdFiles)),
-            rows ->
+            (rows, check) ->
                 programs.run(
                     request,
                     rows,
                     key ->
                         cold.lookUp(handle, request.copy(), request.scan().last(), List.of(key))
                             .getFirst(),
-                    share.forProgram())));
+                    share.forProgram(), check)));
   }
 
   /** Reads exported files back for a shard that is not here, against the versions of a copy. */
@@ -141,7 +141,7 @@ public final class ScanServer {
             share,
             false,
             () -> VersionScan.open(peers, route, request.scan().inOrder()),
-            rows -> programs.run(request, rows, _ -> StoredRow.ABSENT, share.forProgram())));
+            (rows, check) -> programs.run(request, rows, _ -> StoredRow.ABSENT, share.forProgram(), check)));
   }
 
   private ReadCalls.Pages begin(RunningScan scan) {
