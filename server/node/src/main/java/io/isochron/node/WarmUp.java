@@ -100,7 +100,8 @@ final class WarmUp {
         Program.run(
             report.encoder().apply(0),
             copy.scan(Scan.at(delta, report.layout().ids())),
-            MemoryBudget.unlimited().hold(FOLDER))) {
+            MemoryBudget.unlimited().hold(FOLDER),
+            () -> {})) {
       while (pages.next() != null) {
         count++;
       }

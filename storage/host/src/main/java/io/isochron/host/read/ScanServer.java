@@ -125,7 +125,8 @@ public final class ScanServer {
                     key ->
                         cold.lookUp(handle, request.copy(), request.scan().last(), List.of(key))
                             .getFirst(),
-                    share.forProgram(), check)));
+                    share.forProgram(),
+                    check)));
   }
 
   /** Reads exported files back for a shard that is not here, against the versions of a copy. */
@@ -141,7 +142,8 @@ public final class ScanServer {
             share,
             false,
             () -> VersionScan.open(peers, route, request.scan().inOrder()),
-            (rows, check) -> programs.run(request, rows, _ -> StoredRow.ABSENT, share.forProgram(), check)));
+            (rows, check) ->
+                programs.run(request, rows, _ -> StoredRow.ABSENT, share.forProgram(), check)));
   }
 
   private ReadCalls.Pages begin(RunningScan scan) {
