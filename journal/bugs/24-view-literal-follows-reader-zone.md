@@ -9,6 +9,9 @@
 **Fix.** It is read while planning, in its writer's zone, which a view records. That covers arrays and `AS OF`. As in PostgreSQL,
 a prepared statement now keeps its instants, and a bad literal fails even if no row reaches it.
 
+**A slip.** The first version read the literal of `at = ANY ('{...}')` as one instant while it chose the types, and gave 22007. The
+case `zone-in-array-literal` showed it, and a line of `queries.sql` now holds it.
+
 **Test.** `ViewsTest.aTimeInAViewIsInItsWritersZone`, seen to fail first. `view-literal-follows-reader-zone` and
 `zone-of-literal-in-view` pass on real processes.
 

@@ -81,6 +81,21 @@ class AgreementTest extends GatewayTest {
     assertThat(ours.getMaxColumnNameLength()).isEqualTo(63);
   }
 
+  /** SQLAlchemy splits the text, and pgJDBC takes elements, counting from 0. */
+  @Test
+  void theOptionsOfAnIndexAreNumbersBetweenBlanks() throws SQLException {
+    for (Connection connection : List.of(postgres, two.connection())) {
+      Sql sql = new Sql(connection, table + "_indexed");
+      sql.run("CREATE TABLE # (k INT PRIMARY KEY, a INT, b INT)");
+      sql.run("CREATE INDEX #_ab ON # (a, b)");
+      assertThat(
+              sql.run(
+                  "SELECT indoption, indoption[-1], indoption[0], indoption[1], indoption[2] FROM pg_index"
+                      + " WHERE indrelid = '#'::regclass AND NOT indisprimary"))
+          .isEqualTo("0 0,null,0,0,null");
+    }
+  }
+
   private void assertAlike(Question question, int rows) throws SQLException {
     assertThat(Answer.of(question.ask(two.connection().getMetaData())).rows())
         .hasSize(rows)

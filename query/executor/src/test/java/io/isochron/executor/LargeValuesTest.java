@@ -139,4 +139,16 @@ class LargeValuesTest {
     Expr among = ArrayFunctions.any(Comparison.EQUAL, column(scan, 1), own);
     assertThat(cluster.run(total(where(scan, among), aggregate("count")))).containsExactly("1");
   }
+
+  @Test
+  void aTemplateOfAnyLengthIsQuicklyRefused() {
+    Expr moment = Sql.value(DataType.TIMESTAMP, "2027-01-05 12:00");
+    for (Expr call :
+        List.of(
+            call("to_date", text("2027"), text("-".repeat(2000) + "YYYY")),
+            call("to_char", moment, text("-".repeat(2000))),
+            call("to_char", integer(1), text("9".repeat(2000))))) {
+      assertThat(cluster.failure(select(Plan.Values.ONE_ROW, call))).isEqualTo("54000");
+    }
+  }
 }

@@ -237,3 +237,4 @@ select id, case when id > 100 then (select sum(u.a / (select count(*) from v whe
 select id, case when id > 100 then (select count(*) from u where u.reference = t.id and u.a > (select line from v)) end from t
 select a, a < any ('{10,null,20}'), a > any ('{null,10,20}'), a <> any ('{10,10}'), a <> any ('{10,20}'), a >= all ('{5,10}'), a <= any ('{null}'::int[]), a = any ('{}'), a < all ('{}'), a = any (null::int[]) from t
 select a, a = any (array[b, 20]), a < any (array[b, null]), a <> all (array[b, id]), value = any (array[a, 7]) from t
+select id, at = any ('{2027-01-05 12:00, 2024-02-29}'), at <> all ('{2024-02-29}'), array[at] || '{2027-01-01}' from u

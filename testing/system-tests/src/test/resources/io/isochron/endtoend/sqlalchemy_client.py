@@ -34,6 +34,7 @@ with Session(engine) as session:
 
 with engine.connect().execution_options(isolation_level="AUTOCOMMIT") as connection:
     connection.execute(text(f"CREATE VIEW {TABLE}_view AS SELECT invoice FROM {TABLE}"))
+    connection.execute(text(f"CREATE INDEX {TABLE}_items ON {TABLE} (item, invoice)"))
 
 reflected = MetaData()
 reflected.reflect(engine, views=True)
@@ -42,12 +43,13 @@ assert [(c.name, str(c.type), c.nullable) for c in lines.columns] == [
     ("line", "INTEGER", False), ("invoice", "BIGINT", False),
     ("item", "VARCHAR(12)", True), ("amount", "NUMERIC(12, 2)", False)]
 assert [c.name for c in lines.primary_key] == ["line", "invoice"]
+assert [[c.name for c in index.columns] for index in lines.indexes] == [["item", "invoice"]]
 assert "'none'" in lines.c.item.server_default.arg.text
 assert [c.name for c in reflected.tables[TABLE + "_view"].columns] == ["invoice"]
 
 inspector = inspect(engine)
 assert "public" in inspector.get_schema_names()
-assert inspector.get_sequence_names() == inspector.get_indexes(TABLE) == inspector.get_foreign_keys(TABLE) == []
+assert inspector.get_sequence_names() == inspector.get_foreign_keys(TABLE) == []
 assert "invoice" in inspector.get_view_definition(TABLE + "_view")
 
 with engine.connect().execution_options(yield_per=700) as connection:

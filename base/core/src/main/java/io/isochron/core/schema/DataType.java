@@ -69,6 +69,11 @@ public record DataType(Kind kind, int precision, int scale) {
   /** Of parameters: text that was padded with blanks, as {@code char(n)} is, and has lost them. */
   public static final DataType UNPADDED = new DataType(Kind.TEXT, 0, 1);
 
+  /**
+   * Of the catalogs: text that lists small numbers between blanks, and takes a subscript from 0.
+   */
+  public static final DataType INT2VECTOR = new DataType(Kind.TEXT, 0, 2);
+
   private static DataType of(Kind kind) {
     return new DataType(kind, 0, 0);
   }

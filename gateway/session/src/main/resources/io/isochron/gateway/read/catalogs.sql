@@ -36,8 +36,9 @@ create view pg_catalog.pg_index as
   select oid as indexrelid, indexed as indrelid, width::int2 as indnatts, width::int2 as indnkeyatts,
     oid = indexed + 1 as indisunique, false as indnullsnotdistinct, oid = indexed + 1 as indisprimary,
     false as indisexclusion, true as indimmediate, false as indisclustered, true as indisvalid,
-    true as indisready, false as indisreplident, key::int2[] as indkey, '{}'::int2[] as indoption,
-    '{}'::oid[] as indclass, null::text as indexprs, null::text as indpred
+    true as indisready, false as indisreplident, key::int2[] as indkey,
+    rtrim(repeat('0 ', width))::int2vector as indoption, null::text as indexprs, null::text as indpred,
+    '{}'::oid[] as indclass
   from pg_catalog.isochron_relations where kind = 'i';
 
 create view pg_catalog.pg_constraint as

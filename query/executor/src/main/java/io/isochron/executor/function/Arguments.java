@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Decimals;
 import io.isochron.core.schema.Interval;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Arguments(
     Rows rows, List<DataType> types, DataType result, ZoneId zone, Allowance allowance) {
+  static final int MAX_TEMPLATE = 1000;
+
   /** Rows of at most so many bytes are quick enough to be counted by the batch. */
   private static final int SHORT_BYTES = 64;
 
@@ -111,6 +114,19 @@ public record Arguments(
         return value;
       }
     };
+  }
+
+  /** As {@link #parsed}, for a template. Parsed, each of its characters takes far more room. */
+  <T> IntFunction<T> template(int argument, Function<String, T> parse) {
+    return parsed(
+        argument,
+        text -> {
+          if (text.length() > MAX_TEMPLATE) {
+            throw SqlState.LIMIT_EXCEEDED.error(
+                "a template can have at most " + MAX_TEMPLATE + " characters");
+          }
+          return parse.apply(text);
+        });
   }
 
   Vector build(RowWriter writer) {

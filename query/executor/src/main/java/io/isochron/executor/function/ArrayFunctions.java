@@ -52,7 +52,11 @@ public enum ArrayFunctions implements Kernel {
     if (!(array instanceof Expr.Untyped) && !array.type().isArray()) {
       throw SqlState.WRONG_OBJECT_TYPE.error("op ANY/ALL (array) requires array on right side");
     }
-    Expr sample = array instanceof Expr.Untyped ? array : new Expr.Input(0, array.type().element());
+    // It stands for an element, so it must not be read as an instant, as one with a zone would be.
+    Expr sample =
+        array instanceof Expr.Untyped untyped
+            ? new Expr.Untyped(untyped.text())
+            : new Expr.Input(0, array.type().element());
     DataType compared = ((Expr.Compare) Exprs.compare(comparison, value, sample)).left().type();
     DataType type = DataType.arrayOf(compared);
     List<Expr> arguments = List.of(Exprs.coerce(value, type.element()), Exprs.coerce(array, type));
@@ -65,6 +69,13 @@ public enum ArrayFunctions implements Kernel {
   }
 
   public static Expr subscript(Expr array, Expr index) {
+    if (array.type().equals(DataType.INT2VECTOR)) {
+      Expr zero = Expr.Literal.of(DataType.INTEGER, 0);
+      Expr next = Functions.call("+", index, Expr.Literal.of(DataType.INTEGER, 1));
+      Expr field = Functions.call("nullif", Functions.call("greatest", next, zero), zero);
+      Expr digits = Functions.call("split_part", array, Expr.Literal.text(" "), field);
+      return Exprs.cast(Functions.call("nullif", digits, Expr.Literal.text("")), DataType.SMALLINT);
+    }
     if (!array.type().isArray()) {
       throw SqlState.TYPE_MISMATCH.error("cannot subscript type " + array.type());
     }

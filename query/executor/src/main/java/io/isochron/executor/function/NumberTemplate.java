@@ -45,7 +45,7 @@ final class NumberTemplate {
           List.of(kind, Kind.TEXT),
           Kind.TEXT,
           in -> {
-            IntFunction<NumberTemplate> templates = in.parsed(1, NumberTemplate::new);
+            IntFunction<NumberTemplate> templates = in.template(1, NumberTemplate::new);
             return in.toTexts(
                 row ->
                     switch (kind) {

@@ -184,7 +184,7 @@ final class TimeFunctions {
   }
 
   private static Vector print(Arguments in) {
-    IntFunction<TimeTemplate> templates = in.parsed(1, TimeTemplate::new);
+    IntFunction<TimeTemplate> templates = in.template(1, TimeTemplate::new);
     ZoneId zone = zoneOf(in, 0);
     return in.build(
         (row, out) -> {

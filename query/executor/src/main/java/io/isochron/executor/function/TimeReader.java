@@ -83,13 +83,16 @@ final class TimeReader {
   }
 
   private static Vector read(Arguments in, ToLongFunction<LocalDateTime> value) {
-    IntFunction<TimeReader> readers = in.parsed(1, TimeReader::new);
+    IntFunction<TimeReader> readers = in.template(1, TimeReader::new);
     return in.toLongs(row -> value.applyAsLong(readers.apply(row).read(in.text(0, row))));
   }
 
   private LocalDateTime read(String text) {
     Matcher fields = form.matcher(text);
-    if (!fields.matches() || field(fields, "YYYY", 0) == 0) {
+    // Matching a long run of blanks would take time with the square of its length.
+    if (text.length() > 2 * Arguments.MAX_TEMPLATE
+        || !fields.matches()
+        || field(fields, "YYYY", 0) == 0) {
       throw SqlState.INVALID_DATETIME.error(
           "\"%s\" does not follow the template \"%s\"".formatted(text, template));
     }

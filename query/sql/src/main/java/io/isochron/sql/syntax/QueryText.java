@@ -447,6 +447,8 @@ final class QueryText {
     tokens.accept("pg_catalog", ".");
     if (tokens.peek().isAny(TypeNames.OBJECT_IDS)) {
       castTo(tokens.next(), DataType.BIGINT);
+    } else if (tokens.accept("int2vector")) {
+      castTo(cast, DataType.INT2VECTOR);
     } else {
       castTo(cast, TypeNames.read(tokens));
     }
