@@ -228,8 +228,9 @@ final class Predicates {
         candidates.stream()
             .collect(Collectors.partitioningBy(it -> Nodes.uses(List.of(it)).isEmpty()));
     List<Expr> tests = new ArrayList<>();
-    if (!requireNonNull(constant.get(true)).isEmpty()) {
-      tests.add(parameters.learn(Constants.foldOperands(Exprs.in(value, constant.get(true)))));
+    List<Expr> constants = requireNonNull(constant.get(true));
+    if (!constants.isEmpty()) {
+      tests.add(parameters.learn(Constants.foldOperands(Exprs.in(value, constants))));
     }
     for (Expr candidate : requireNonNull(constant.get(false))) {
       tests.add(compare(Comparison.EQUAL, workspace.again(value), candidate));
