@@ -10,8 +10,11 @@
 differently, as a DATE and a TIMESTAMP column do, get 42P08. Text gives way to a later use only if the statement cannot be planned
 otherwise.
 
+The first version missed WITH queries, which are bound where they are used, and refused `grouping()` beside a parameter. Comparing
+more forms with PostgreSQL showed both.
+
 **Test.** `PostgresAgreementTest.parametersGetTheSameTypes` and `aParameterThatTwoColumnsWouldReadDifferentlyIsRefused`; 15 of
 their cases were seen to fail first. `parameter-typed-by-later-use` exits 0.
 
-**Cost.** A grouped query with untyped parameters has its select list bound once more. A statement with such parameters that fails
-is planned twice.
+**Cost.** Where an untyped parameter is used twice, a WITH query and the select list of a grouped query are bound once more. A
+statement with untyped parameters that fails is planned twice.

@@ -8,7 +8,7 @@
 seemed to need one.
 
 **Fix.** `Digits` tells declared digits from computed ones. Always taking the decimal side would have been wrong for a table's
-DECIMAL(12,2).
+DECIMAL(12,2). The scale can still differ for a computed decimal from a scalar subquery, and for a cast that changes nothing.
 
 **Test.** A line of `queries.sql` in `PostgresAgreementTest`, seen to fail first. `using-integer-and-numeric` passes on real
 processes.

@@ -11,7 +11,7 @@ became an object, and a set was built before it was counted.
 counted before it is built, in the gateway too, and other comparisons keep only the extremes. An array that differs from row to
 row builds no set: those sets were never given back, which was found by reading.
 
-**Test.** The three tests of arrays in `LargeValuesTest`, seen to fail first. `array-parameter-ends-gateway` exits 0, with the
-answer.
+**Test.** The three tests of arrays in `LargeValuesTest`, seen to fail first. `array-parameter-ends-gateway` exits 0: a gateway of
+that size refuses that array with 53200.
 
 **Cost.** With a list of about a megabyte or more, every row of the scan may travel to the gateway.

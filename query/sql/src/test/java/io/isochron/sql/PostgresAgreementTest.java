@@ -120,6 +120,7 @@ final class PostgresAgreementTest {
         List.of(
             "insert into u (id, day, at) values (9, $1, $1)",
             "update u set day = $1, at = $1",
+            "select id from u where $1 in (day, at)",
             "insert into u (id, at) select id, $1 from u where day <= $1")) {
       assertThat(oracle.ours.attempt(sql, "2027-01-05 18:00").state())
           .as(sql)

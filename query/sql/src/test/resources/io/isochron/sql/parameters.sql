@@ -37,3 +37,7 @@ insert into u (id, at, day) values (0 + 1, $1, null), (2, null, $1)
 update u set day = $1 where at < $1
 update u set day = $1 returning at < $1
 insert into u (id) values (1) on conflict (id) do update set at = $1 where u.day < $1
+with x as (select id from u where at < $1) select day < $1 from u where id in (select id from x)
+with x as (select id from u where at < $1), y as (select id from u where day < $1) select * from y, x
+select grouping(a), a + $1 from t where b < $1 group by rollup (a)
+select id from u where $1 between symmetric day and at

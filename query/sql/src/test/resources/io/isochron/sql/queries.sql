@@ -238,3 +238,8 @@ select id, case when id > 100 then (select count(*) from u where u.reference = t
 select a, a < any ('{10,null,20}'), a > any ('{null,10,20}'), a <> any ('{10,10}'), a <> any ('{10,20}'), a >= all ('{5,10}'), a <= any ('{null}'::int[]), a = any ('{}'), a < all ('{}'), a = any (null::int[]) from t
 select a, a = any (array[b, 20]), a < any (array[b, null]), a <> all (array[b, id]), value = any (array[a, 7]) from t
 select id, at = any ('{2027-01-05 12:00, 2024-02-29}'), at <> all ('{2024-02-29}'), array[at] || '{2027-01-01}' from u
+select id, (select max(10 / (u.a - 20)) from u where u.reference = t.id) from t order by id limit 2
+select id, (select 10 / (u.a - 20) from u where u.reference = t.id and u.a > 0) from t order by id limit 2
+select k from (values (7)) a (k) join (select (select value from t where id = 3) k) b using (k)
+select k from (values (7)) a (k) join (select coalesce(value, value) k from t) b using (k)
+select k from (values (7)) a (k) join (select '7'::decimal(5,1) k) b using (k)

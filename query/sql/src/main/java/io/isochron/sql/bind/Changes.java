@@ -285,7 +285,8 @@ public final class Changes {
     QueryBinder queries = new QueryBinder(binding, new Syntax(text.head()));
     SqlUpdate update = (SqlUpdate) queries.syntax.root();
     Target target = target(queries, update.getAlias(), update.getCondition());
-    if (text.hasReturning() && binding.parameters().dependOnOrder(queries.syntax)) {
+    if (text.hasReturning()
+        && binding.parameters().dependOnOrder(queries.syntax, new Syntax(text.returning()))) {
       Relation _ = returning(target.rows()); // PostgreSQL types parameters by it before SET.
     }
     ExprBinder binder = new ExprBinder(queries, target.scope(), "UPDATE");

@@ -34,6 +34,7 @@ final class Grouping {
 
   private final Map<AggregateCall, Expr.Input> calls = new LinkedHashMap<>();
 
+  /** None if the keys are not known yet, and the result is not going to be used. */
   private final List<List<Expr>> sets;
 
   /** The calls of {@code grouping}, by their arguments. */
@@ -89,7 +90,7 @@ final class Grouping {
   Expr flags(List<Expr> arguments) {
     if (arguments.isEmpty()
         || arguments.size() >= Integer.SIZE
-        || !keys.keySet().containsAll(arguments)) {
+        || !sets.isEmpty() && !keys.keySet().containsAll(arguments)) {
       throw SqlState.GROUPING_ERROR.error(
           "arguments to GROUPING must be grouping expressions of the associated query level");
     }

@@ -11,6 +11,8 @@ import io.isochron.sql.syntax.Syntax;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,10 +60,14 @@ public final class ParameterTypes {
         : expr;
   }
 
-  /** Whether the order in which the clauses of a text are bound may yet decide a type. */
-  boolean dependOnOrder(Syntax syntax) {
-    return !textGivesWay
-        && syntax.parameters().anyMatch(i -> i >= types.size() || types.get(i) == null);
+  /** Whether the order in which the clauses of these texts are bound may yet decide a type. */
+  boolean dependOnOrder(Syntax... texts) {
+    int[] undecided =
+        Stream.of(texts)
+            .flatMapToInt(Syntax::parameters)
+            .filter(i -> i >= types.size() || types.get(i) == null)
+            .toArray();
+    return !textGivesWay && IntStream.of(undecided).distinct().count() < undecided.length;
   }
 
   /** Takes the types that an expression has given, and returns it. */

@@ -140,7 +140,7 @@ final class Predicates {
   }
 
   private List<Expr> again(List<Expr> values) {
-    return ExprTrees.map(values, workspace::again);
+    return ExprTrees.map(values, it -> parameters.again(workspace.again(it)));
   }
 
   private Expr truth(SqlCall call, Comparison comparison, Expr value) {
@@ -170,9 +170,7 @@ final class Predicates {
   }
 
   private Expr compare(Comparison comparison, Expr left, Expr right) {
-    return parameters.learn(
-        Constants.foldOperands(
-            Exprs.compare(comparison, parameters.again(left), parameters.again(right))));
+    return parameters.learn(Constants.foldOperands(Exprs.compare(comparison, left, right)));
   }
 
   /** Rows are ordered by the first pair of values that differ. */

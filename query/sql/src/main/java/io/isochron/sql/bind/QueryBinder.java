@@ -150,6 +150,10 @@ final class QueryBinder {
             "WITH query name \"" + name + "\" specified more than once",
             item.name);
       }
+      if (binding.parameters().dependOnOrder(syntax)) {
+        Relation _ =
+            use(query); // PostgreSQL types parameters by it before the query that reads it.
+      }
       scope = new Scope(scope, List.of(), List.of(), Map.of(name, query));
     }
     Relation body = bind(with.body, ending, scope);

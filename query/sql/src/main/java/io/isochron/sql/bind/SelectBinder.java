@@ -135,7 +135,7 @@ final class SelectBinder {
             queries,
             scope,
             "SELECT",
-            new Grouping(queries.workspace, from, List.of(List.of())),
+            new Grouping(queries.workspace, from, List.of()),
             new Windows(queries, select.getWindowList()),
             new Expansion(queries.workspace));
     for (Item item : items) {

@@ -91,6 +91,10 @@ final class Windows {
       return window;
     }
     SqlWindow window = (SqlWindow) over;
+    if (window.getLowerBound() == null && window.getUpperBound() != null) {
+      throw error(
+          "a frame with one bound ends at the current row, so it cannot start after it", over);
+    }
     SqlIdentifier reference = window.getRefName();
     if (reference == null) {
       return window;
@@ -111,10 +115,6 @@ final class Windows {
   private WindowCall.Frame frame(SqlWindow window) {
     SqlNode lower = window.getLowerBound();
     SqlNode upper = window.getUpperBound();
-    if (lower == null && upper != null) {
-      throw error(
-          "a frame with one bound ends at the current row, so it cannot start after it", upper);
-    }
     if (lower == null) {
       return WindowCall.Frame.DEFAULT;
     }

@@ -1,6 +1,8 @@
 package io.isochron.sql.logical;
 
+import io.isochron.core.schema.Decimals;
 import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Plan;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,7 +20,17 @@ public final class Digits {
         && switch (value) {
           case Expr.Cast cast -> cast.explicit();
           case Expr.Input column -> inColumn(column, node);
-          default -> false;
+          case Expr.Coalesce _ ->
+              ExprTrees.operands(value).stream().allMatch(it -> areDeclared(it, node));
+          case Expr.Case choice ->
+              Stream.concat(choice.results().stream(), Stream.of(choice.otherwise()))
+                  .allMatch(it -> areDeclared(it, node));
+          // A number has just the digits that it needs, unless it is a cast that has been folded.
+          case Expr.Literal literal ->
+              literal.value() == null
+                  || !literal.equals(
+                      Expr.Literal.decimal(Decimals.get(literal.type(), literal.toVector(), 0)));
+          default -> value instanceof Expr.Subquery;
         };
   }
 

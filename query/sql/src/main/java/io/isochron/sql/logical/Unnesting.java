@@ -7,6 +7,7 @@ import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Plan.JoinKind;
+import io.isochron.executor.plan.SortKey;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -47,7 +48,26 @@ final class Unnesting {
               .toList();
       return new Node.Extend(outer.node, replaced);
     }
-    return node;
+    return node instanceof Node.Limit limit ? valuesLast(limit) : node;
+  }
+
+  /**
+   * Only the joins must lie below a sort. Values are computed for the rows that its limit keeps.
+   */
+  private static Node valuesLast(Node.Limit limit) {
+    if (Barrier.is(limit)
+        || !(limit.input() instanceof Node.Sort(Node.Extend extend, List<SortKey> keys))) {
+      return limit;
+    }
+    BitSet sortedBy = Nodes.uses(keys.stream().map(SortKey::value).toList());
+    List<Definition<Expr>> last =
+        extend.definitions().stream()
+            .filter(it -> Nodes.hasSubquery(it.value()) && !sortedBy.get(it.column().index()))
+            .toList();
+    List<Definition<Expr>> first = new ArrayList<>(extend.definitions());
+    first.removeAll(last);
+    Node sorted = new Node.Sort(Node.extend(extend.input(), first), keys);
+    return Node.extend(new Node.Limit(sorted, limit.offset(), limit.count()), last);
   }
 
   /** The rows for which subqueries are evaluated, and the joins that they have gained so far. */
