@@ -64,7 +64,7 @@ final class Retention {
     if (added.through() > old.horizon()) {
       ColdRoom.of(draft.before).requireSome();
     }
-    if (added.after() > old.oldestHot()
+    if (added.after() > old.keptHot()
         || added.after() >= added.through()
         || old.cold().stream().anyMatch(range -> splits(added, range, old.kept()))) {
       throw SqlState.INVALID_PARAMETER.error(

@@ -163,7 +163,7 @@ public record Table(
    * healthy copy has applied and from which a rebuild starts.
    */
   public long droppable(int shard) {
-    return Math.min(history.oldestHot(), shards.get(shard).released());
+    return Math.min(history.keptHot(), shards.get(shard).released());
   }
 
   /** What its indexes find rows by: those of most columns first, and then the newest. */

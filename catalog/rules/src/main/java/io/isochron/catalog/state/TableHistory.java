@@ -89,8 +89,13 @@ public record TableHistory(
         Map.of());
   }
 
-  /** Engines need no version with {@code sys_to} up to here. */
+  /** A read that begins now needs no version with {@code sys_to} up to here from an engine. */
   public long oldestHot() {
+    return Math.max(horizon, floor);
+  }
+
+  /** Nor does a read that is running need any up to here, so the engines may drop those. */
+  public long keptHot() {
     return Math.max(horizon, kept());
   }
 

@@ -102,7 +102,7 @@ class RetentionTest {
     script.submit(new Command.RaiseFloor(table, 7));
     assertThat(files()).isEmpty();
     script.submit(new Command.LetGo(table, 10));
-    assertThat(history().oldestHot()).isEqualTo(8);
+    assertThat(history().keptHot()).isEqualTo(8);
   }
 
   private Command.Archive move(long after, long through, int files) {

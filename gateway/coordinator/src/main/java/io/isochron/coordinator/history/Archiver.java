@@ -60,9 +60,7 @@ public final class Archiver {
   /** Returns once the table's oldest hot delta is at least {@code horizon}, which has committed. */
   public void archive(int table, long horizon, Pace pace) {
     long wanted = Math.max(LEAST_STEP_ROWS, STEP_ROWS_A_NODE * Pace.engineNodes(catalog.state()));
-    for (Table now = table(table);
-        Math.max(now.horizon(), now.floor()) < horizon;
-        now = table(table)) {
+    for (Table now = table(table); now.history().oldestHot() < horizon; now = table(table)) {
       ColdRoom.of(catalog.state()).requireSome();
       Step step = nextStep(now, horizon, Math.min(wanted, MOST_STEP_ROWS));
       move(now, step, pace);
@@ -124,7 +122,7 @@ public final class Archiver {
   private Step nextStep(Table table, long horizon, long wantedRows) {
     return step(
         table,
-        table.history().oldestHot(),
+        table.history().keptHot(),
         horizon,
         wantedRows,
         from ->

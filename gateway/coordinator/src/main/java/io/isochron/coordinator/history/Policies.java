@@ -118,7 +118,7 @@ public final class Policies {
 
   private void archive(Table table) {
     long horizon = Math.min(deltaAgo(table.history().hotFor()), table.lastDelta());
-    long overdue = horizon - Math.max(Math.max(table.horizon(), table.floor()), table.createdAt());
+    long overdue = horizon - Math.max(table.history().oldestHot(), table.createdAt());
     if (overdue > 0 && overdue >= (table.lastDelta() - horizon) / LEAST_SHARE) {
       archiver.archive(table.id(), horizon, pace());
     }

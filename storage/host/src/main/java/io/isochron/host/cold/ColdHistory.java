@@ -168,7 +168,7 @@ public final class ColdHistory {
    */
   private List<List<ColdFile>> ranges(CopyId id, long first, long cut) {
     Table table = retained(catalog.state(), id, first);
-    if (table.history().oldestHot() < cut) {
+    if (table.history().keptHot() < cut) {
       throw SqlState.UNAVAILABLE.error("it has not heard where the history of its copy went");
     }
     return table.history().cold().stream()
