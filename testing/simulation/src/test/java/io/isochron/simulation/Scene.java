@@ -217,7 +217,7 @@ final class Scene {
               disk.folder("host"),
               engine,
               cold.seenBy(process),
-              (_, _, _) -> {
+              (_, _, _, _) -> {
                 throw new AssertionError("no SQL is run");
               });
         });
