@@ -40,6 +40,21 @@ public sealed interface Command {
   }
 
   /**
+   * Runs several definitions in turn, or none. Each makes the delta and the events that it would
+   * alone.
+   *
+   * @param holds the writes that {@link HoldLabel} opened for their labels, which end here
+   * @param premise what they were worked out from, unless each was from the catalog's own state
+   */
+  record Together(List<As> parts, List<Long> holds, @Nullable Premise premise) implements Command {}
+
+  /**
+   * Opens a write of no table, by which a definition's label shows among the open writes for as
+   * long as it may commit.
+   */
+  record HoldLabel(String user, String label) implements Command {}
+
+  /**
    * A supervisor's command. {@code ROLLED_BACK} if another has run since the state that it was
    * decided from, whose index is {@code known}.
    */

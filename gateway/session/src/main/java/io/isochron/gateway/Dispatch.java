@@ -2,6 +2,8 @@ package io.isochron.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.isochron.coordinator.write.Writes;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.gateway.change.Alterations;
 import io.isochron.gateway.change.Changes;
@@ -19,10 +21,14 @@ import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.Queries;
 import io.isochron.gateway.read.Snapshot;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.settings.Setting;
+import io.isochron.gateway.settings.Settings;
 import io.isochron.pgvalues.CopyOptions;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.Tables;
 import io.isochron.sql.statement.Statement;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -33,6 +39,16 @@ final class Dispatch {
   interface Planning {
     CompiledPlan plan(Statement.Plannable statement, Tables tables);
   }
+
+  private static final Set<SqlState> GONE =
+      EnumSet.of(
+          SqlState.UNDEFINED_TABLE,
+          SqlState.UNDEFINED_COLUMN,
+          SqlState.UNDEFINED_OBJECT,
+          SqlState.WRONG_OBJECT_TYPE,
+          SqlState.HISTORY_GONE,
+          SqlState.SYNTAX_ERROR,
+          SqlState.NOT_SUPPORTED);
 
   private final SessionState session;
   private final SessionControl control;
@@ -63,6 +79,7 @@ final class Dispatch {
     requireUsable(statement);
     session.startStatement();
     boolean inBlock = amongOthers || session.transaction().isExplicit();
+    boolean last = !inBlock && session.syncsNext();
     Snapshot snapshot = new Snapshot(session, parameters);
     Queries queries = new Queries(session, snapshot, parameters);
     return switch (statement) {
@@ -77,29 +94,31 @@ final class Dispatch {
                   queries.copyOut(
                       planning.plan(copy.query(), snapshot), CopyOptions.of(copy.options())));
       case Statement.CheckTable check -> blocking(() -> queries.check(check));
-      case Statement.Change change when !inBlock && session.syncsNext() ->
-          blocking(
+      case Statement.Change change when last && !session.definitions().needEnding() ->
+          writing(
               () ->
                   new LoneChange(session, change, parameters, it -> planning.plan(change, it))
                       .run());
       case Statement.Change change ->
-          blocking(() -> Changes.run(session, change, parameters, it -> planning.plan(change, it)));
+          writing(() -> Changes.run(session, change, parameters, it -> planning.plan(change, it)));
       case Statement.Truncate truncate ->
-          blocking(() -> Changes.truncate(session, truncate.tables()));
-      case Statement.CopyIn copy -> blocking(() -> CopyLoad.start(session, copy));
+          writing(() -> Changes.truncate(session, truncate.tables()));
+      case Statement.CopyIn copy -> writing(() -> CopyLoad.start(session, copy));
       case Statement.LockTables lock ->
-          blocking(() -> Changes.lock(session, lock.tables(), inBlock));
-      case Statement.CreateTable create -> blocking(() -> Definitions.create(session, create));
-      case Statement.DropTable drop -> blocking(() -> Definitions.drop(session, drop));
-      case Statement.AlterTable alter -> blocking(() -> Alterations.run(session, alter));
-      case Statement.CreateView create -> blocking(() -> ViewDefinitions.create(session, create));
-      case Statement.DropView drop -> blocking(() -> ViewDefinitions.drop(session, drop));
-      case Statement.CreateTag create -> blocking(() -> Tags.create(session, create));
-      case Statement.CreateIndex create -> blocking(() -> IndexDefinitions.create(session, create));
-      case Statement.DropIndexes drop -> blocking(() -> IndexDefinitions.drop(session, drop));
-      case Statement.DropTag drop -> blocking(() -> Tags.drop(session, drop));
-      case Statement.Restore restore -> blocking(() -> Undo.restore(session, restore));
-      case Statement.Revert revert -> blocking(() -> Undo.revert(session, revert));
+          writing(() -> Changes.lock(session, lock.tables(), inBlock));
+      case Statement.CreateTable create -> define(last, () -> Definitions.create(session, create));
+      case Statement.DropTable drop -> define(last, () -> Definitions.drop(session, drop));
+      case Statement.AlterTable alter -> define(last, () -> Alterations.run(session, alter));
+      case Statement.CreateView create ->
+          define(last, () -> ViewDefinitions.create(session, create));
+      case Statement.DropView drop -> define(last, () -> ViewDefinitions.drop(session, drop));
+      case Statement.CreateTag create -> define(last, () -> Tags.create(session, create));
+      case Statement.CreateIndex create ->
+          define(last, () -> IndexDefinitions.create(session, create));
+      case Statement.DropIndexes drop -> define(last, () -> IndexDefinitions.drop(session, drop));
+      case Statement.DropTag drop -> define(last, () -> Tags.drop(session, drop));
+      case Statement.Restore restore -> writing(() -> Undo.restore(session, restore));
+      case Statement.Revert revert -> writing(() -> Undo.revert(session, revert));
       case Statement.Savepoint set -> done(control.savepoint(set));
       case Statement.Release release -> done(control.release(release));
       case Statement.RollbackTo back -> blocking(() -> control.rollBackTo(back));
@@ -114,6 +133,12 @@ final class Dispatch {
       case Statement.Close close -> blocking(() -> control.close(close));
       case Statement.Commit _ -> control.end(true);
       case Statement.Rollback _ -> control.end(false);
+      case Statement.Begin begin when session.definitions().needEnding() ->
+          blocking(
+              () -> {
+                session.definitions().applyAheadOfBlock();
+                return control.begin(begin);
+              });
       case Statement.Begin begin -> done(control.begin(begin));
       case Statement.SetTransaction set -> done(control.setTransaction(set, inBlock));
       case Statement.SetSetting set when SessionControl.namesTag(set) ->
@@ -125,12 +150,48 @@ final class Dispatch {
       case Statement.Deallocate(String name) ->
           done(new Result.Deallocate(name, name == null ? "DEALLOCATE ALL" : "DEALLOCATE"));
 
-      case Statement.CreateUser create -> blocking(() -> UserDefinitions.create(session, create));
-      case Statement.AlterUser alter -> blocking(() -> UserDefinitions.alter(session, alter));
-      case Statement.DropUser drop -> blocking(() -> UserDefinitions.drop(session, drop));
-      case Statement.Grant grant -> blocking(() -> Granting.grant(session, grant));
-      case Statement.SetOwner set -> blocking(() -> Granting.setOwner(session, set));
+      case Statement.CreateUser create ->
+          define(last, () -> UserDefinitions.create(session, create));
+      case Statement.AlterUser alter -> define(last, () -> UserDefinitions.alter(session, alter));
+      case Statement.DropUser drop -> define(last, () -> UserDefinitions.drop(session, drop));
+      case Statement.Grant grant -> define(last, () -> Granting.grant(session, grant));
+      case Statement.SetOwner set -> define(last, () -> Granting.setOwner(session, set));
     };
+  }
+
+  private CompletableFuture<Result> define(boolean last, Supplier<Result> statement) {
+    return blocking(() -> session.definitions().run(statement, last));
+  }
+
+  /**
+   * Runs a part of a write. One that is repeated under its label must hear that it has committed,
+   * even if what it names has gone since.
+   */
+  <T> CompletableFuture<T> writing(Supplier<T> work) {
+    return blocking(
+        () -> {
+          try {
+            return work.get();
+          } catch (IsochronException e) {
+            if (GONE.contains(e.state())) {
+              requireFreeLabel(e);
+            }
+            throw e;
+          }
+        });
+  }
+
+  private void requireFreeLabel(IsochronException otherwise) {
+    Settings settings = session.settings();
+    String label = settings.ifSet(Setting.LABEL);
+    if (label != null && settings.write() == null && !session.transaction().holdsWrite()) {
+      Writes writes = session.cluster().writes();
+      try {
+        writes.letGo(writes.holdLabel(session.user(), label, settings.maxWait()));
+      } catch (IsochronException e) {
+        throw e.state() == SqlState.NOT_PERMITTED ? otherwise : e;
+      }
+    }
   }
 
   <T> CompletableFuture<T> blocking(Supplier<T> work) {

@@ -125,15 +125,17 @@ final class PreparedSql implements Prepared {
 
     Snapshot snapshot = new Snapshot(session, null);
     ZoneId zone = session.settings().zone();
+    Supplier<Prepared> planning =
+        () ->
+            prepared.apply(
+                snapshot.underAnyColumns(() -> plans.plan(plannable, declared, zone, snapshot)));
     Supplier<CompletableFuture<Prepared>> planAnew =
         () ->
-            dispatch.blocking(
-                () ->
-                    prepared.apply(
-                        snapshot.underAnyColumns(
-                            () -> plans.plan(plannable, declared, zone, snapshot))));
+            statement instanceof Statement.Change
+                ? dispatch.writing(planning)
+                : dispatch.blocking(planning);
     CompiledPlan cached = plans.cached(plannable.source().text(), declared, zone);
-    if (cached == null || cached.pointRead() == null) {
+    if (cached == null || cached.pointRead() == null || session.definitions().arePending()) {
       return planAnew.get();
     }
     // Some drivers prepare every point read afresh. With the state at hand, checking one never
@@ -180,7 +182,8 @@ final class PreparedSql implements Prepared {
     Arrays.setAll(
         values, i -> deciding.contains(i) ? given.apply(i) : parameterTypes.get(i).newVector(0));
     Parameters parameters = new Parameters(parameterTypes, values);
-    if (new Snapshot(session, parameters).seemsToFit(requireNonNull(plan))) {
+    if (!session.definitions().arePending()
+        && new Snapshot(session, parameters).seemsToFit(requireNonNull(plan))) {
       return completedFuture(this);
     }
     dispatch.requireUsable(plannable);

@@ -146,14 +146,6 @@ class SchemaChangesTest extends GatewayTest {
         .isEqualTo("7 days,1000 deltas");
   }
 
-  @Test
-  void anErrorSaysThatAnEarlierDefinitionStays() throws SQLException {
-    assertThat(one.warning("ALTER TABLE # DROP n; UPSERT INTO # VALUES (3, 'c'); SELECT 1 / 0"))
-        .contains("ALTER TABLE", "not undone");
-    assertThat(two.rows()).isEqualTo("1,a;2,b");
-    assertThat(one.warning("SELECT 1 / 0")).isNull();
-  }
-
   private static String asOf(long delta) {
     return " FOR SYSTEM_TIME AS OF DELTA " + delta + " ";
   }

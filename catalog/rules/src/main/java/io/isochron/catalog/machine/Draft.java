@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
@@ -90,6 +91,20 @@ final class Draft {
     backlog = state.backlog();
     decidedAt = state.decidedAt();
     coldClaims = state.coldClaims();
+  }
+
+  /** A draft for the next part of the same entry. It knows the label that this one has used. */
+  Draft next() {
+    DeltaRecord made = delta;
+    Labels earlier = labels;
+    return new Draft(
+        state(),
+        index,
+        stamp,
+        audited,
+        made == null || made.label() == null
+            ? earlier
+            : label -> label.equals(made.label()) ? Optional.of(made) : earlier.labelled(label));
   }
 
   /** Copies only the plain maps of a state that was just decoded. */
@@ -194,12 +209,14 @@ final class Draft {
     CatalogState next = state();
     Outcome outcome = new Outcome(index, next.lastDelta(), refusal);
     if (!audited) {
-      return new Step(next, outcome, delta, List.of());
+      return new Step(next, outcome, Stream.ofNullable(delta).toList(), List.of());
     }
     return new Step(
         next,
         outcome,
-        delta == null ? null : delta.ofKind(recorder.kind().orElse(DeltaRecord.WRITE)),
+        delta == null
+            ? List.of()
+            : List.of(delta.ofKind(recorder.kind().orElse(DeltaRecord.WRITE))),
         recorder.events(stamp, next.lastDelta()));
   }
 

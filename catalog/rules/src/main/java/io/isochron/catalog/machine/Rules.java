@@ -4,6 +4,7 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 
 /** The function from a state and an entry to the next state. Members and followers all run it. */
 public final class Rules {
@@ -17,6 +18,10 @@ public final class Rules {
     }
     Draft draft = new Draft(state, index, entry.time(), entry.audited(), labels);
     try {
+      if (entry.request() instanceof Request.Submit submit
+          && submit.command() instanceof Command.Together together) {
+        return Together.run(draft, submit.boot(), together);
+      }
       run(draft, entry.request());
     } catch (IsochronException refusal) {
       return Step.unchanged(state, Outcome.refused(state, refusal));
@@ -43,7 +48,7 @@ public final class Rules {
     }
   }
 
-  private static void run(Draft draft, Boot sender, Command command) {
+  static void run(Draft draft, Boot sender, Command command) {
     Views.makeWayFor(draft, command);
     switch (command) {
       case Command.As as -> {
@@ -56,6 +61,10 @@ public final class Rules {
         draft.decide(decided.known());
         run(draft, sender, decided.command());
       }
+      case Command.Together _ ->
+          throw SqlState.INVALID_PARAMETER.error(
+              "definitions that run together must be a whole entry");
+      case Command.HoldLabel hold -> Writes.holdLabel(draft, sender, hold);
       case Command.Tick _ -> {}
       case Command.Open open -> Writes.open(draft, sender, open);
       case Command.OpenLate late -> Writes.openLate(draft, sender, late);

@@ -40,14 +40,30 @@ final class Writes {
   private Writes() {}
 
   static void open(Draft draft, Boot sender, Command.Open open) {
-    if (draft.writes.size() >= MOST_OPEN_WRITES) {
-      throw SqlState.LIMIT_EXCEEDED.error(
-          MOST_OPEN_WRITES + " writes are open; end some, and retry");
-    }
     if (open.claim().tables().isEmpty() && !draft.before.rights(open.user()).writesAnything()) {
       throw SqlState.NOT_PERMITTED.error(
           "permission denied; user \"%s\" needs the right WRITE on some table to open a write"
               .formatted(open.user()));
+    }
+    begin(draft, sender, open);
+  }
+
+  /** A user who has purged their last table may still learn that it was under this label. */
+  static void holdLabel(Draft draft, Boot sender, Command.HoldLabel hold) {
+    Rights rights = draft.before.rights(hold.user());
+    if (!rights.writesAnything() && draft.labelled(hold.label()).filter(rights::sees).isEmpty()) {
+      rights.require(Right.CREATE, Securable.SCHEMA);
+    }
+    begin(
+        draft,
+        sender,
+        new Command.Open(hold.user(), new Command.Claim(List.of(), null, hold.label(), false)));
+  }
+
+  private static void begin(Draft draft, Boot sender, Command.Open open) {
+    if (draft.writes.size() >= MOST_OPEN_WRITES) {
+      throw SqlState.LIMIT_EXCEEDED.error(
+          MOST_OPEN_WRITES + " writes are open; end some, and retry");
     }
     showAlive(draft, sender);
     claim(

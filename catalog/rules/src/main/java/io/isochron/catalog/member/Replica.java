@@ -71,9 +71,7 @@ public final class Replica {
    */
   public Outcome apply(long index, byte[] entry, long committed) {
     Step step = machine.apply(index, Entry.decode(entry));
-    if (step.delta() != null) {
-      history.add(step.delta());
-    }
+    step.deltas().forEach(history::add);
     step.events().forEach(history::add);
     if (step.state().index() == index) {
       unannounced++;

@@ -35,4 +35,8 @@ public record View(
   public Stream<Integer> allTables() {
     return Stream.concat(tables.values().stream(), pastTables.stream());
   }
+
+  public View withMadeAt(long delta) {
+    return new View(id, name, query, columns, delta, tables, used, views, pastTables, zone);
+  }
 }

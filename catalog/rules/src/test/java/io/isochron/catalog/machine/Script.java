@@ -66,9 +66,7 @@ final class Script {
   Outcome log(Request request) {
     Entry entry = Entry.decode(new Entry(clock, request).encode());
     Step step = machine.apply(++index, entry);
-    if (step.delta() != null) {
-      deltas.add(step.delta());
-    }
+    deltas.addAll(step.deltas());
     events.addAll(step.events());
     if (step.state().index() == index) {
       followed = Rules.apply(followed, index, entry, Labels.NONE).state();

@@ -158,6 +158,17 @@ public final class Writes {
     }
   }
 
+  /** Takes a label for a definition, until that commits or {@link #letGo} is given this id. */
+  public long holdLabel(String user, String label, Duration maxWait) {
+    return leases.take(new Command.HoldLabel(user, label), maxWait);
+  }
+
+  /** If the catalog is away, the label is freed when it is back. */
+  public void letGo(long hold) {
+    leases.drop(hold);
+    leases.abort(hold);
+  }
+
   /** Runs a command that is a whole write by itself, such as CREATE TABLE. */
   public Accepted run(Command command, Duration maxWait) {
     return leases.submit(command, maxWait);

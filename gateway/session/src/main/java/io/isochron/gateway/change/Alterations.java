@@ -39,6 +39,12 @@ public final class Alterations {
 
   public static Result run(SessionState session, Statement.AlterTable statement) {
     Definitions.requireOwnWrite(session, TAG);
+    switch (statement.alteration()) {
+      case Alteration.AddColumn _, Alteration.DropColumn _, Alteration.RenameColumn _ ->
+          session.definitions().holdLabel();
+      case Alteration.ArchiveHistory _ -> session.definitions().applyEarly();
+      default -> {}
+    }
     CatalogState state = session.fresh();
     String name = ReadRules.storedName(statement.table());
     if (!statement.ifExists() || state.table(name, state.lastDelta()).isPresent()) {
@@ -68,7 +74,7 @@ public final class Alterations {
       case Alteration.ArchiveHistory(long horizon) ->
           HistoryStatements.archive(session, table, horizon);
       case Alteration.TruncateHistory(long floor) ->
-          Definitions.submit(session, TAG, new Command.RaiseFloor(table.id(), floor));
+          Definitions.submit(session, new Command.RaiseFloor(table.id(), floor));
     }
   }
 
@@ -79,7 +85,9 @@ public final class Alterations {
   private ColumnChange addition(ColumnDefinition column) {
     String defaultValue = Definitions.storedDefault(column, session.settings().zone());
     boolean needsEmptyTable = column.notNull() && defaultValue == null;
-    if (needsEmptyTable && !has(column.name()) && hasRows()) {
+    if (needsEmptyTable
+        && !has(column.name())
+        && session.definitions().stored(table.id()).filter(this::hasRows).isPresent()) {
       throw SqlState.NOT_NULL_VIOLATION.error(
           "column \"%s\" of relation \"%s\" contains null values"
               .formatted(column.name(), table.name()));
@@ -95,10 +103,10 @@ public final class Alterations {
         needsEmptyTable ? table.lastDelta() : null);
   }
 
-  private boolean hasRows() {
-    long delta = table.lastDelta();
+  private boolean hasRows(Table stored) {
+    long delta = stored.lastDelta();
     ReadOptions anyEngine = new ReadOptions(null, session.settings().maxWait());
-    TableAccess access = new TableAccess(session, table, delta, delta, anyEngine);
+    TableAccess access = new TableAccess(session, stored, delta, delta, anyEngine);
     for (int shard = 0; shard < Shards.COUNT; shard++) {
       try (BatchCursor rows = access.rows(shard, Scan.at(delta, ColumnIds.KEY).inOrder())) {
         if (rows.next() != null) {
@@ -111,8 +119,8 @@ public final class Alterations {
 
   private void change(ColumnChange change) {
     String label = session.settings().ifSet(Setting.LABEL);
-    Definitions.commit(
-        session, TAG, new Command.ChangeColumns(table.id(), change, session.user(), label));
+    Definitions.submit(
+        session, new Command.ChangeColumns(table.id(), change, session.user(), label));
   }
 
   /** Checks every option before it changes any. */
@@ -125,13 +133,14 @@ public final class Alterations {
           "shard_by cannot be changed; create another table, and copy the rows into it");
     }
     boolean anyPolicy = named.removeAll(HistoryStatements.POLICIES);
-    Command.Definition policies = HistoryStatements.policies(table, set, reset);
+    List<Command.Definition> commands = new ArrayList<>();
     if (!named.isEmpty()) {
       List<String> engines = Definitions.engines(session.cluster(), set);
-      Definitions.submit(session, TAG, new Command.SetEngines(table.id(), engines));
+      commands.add(new Command.SetEngines(table.id(), engines));
     }
     if (anyPolicy) {
-      Definitions.submit(session, TAG, policies);
+      commands.add(HistoryStatements.policies(table, set, reset));
     }
+    session.definitions().submit(commands);
   }
 }

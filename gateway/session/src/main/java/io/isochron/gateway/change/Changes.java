@@ -68,6 +68,7 @@ public final class Changes {
     Catalog catalog = session.cluster().catalog();
     Settings settings = session.settings();
     Transaction transaction = session.transaction();
+    session.definitions().applyEarly();
     if (settings.write() != null) {
       return session.fresh();
     }

@@ -3,13 +3,11 @@ package io.isochron.gateway.change;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.EngineList;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Table;
-import io.isochron.coordinator.write.Writes;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.error.IsochronException;
@@ -63,8 +61,9 @@ public final class Definitions {
             HistoryStatements.age(statement.options(), HistoryStatements.RETAIN),
             session.user(),
             session.settings().ifSet(Setting.LABEL));
+    session.definitions().holdLabel();
     try {
-      commit(session, tag, create);
+      submit(session, create);
     } catch (IsochronException e) {
       if (!statement.ifNotExists() || e.state() != SqlState.DUPLICATE_TABLE) {
         throw e;
@@ -79,6 +78,7 @@ public final class Definitions {
     if (statement.tables().size() > 1 && session.settings().ifSet(Setting.LABEL) != null) {
       throw SqlState.NOT_SUPPORTED.error("a label covers one write; drop one table at a time");
     }
+    session.definitions().holdLabel();
     CatalogState state = session.fresh();
     Set<Integer> ids = new LinkedHashSet<>();
     for (TableName name : statement.tables()) {
@@ -94,13 +94,15 @@ public final class Definitions {
       last.ifPresent(table -> ids.add(table.id()));
     }
     String label = session.settings().ifSet(Setting.LABEL);
-    ids.forEach(
-        id ->
-            commit(
-                session,
-                tag,
-                new Command.DropTable(
-                    id, statement.purge(), statement.cascade(), session.user(), label)));
+    session
+        .definitions()
+        .submit(
+            ids.stream()
+                .map(
+                    id ->
+                        new Command.DropTable(
+                            id, statement.purge(), statement.cascade(), session.user(), label))
+                .toList());
     return new Result.Completed(tag);
   }
 
@@ -115,30 +117,8 @@ public final class Definitions {
     Transaction.requireWritable(session.settings());
   }
 
-  /** Runs a command that makes a delta. */
-  static void commit(SessionState session, String what, Command.Definition command) {
-    session.noteCommit(submit(session, what, command).delta());
-    session.transaction().forgetSnapshot();
-  }
-
-  /**
-   * Runs a command that takes effect at once, whatever becomes of the statements after it. The
-   * catalog checks the user's right to it.
-   */
-  static Accepted submit(SessionState session, String what, Command.Definition command) {
-    CatalogState known = session.cluster().catalog().state();
-    var _ = session.rights(known);
-    Writes writes = session.cluster().writes();
-    Command permitted = new Command.As(session.user(), command, known.stampedAt());
-    Accepted accepted =
-        writes
-            .queues()
-            .inTurn(
-                List.of(),
-                session.patience(),
-                () -> writes.run(permitted, session.settings().maxWait()));
-    session.noteDoneAhead(what);
-    return accepted;
+  static void submit(SessionState session, Command.Definition command) {
+    session.definitions().submit(List.of(command));
   }
 
   private static Schema schema(Statement.CreateTable statement, ZoneId zone) {

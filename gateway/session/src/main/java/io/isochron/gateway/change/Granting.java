@@ -43,7 +43,6 @@ public final class Granting {
     List<String> users = statement.users().stream().distinct().toList();
     Definitions.submit(
         session,
-        tag,
         new Command.Grant(statement.revoke(), rights, things, users, names(state, things)));
     return new Result.Completed(tag, warning(statement.privileges()));
   }
@@ -56,9 +55,7 @@ public final class Granting {
     if (thing.isPresent() || !statement.ifExists()) {
       Securable found = thing.orElseThrow(() -> ReadRules.undefined(statement.name().toString()));
       Definitions.submit(
-          session,
-          tag,
-          new Command.SetOwner(found, statement.owner(), names(state, List.of(found))));
+          session, new Command.SetOwner(found, statement.owner(), names(state, List.of(found))));
     }
     return new Result.Completed(tag);
   }

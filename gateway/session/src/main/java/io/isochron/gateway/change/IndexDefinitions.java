@@ -26,15 +26,13 @@ public final class IndexDefinitions {
     Table table =
         ReadRules.table(state, ReadRules.storedName(statement.table()), state.lastDelta());
     String name = statement.name() != null ? statement.name() : freeName(state, table, statement);
-    long entry;
     try {
       Command.CreateIndex create = new Command.CreateIndex(table.id(), name, statement.columns());
-      entry = Definitions.submit(session, tag, create).index();
+      Definitions.submit(session, create);
     } catch (IsochronException e) {
       if (!statement.ifNotExists() || e.state() != SqlState.DUPLICATE_TABLE) {
         throw e;
       }
-      entry = state.index();
     }
     if (!table.copies().contains(Index.ENGINE)) {
       return new Result.Completed(
@@ -43,12 +41,16 @@ public final class IndexDefinitions {
               "indexes are kept in the row engine, which does not hold \"%s\"; add it with ALTER TABLE"
                   .formatted(table.name())));
     }
+    session.definitions().afterwards(entry -> awaitBuilt(session, table, entry));
+    return new Result.Completed(tag);
+  }
+
+  private static void awaitBuilt(SessionState session, Table table, long entry) {
     Backoff pauses = new Backoff(Duration.ofMillis(5), Duration.ofMillis(200));
     while (!session.cluster().reads().areIndexesBuilt(table, entry)) {
       session.cancellation().check();
       session.cluster().scheduler().sleep(pauses.next());
     }
-    return new Result.Completed(tag);
   }
 
   /** As PostgreSQL names an index. */
@@ -71,7 +73,7 @@ public final class IndexDefinitions {
             .filter(name -> !statement.ifExists() || state.findIndexed(name).isPresent())
             .toList();
     if (!names.isEmpty()) {
-      Definitions.submit(session, tag, new Command.DropIndexes(names));
+      Definitions.submit(session, new Command.DropIndexes(names));
     }
     return new Result.Completed(tag);
   }

@@ -29,7 +29,7 @@ public final class Tags {
             .map(name -> ReadRules.table(state, ReadRules.storedName(name), delta).id())
             .toList();
     Definitions.submit(
-        session, what, new Command.CreateTag(statement.name(), delta, tables, session.user()));
+        session, new Command.CreateTag(statement.name(), delta, tables, session.user()));
     return new Result.Completed(what);
   }
 
@@ -37,7 +37,7 @@ public final class Tags {
     String what = "DROP TAG";
     Definitions.requireOwnWrite(session, what);
     if (!statement.ifExists() || session.fresh().tags().containsKey(statement.name())) {
-      Definitions.submit(session, what, new Command.DropTag(statement.name()));
+      Definitions.submit(session, new Command.DropTag(statement.name()));
     }
     return new Result.Completed(what);
   }

@@ -45,7 +45,7 @@ public final class UserDefinitions {
 
   private static Result run(SessionState session, String tag, Command.Definition command) {
     Definitions.requireOwnWrite(session, tag);
-    Definitions.submit(session, tag, command);
+    Definitions.submit(session, command);
     return new Result.Completed(tag);
   }
 

@@ -89,7 +89,7 @@ public final class ViewDefinitions {
         .forEach(
             name ->
                 planned.put(name, requireNonNull(snapshot.state().views().get(name)).columns()));
-    Definitions.submit(session, what, new Command.CreateView(view, statement.replace(), planned));
+    Definitions.submit(session, new Command.CreateView(view, statement.replace(), planned));
     return new Result.Completed(what);
   }
 
@@ -119,7 +119,7 @@ public final class ViewDefinitions {
       }
     }
     if (!names.isEmpty()) {
-      Definitions.submit(session, what, new Command.DropViews(names, statement.cascade()));
+      Definitions.submit(session, new Command.DropViews(names, statement.cascade()));
     }
     return new Result.Completed(what);
   }

@@ -37,8 +37,8 @@ public final class SessionState {
   private @Nullable Long lastReadDelta;
   private @Nullable Long lastCommitDelta;
 
-  /** The last statement of the open transaction that took effect on its own, ahead of the rest. */
-  private @Nullable String doneAhead;
+  private final PendingDefinitions definitions;
+  private @Nullable IsochronException notUndone;
 
   public SessionState(
       Cluster cluster,
@@ -59,6 +59,7 @@ public final class SessionState {
             tag -> cluster.catalog().state().tag(tag).delta(),
             this::requireNothingRead);
     watchdog = new Watchdog(cluster, client);
+    definitions = new PendingDefinitions(this);
   }
 
   public Cluster cluster() {
@@ -122,8 +123,15 @@ public final class SessionState {
     return running == null ? startStatement() : running;
   }
 
-  /** Waits for the catalog's latest state. Refuses if the user is no longer in it. */
+  /**
+   * Waits for the latest state, which shows this transaction's own definitions. Refuses if the user
+   * is no longer in it.
+   */
   public CatalogState fresh() {
+    return definitions.latest();
+  }
+
+  CatalogState freshFromCatalog() {
     CatalogState state = cancellation().await(cluster.fresh(settings()));
     var _ = rights(state);
     return state;
@@ -158,6 +166,13 @@ public final class SessionState {
     }
   }
 
+  /** Lets the next read see what this transaction has just defined. */
+  void forgetSnapshot() {
+    if (transaction != null) {
+      transaction.forgetSnapshot();
+    }
+  }
+
   /** A statement has looked up some keys. */
   public void noteLookup(Table table, BytesVector keys) {
     if (transaction != null) {
@@ -186,23 +201,24 @@ public final class SessionState {
     lastCommitDelta = delta;
   }
 
-  public void noteDoneAhead(String statement) {
-    doneAhead = statement;
+  public PendingDefinitions definitions() {
+    return definitions;
   }
 
-  /** Tells, once, that a failing transaction leaves something behind. */
+  /** Tells, once, that a failed transaction has left something behind. */
   public Optional<IsochronException> takeNotUndone() {
-    Optional<String> statement = Optional.ofNullable(doneAhead);
-    doneAhead = null;
-    return statement.map(
-        it ->
-            SqlState.ACTIVE_TRANSACTION.error(
-                "the statements up to the last "
-                    + it
-                    + " before this error have taken effect, and are not undone"));
+    Optional<IsochronException> warning = Optional.ofNullable(notUndone);
+    notUndone = null;
+    return warning;
+  }
+
+  /** As {@link Client#requireConnected}. */
+  void requireClient() {
+    client.requireConnected();
   }
 
   public @Nullable Long lastCommitDelta() {
+    definitions.applyEarly();
     return lastCommitDelta;
   }
 
@@ -211,9 +227,17 @@ public final class SessionState {
     watchdog.stop();
     Transaction failing = transaction();
     failing.fail(settings());
-    return failing.holdsWrite()
-        ? cluster.scheduler().spawn(() -> failing.releaseAfter(error, settings()))
-        : completedFuture(error);
+    if (!failing.holdsWrite() && !definitions.needEnding()) {
+      return completedFuture(error);
+    }
+    return cluster
+        .scheduler()
+        .spawn(
+            () -> {
+              IsochronException told = failing.releaseAfter(error, settings());
+              notUndone = definitions.rollBack(told.state() != SqlState.OUTCOME_UNKNOWN);
+              return told;
+            });
   }
 
   private void requireNothingRead() {
@@ -238,7 +262,7 @@ public final class SessionState {
                     end.run();
                   }));
     }
-    if (ending.holdsWrite()) {
+    if (ending.holdsWrite() || definitions.needEnding()) {
       return cluster.scheduler().spawn(Futures.asSupplier(end));
     }
     end.run();
@@ -255,11 +279,20 @@ public final class SessionState {
     lastCommitDelta = delta == null ? lastCommitDelta : delta;
   }
 
+  private void commitDefinitions() {
+    try {
+      definitions.commit();
+    } finally {
+      transaction = null; // Rehearsing them again begins one.
+    }
+  }
+
   private void commit(Transaction ending) {
     try {
+      commitDefinitions();
       commitWrite(ending);
+      definitions.committed();
       settings.commit();
-      doneAhead = null;
     } catch (IsochronException e) {
       settings.rollBack();
       throw e;
@@ -270,14 +303,15 @@ public final class SessionState {
     try {
       ending.release(settings());
     } finally {
-      doneAhead = null;
+      Optional.ofNullable(definitions.rollBack(true)).ifPresent(this::warn);
       settings.rollBack();
     }
   }
 
   /** It is the client's turn. If it holds a transaction or a write open, it must not take long. */
   public void awaitClient() {
-    if (transaction != null && (transaction.isExplicit() || transaction.holdsWrite())) {
+    if (transaction != null
+        && (transaction.isExplicit() || transaction.holdsWrite() || definitions.arePending())) {
       transaction.awaitsClient();
       watchdog.startIdling(settings().idleTimeout(), transaction.streamProgress());
     }

@@ -1,0 +1,80 @@
+package io.isochron.catalog.machine;
+
+import io.isochron.catalog.ColumnChange;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.Premise;
+import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.EventRecord;
+import io.isochron.core.error.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+
+/** Several definitions in one entry. Each gets a draft of its own, over the one before. */
+public final class Together {
+  private Together() {}
+
+  /** The state that a definition would make if no write were open, or its refusal. */
+  public static CatalogState rehearse(CatalogState state, Boot sender, Command.As part) {
+    Draft unlocked = new Draft(state, state.index(), state.stampedAt(), true, Labels.NONE);
+    state.writes().values().forEach(write -> Writes.end(unlocked, write));
+    Draft draft = unlocked.next();
+    Rules.run(draft, sender, part);
+    return draft.state();
+  }
+
+  static Step run(Draft first, Boot sender, Command.Together together) {
+    Premise premise = together.premise();
+    if (premise != null && !premise.holdsIn(first.before)) {
+      throw SqlState.ROLLED_BACK.error(
+          "other connections kept changing what these definitions rest on, and nothing was saved; try again");
+    }
+    together.holds().forEach(hold -> Commits.end(first, sender, hold));
+    long known = premise == null ? Long.MAX_VALUE : premise.lastDelta();
+    LongUnaryOperator real =
+        delta -> delta > known ? delta - known + first.before.lastDelta() : delta;
+    List<DeltaRecord> deltas = new ArrayList<>();
+    List<EventRecord> events = new ArrayList<>();
+    Draft draft = first;
+    for (Command.As part : together.parts()) {
+      draft = draft.next();
+      Rules.run(
+          draft,
+          sender,
+          new Command.As(part.user(), renumbered(part.command(), real), part.knownAt()));
+      Step step = draft.finish();
+      deltas.addAll(step.deltas());
+      events.addAll(step.events());
+    }
+    Step last = draft.finish();
+    return new Step(last.state(), last.outcome(), deltas, events);
+  }
+
+  private static Command.Definition renumbered(Command.Definition command, LongUnaryOperator real) {
+    return switch (command) {
+      case Command.CreateTag it ->
+          new Command.CreateTag(it.name(), real.applyAsLong(it.delta()), it.tables(), it.user());
+      case Command.CreateView it ->
+          new Command.CreateView(
+              it.view().withMadeAt(real.applyAsLong(it.view().madeAt())),
+              it.replace(),
+              it.planned());
+      case Command.ChangeColumns it
+          when it.change() instanceof ColumnChange.Add add && add.emptyAt() != null ->
+          new Command.ChangeColumns(
+              it.table(),
+              new ColumnChange.Add(
+                  add.name(),
+                  add.type(),
+                  add.notNull(),
+                  add.defaultValue(),
+                  add.backfill(),
+                  real.applyAsLong(add.emptyAt())),
+              it.user(),
+              it.label());
+      default -> command;
+    };
+  }
+}

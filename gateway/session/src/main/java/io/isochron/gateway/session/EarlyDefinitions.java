@@ -1,0 +1,198 @@
+package io.isochron.gateway.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.ColumnChange;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.Premise;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Securable;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The definitions that took effect before the end of their transaction, and how to take them back.
+ * That is done only if no other connection has defined anything since, or written to their tables.
+ * One thread at a time.
+ */
+final class EarlyDefinitions {
+  private static final Logger LOG = LoggerFactory.getLogger(EarlyDefinitions.class);
+
+  private final SessionState session;
+
+  // Of those that are still pending.
+  private final List<Command.Definition> rehearsedInverses = new ArrayList<>();
+  private final Set<Integer> rehearsedTables = new HashSet<>();
+  private boolean destructive;
+  private boolean irreversible;
+
+  // Of those that have taken effect.
+  private final List<Command.Definition> inverses = new ArrayList<>();
+  private final Map<Integer, Long> unchangedSince = new TreeMap<>();
+  private @Nullable Long lastEvent;
+  private final Set<Securable> kept = new HashSet<>();
+
+  /** Whether some of them will stay whatever happens, and whether all will. */
+  private boolean stay;
+
+  private boolean frozen;
+
+  /** What the transaction has made, whose rights go with it. */
+  private final Set<Securable> made = new HashSet<>();
+
+  EarlyDefinitions(SessionState session) {
+    this.session = session;
+  }
+
+  boolean hasAny() {
+    return lastEvent != null;
+  }
+
+  /** Notes a pending definition, and the states around it. */
+  void rehearsed(Command.Definition command, CatalogState before, CatalogState after) {
+    switch (command) {
+      case Command.CreateTable it -> {
+        int id = requireNonNull(after.tableIds().get(it.name())).getLast();
+        made.add(Securable.table(id));
+        rehearsedTables.add(id);
+        rehearsedInverses.add(new Command.DropTable(id, true, false, it.user(), null));
+      }
+      case Command.ChangeColumns it -> {
+        switch (it.change()) {
+          case ColumnChange.Add add -> undoBy(it, new ColumnChange.Drop(add.name(), false));
+          case ColumnChange.Rename(String from, String to) ->
+              undoBy(it, new ColumnChange.Rename(to, from));
+          case ColumnChange.Drop _ -> destructive = true;
+        }
+      }
+      case Command.CreateView it when !before.views().containsKey(it.view().name()) -> {
+        made.add(Securable.view(requireNonNull(after.views().get(it.view().name())).id()));
+        rehearsedInverses.add(new Command.DropViews(List.of(it.view().name()), false));
+      }
+      case Command.CreateIndex it when made.contains(Securable.table(it.table())) -> {}
+      case Command.CreateIndex it ->
+          rehearsedInverses.add(new Command.DropIndexes(List.of(it.name())));
+      case Command.CreateTag it -> rehearsedInverses.add(new Command.DropTag(it.name()));
+      case Command.CreateUser it ->
+          rehearsedInverses.add(new Command.DropUsers(List.of(it.name()), false));
+      case Command.Grant it -> irreversible |= !made.containsAll(it.things());
+      case Command.SetOwner it -> irreversible |= !made.contains(it.thing());
+      case Command.SetEngines it -> irreversible |= !made.contains(Securable.table(it.table()));
+      case Command.SetPolicies it
+          when it.retainFor() == null || made.contains(Securable.table(it.table())) ->
+          irreversible |= !made.contains(Securable.table(it.table()));
+      case Command.AlterUser _, Command.DropIndexes _ -> irreversible = true;
+      case Command.DropTable _,
+          Command.SetPolicies _,
+          Command.RaiseFloor _,
+          Command.DropTag _,
+          Command.CreateView _,
+          Command.DropViews _,
+          Command.DropUsers _ ->
+          destructive = true;
+    }
+  }
+
+  private void undoBy(Command.ChangeColumns change, ColumnChange inverse) {
+    if (!made.contains(Securable.table(change.table()))) {
+      rehearsedTables.add(change.table());
+      rehearsedInverses.add(
+          new Command.ChangeColumns(change.table(), inverse, change.user(), null));
+    }
+  }
+
+  /** Whether the pending ones destroy nothing. */
+  boolean areHarmless() {
+    return !destructive;
+  }
+
+  void requireHarmless() {
+    if (destructive) {
+      throw SqlState.ACTIVE_TRANSACTION
+          .error(
+              "this query drops or replaces something, which can take effect only at its end, so this statement cannot follow; nothing was dropped")
+          .with(
+              IsochronException.Field.HINT,
+              "Send the statements that use tables as a query of their own, or put COMMIT before them.");
+    }
+  }
+
+  /** The pending ones have taken effect as they were rehearsed, and made deltas up to one. */
+  void applied(CatalogState before, CatalogState after, long delta, boolean labelled) {
+    boolean overtaken = lastEvent != null && lastEvent != before.audit().lastEvent();
+    lastEvent = after.audit().lastEvent();
+    stay |= irreversible;
+    inverses.addAll(rehearsedInverses);
+    rehearsedTables.forEach(table -> unchangedSince.putIfAbsent(table, delta));
+    kept.addAll(made);
+    // A label that has committed must go on meaning that its work is done.
+    if (labelled || overtaken || destructive) {
+      keep();
+    }
+  }
+
+  /** Nothing that the transaction defines will be taken back. */
+  void keep() {
+    stay |= hasAny();
+    frozen |= hasAny();
+  }
+
+  /** Returns a warning if any stay. */
+  @Nullable IsochronException undo(boolean allowed) {
+    boolean undone = inverses.isEmpty() || (allowed && !frozen && sendInverses());
+    boolean warns = stay || !undone;
+    forget();
+    return warns
+        ? SqlState.ACTIVE_TRANSACTION.error(
+            "some definitions of this transaction have taken effect, and are not undone; sys.events lists them")
+        : null;
+  }
+
+  private boolean sendInverses() {
+    try {
+      CatalogState known = session.cluster().catalog().state();
+      var _ = session.rights(known);
+      List<Command.As> parts =
+          inverses.reversed().stream()
+              .map(it -> new Command.As(session.user(), it, known.stampedAt()))
+              .toList();
+      Premise premise =
+          new Premise(requireNonNull(lastEvent), known.lastDelta(), new TreeMap<>(unchangedSince));
+      session
+          .cluster()
+          .writes()
+          .run(new Command.Together(parts, List.of(), premise), session.settings().maxWait());
+      return true;
+    } catch (IsochronException e) {
+      LOG.info("the definitions of a failed query stay: {}", e.getMessage());
+      return false;
+    }
+  }
+
+  void forgetRehearsal() {
+    rehearsedInverses.clear();
+    rehearsedTables.clear();
+    made.retainAll(kept);
+    destructive = false;
+    irreversible = false;
+  }
+
+  void forget() {
+    inverses.clear();
+    unchangedSince.clear();
+    kept.clear();
+    lastEvent = null;
+    stay = false;
+    frozen = false;
+    forgetRehearsal();
+  }
+}
