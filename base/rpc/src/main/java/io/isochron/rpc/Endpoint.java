@@ -1,5 +1,6 @@
 package io.isochron.rpc;
 
+import io.isochron.core.disk.DescriptorLimit;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +19,8 @@ final class Endpoint {
   final Map<String, Served<?, ?>> served = new ConcurrentHashMap<>();
 
   /** Accepted connections whose callers have yet to prove themselves. */
-  final PendingHandshakes strangers = new PendingHandshakes(Inbound.MOST_STRANGERS);
+  final PendingHandshakes strangers =
+      new PendingHandshakes(DescriptorLimit.forStrangers(Inbound.MOST_STRANGERS));
 
   /** Null until the node has learned it. */
   volatile @Nullable UUID cluster;

@@ -143,6 +143,14 @@ public sealed interface Command {
   record WriteRows(OpenLate open, List<Rows> rows, @Nullable String fingerprint)
       implements Command {}
 
+  /**
+   * Runs a commit, or gives {@code TABLE_BUSY} if what its statement read has changed since a
+   * delta.
+   *
+   * @param shards for each table that it read and does not hold, a bit for each shard
+   */
+  record IfUnchanged(long since, Map<Integer, Long> shards, Command commit) implements Command {}
+
   /** Says what an open write does beyond changing rows, for the event that its commit will be. */
   record Describe(long write, Deed deed) implements Command {}
 

@@ -1,5 +1,6 @@
 package io.isochron.pgwire;
 
+import io.isochron.core.disk.DescriptorLimit;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget;
 import io.isochron.core.run.Scheduler;
@@ -24,7 +25,7 @@ public final class PgServer implements AutoCloseable {
   public static final int MAX_MESSAGE_BYTES = 64 << 20;
 
   /** Connections beyond the sessions: those that are logging in, or have come to cancel. */
-  static final int MAX_LOGINS = 1024;
+  static final int MAX_LOGINS = DescriptorLimit.forStrangers(1024);
 
   /**
    * Where and how to listen.

@@ -1,5 +1,6 @@
 package io.isochron.gateway;
 
+import io.isochron.core.disk.DescriptorLimit;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ public record GatewaySettings(
     int maxConnections,
     long writeBufferBytes,
     long queryMemoryBytes) {
-  private static final int DEFAULT_MAX_CONNECTIONS = 5000;
+  private static final int DEFAULT_MAX_CONNECTIONS = DescriptorLimit.sixteenths(10, 5000);
 
   /** Settings with the limits that suit this process's heap. With TLS, all clients must use it. */
   public static GatewaySettings of(

@@ -2,6 +2,7 @@ package io.isochron.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
@@ -14,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +26,35 @@ import org.postgresql.copy.CopyIn;
  * told.
  */
 class SmallWritesTest extends GatewayTest {
+  @Test
+  void aSmallStatementRunsAgainIfARowThatItReadInAnotherTableChangesBeforeItsDelta()
+      throws SQLException {
+    one.run(
+        "CREATE TABLE #_rates (id INT PRIMARY KEY, rate INT); INSERT INTO #_rates VALUES (1, 0)");
+    // The last two ways take the table's lock.
+    for (int overtakings : List.of(1, 6, 2)) {
+      one.run(overtakings == 2 ? "SET label = '#'" : "RESET label");
+      AtomicInteger left = new AtomicInteger(overtakings);
+      SmallCluster.CATALOGS
+          .getFirst()
+          .intercept(
+              command -> {
+                if (command.toString().contains("Rows[") && left.getAndDecrement() > 0) {
+                  assertThat(
+                          catchThrowable(
+                              () -> two.run("UPDATE #_rates SET rate = rate + 1 WHERE id = 1")))
+                      .isNull();
+                }
+                return command;
+              });
+      assertThat(one.run("UPDATE # SET n = (SELECT rate FROM #_rates WHERE id = 1) WHERE id = 1"))
+          .isEqualTo("1");
+      assertThat(left.get()).isNegative();
+      assertThat(two.run("SELECT n FROM # WHERE id = 1"))
+          .isEqualTo(two.run("SELECT rate FROM #_rates"));
+    }
+  }
+
   private static final int CLIENTS = 8;
   private static final int ROUNDS = 25;
 

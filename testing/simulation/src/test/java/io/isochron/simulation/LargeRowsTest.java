@@ -15,6 +15,7 @@ import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.schema.Backfill;
 import io.isochron.engine.Scan;
 import io.isochron.nodeapi.ReadCalls;
+import io.isochron.nodeapi.StageCalls;
 import io.isochron.testkit.sim.SimProcess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +28,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class LargeRowsTest {
   private static final int ROW_BYTES = 1_000_000;
+
+  @Test
+  void oneBatchOfManyLargeRowsOfOneShardIsStagedInChunksThatAMessageTakes() {
+    Scene.play(
+        List.of("row", "column"),
+        scene -> {
+          List<Integer> sizes = new ArrayList<>();
+          scene.network.tap(
+              (_, _, _, request) -> {
+                if (request instanceof StageCalls.Chunks it) {
+                  it.chunks().forEach(chunk -> sizes.add(chunk.packed().length));
+                }
+              });
+          scene.upsert(Scene.keys(30), ROW_BYTES);
+          assertThat(sizes).isNotEmpty().allMatch(bytes -> bytes < 16 << 20);
+        });
+  }
 
   @ParameterizedTest
   @CsvSource({"3, 1", "100, 4"})

@@ -2,6 +2,16 @@ package io.isochron.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Patch;
+import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.write.ChangeStream;
+import io.isochron.coordinator.write.Write;
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.Vector;
 import io.isochron.core.run.Futures;
 import io.isochron.nodeapi.StageCalls;
 import io.isochron.rpc.Method;
@@ -12,6 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A machine that loses power closes no connection, so its nodes are only ever silent. */
 class SilentNodesTest {
@@ -46,6 +57,42 @@ class SilentNodesTest {
           scene.upsert(KEYS, ROW_BYTES);
           assertThat(Duration.ofNanos(scene.clock.nanoTime() - Futures.join(fellSilent)))
               .isLessThan(FEW_SECONDS);
+        });
+  }
+
+  @ParameterizedTest(name = "{0} is paused")
+  @ValueSource(strings = {"row", "column", "memory"})
+  void onePausedHolderHoldsUpNoReadOfAWritesOwnStageOrOfTheRowsThatItFillsIn(String engine) {
+    Scene.play(
+        SimCluster.ENGINES,
+        scene -> {
+          Table table = scene.table();
+          long delta = scene.upsert(KEYS, 10);
+          scene.awaitApplied();
+          Command.Claim claim = new Command.Claim(List.of(table.id()), null, null, true);
+          Write write = scene.writes.open("owner", claim, Scene.WAIT);
+          BytesVector keys = Rows.keys(KEYS);
+          Batch deletes =
+              new Batch(
+                  keys.size(),
+                  new int[] {ColumnIds.KEY, ColumnIds.OP},
+                  new Vector[] {keys, LongVector.filled(ColumnIds.DELETE, keys.size())});
+          int[] values = table.schema().valueIds();
+          ChangeStream first = write.stream(table.id());
+          first.patch(new Patch(table.id(), List.of(values[0]))).add(deletes);
+          first.finish();
+          scene.clock.sleep(Duration.ofSeconds(1));
+          scene.node(scene.holder(engine)).process.pause();
+          long began = scene.clock.nanoTime();
+
+          ChangeStream second = write.stream(table.id());
+          assertThat(second.fates(table, keys)).containsOnly(StageCalls.Fate.DELETED);
+          second.finish();
+          Batch ofShard =
+              new Batch(1, new int[] {ColumnIds.KEY}, new Vector[] {Rows.keys(Scene.keys(1))});
+          assertThat(scene.writes.fills().read(table, 0, delta, ofShard, values)).isNotNull();
+          assertThat(Duration.ofNanos(scene.clock.nanoTime() - began))
+              .isLessThan(Duration.ofMillis(1500));
         });
   }
 

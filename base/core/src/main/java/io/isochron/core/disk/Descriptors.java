@@ -1,9 +1,7 @@
 package io.isochron.core.disk;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.isochron.core.error.IsochronException;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
@@ -35,10 +33,7 @@ final class Descriptors {
   private static final int STRIPES = 1024;
 
   private static final class Share {
-    static final long SIZE =
-        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
-                .getMaxFileDescriptorCount()
-            / 2;
+    static final long SIZE = DescriptorLimit.sixteenths(8, Integer.MAX_VALUE);
   }
 
   /** A name's stripe is held while the name, or its list in {@link #byName}, changes. */

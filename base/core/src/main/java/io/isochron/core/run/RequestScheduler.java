@@ -50,6 +50,11 @@ record RequestScheduler(Scheduler node) implements Scheduler {
   }
 
   @Override
+  public void giveWay() {
+    node.giveWay();
+  }
+
+  @Override
   public void halt(Throwable cause) {
     node.halt(cause);
   }

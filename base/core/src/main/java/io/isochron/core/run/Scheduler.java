@@ -62,6 +62,11 @@ public interface Scheduler {
   /** Runs a short action, which must not block, after a delay. */
   Timer after(Duration delay, Runnable action);
 
+  /**
+   * Lets other spawned tasks run. One that computes for long must call this, as none is preempted.
+   */
+  default void giveWay() {}
+
   /** Stops this node, because carrying on could give a wrong answer. */
   void halt(Throwable cause);
 

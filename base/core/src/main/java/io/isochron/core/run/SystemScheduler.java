@@ -19,6 +19,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -29,6 +30,14 @@ import jdk.management.VirtualThreadSchedulerMXBean;
 public final class SystemScheduler implements Scheduler, AutoCloseable {
   /** The heap that a running scan may need for its batches and groups, with their garbage. */
   private static final long QUERY_THREAD_BYTES = 64 << 20;
+
+  private static final Duration LONGEST_GIVING_WAY = Duration.ofSeconds(1);
+
+  /** Loaded only when it is needed, since that takes many classes. */
+  private static final class Carriers {
+    static final VirtualThreadSchedulerMXBean ALL =
+        ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+  }
 
   private final Consumer<Throwable> halt;
   private final Consumer<Throwable> report;
@@ -118,8 +127,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     if (!Linux.IS_RUNNING) {
       return;
     }
-    int count =
-        ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class).getParallelism();
+    int count = Carriers.ALL.getParallelism();
     CountDownLatch running = new CountDownLatch(count);
     long deadline = System.nanoTime() + Duration.ofMillis(200).toNanos();
     Runnable holdCarrier =
@@ -191,6 +199,19 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
         };
     var scheduled = timers.schedule(guarded, delay.toNanos(), TimeUnit.NANOSECONDS);
     return () -> scheduled.cancel(false);
+  }
+
+  /** A yield is not enough: a carrier stays with one queue for as long as tasks come back to it. */
+  @Override
+  public void giveWay() {
+    if (!Thread.currentThread().isVirtual()) {
+      return;
+    }
+    Backoff pauses = new Backoff(Duration.ofNanos(100_000), Duration.ofMillis(20));
+    Deadline ownTurn = deadline(LONGEST_GIVING_WAY);
+    while (Carriers.ALL.getQueuedVirtualThreadCount() > 0 && !ownTurn.hasPassed()) {
+      LockSupport.parkNanos(pauses.next().toNanos());
+    }
   }
 
   @Override

@@ -97,7 +97,7 @@ public final class LongHistory {
           new Command.Open("ada", new Command.Claim(List.of(), null, "early-" + n, false));
       Command write = new Command.WriteRows(new Command.OpenLate(open, 0), List.of(), null);
       Request request = new Request.Submit(new Boot("gateway-2", 2), n, n, write);
-      history.add(machine.apply(3 + n, new Entry(time.plusMillis(n), request)).delta());
+      history.add(machine.apply(3 + n, new Entry(time.plusMillis(n), request)).deltas().getFirst());
       if ((n + 1) % usual.segmentDeltas() == 0) {
         history.spill();
       }

@@ -65,6 +65,10 @@ public final class Rules {
           throw SqlState.INVALID_PARAMETER.error(
               "definitions that run together must be a whole entry");
       case Command.HoldLabel hold -> Writes.holdLabel(draft, sender, hold);
+      case Command.IfUnchanged it -> {
+        Writes.requireUnchanged(draft, it);
+        run(draft, sender, it.commit());
+      }
       case Command.Tick _ -> {}
       case Command.Open open -> Writes.open(draft, sender, open);
       case Command.OpenLate late -> Writes.openLate(draft, sender, late);

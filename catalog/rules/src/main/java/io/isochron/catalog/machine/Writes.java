@@ -88,7 +88,7 @@ final class Writes {
     open(draft, sender, late.open());
     for (int id : late.open().claim().tables()) {
       Table table = draft.table(id);
-      if (hasChanged(table, late)) {
+      if (hasChanged(table, late.since(), ~late.unread())) {
         throw SqlState.TABLE_BUSY
             .error(
                 "table \"%s\" was taken meanwhile by the write of delta %d; retry"
@@ -98,10 +98,25 @@ final class Writes {
     }
   }
 
-  private static boolean hasChanged(Table table, Command.OpenLate late) {
-    boolean changed = table.schemas().getLast().since() > late.since();
-    for (long read = ~late.unread(); read != 0 && !changed; read &= read - 1) {
-      changed = table.shards().get(Long.numberOfTrailingZeros(read)).lastChange() > late.since();
+  static void requireUnchanged(Draft draft, Command.IfUnchanged reads) {
+    reads
+        .shards()
+        .forEach(
+            (id, shards) -> {
+              Table table = draft.tables.get(id);
+              if (table == null
+                  || table.droppedAt() != 0
+                  || hasChanged(table, reads.since(), shards)) {
+                throw SqlState.TABLE_BUSY.error(
+                    "rows that the statement read have changed meanwhile; retry");
+              }
+            });
+  }
+
+  private static boolean hasChanged(Table table, long since, long shards) {
+    boolean changed = table.schemas().getLast().since() > since;
+    for (long read = shards; read != 0 && !changed; read &= read - 1) {
+      changed = table.shards().get(Long.numberOfTrailingZeros(read)).lastChange() > since;
     }
     return changed;
   }

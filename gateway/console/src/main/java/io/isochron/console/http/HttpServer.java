@@ -1,5 +1,6 @@
 package io.isochron.console.http;
 
+import io.isochron.core.disk.DescriptorLimit;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.PendingHandshakes;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Listens on an event loop of its own, so that no handshake or large page holds up a lookup. */
 public final class HttpServer implements AutoCloseable {
   /** One more, and the oldest is closed. */
-  static final int MAX_CONNECTIONS = 256;
+  static final int MAX_CONNECTIONS = DescriptorLimit.forStrangers(256);
 
   private static final int MAX_BODY_BYTES = 8192;
   private static final int IDLE_SECONDS = 120;

@@ -9,6 +9,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.nodeapi.StageCalls.Fate;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ public final class AutocommitWrite {
   private final CatalogState known;
   private final Duration maxWait;
   private final InlineRows inline;
+  private UnaryOperator<Command> guard = UnaryOperator.identity();
   private long unread = -1;
   private boolean neededLock;
   private @Nullable Write opened;
@@ -97,6 +99,11 @@ public final class AutocommitWrite {
     return neededLock;
   }
 
+  /** As {@link Write#guardBy}. */
+  public void guardBy(UnaryOperator<Command> condition) {
+    guard = condition;
+  }
+
   /** As {@link Write#commit}. */
   public long commit(@Nullable String label, @Nullable String fingerprint) {
     try {
@@ -106,10 +113,13 @@ public final class AutocommitWrite {
       if (rows != null) {
         writes.queues().awaitBriefHolder(table, writes.peers().scheduler().deadline(LONGEST_WAIT));
         return writes.commit(
-            List.of(table), _ -> new Command.WriteRows(asOpen(null), rows, fingerprint), maxWait);
+            List.of(table),
+            _ -> guard.apply(new Command.WriteRows(asOpen(null), rows, fingerprint)),
+            maxWait);
       }
       Write write = opened != null ? opened : open(label);
       write.extend(new Command.Claim(List.of(), null, label, false));
+      write.guardBy(guard);
       return write.commit(fingerprint);
     } finally {
       rollBack();

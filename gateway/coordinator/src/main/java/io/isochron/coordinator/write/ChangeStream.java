@@ -16,7 +16,8 @@ public interface ChangeStream {
    * @param changes KEY, OP and whole rows, in any order; keys and rows within their limits
    */
   default void add(Table table, Batch changes) {
-    add(table.id(), ShardedBatch.of(changes, table.sharding()));
+    ShardedBatch.inPieces(
+        changes, piece -> add(table.id(), ShardedBatch.of(piece, table.sharding())));
   }
 
   /** As {@link #add(Table, Batch)}, for changes that it takes over. */

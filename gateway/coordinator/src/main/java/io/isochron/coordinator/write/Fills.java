@@ -4,10 +4,8 @@ import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.bytes.ByteSource;
-import io.isochron.core.error.IsochronException;
 import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.run.Deadline;
-import io.isochron.core.run.Futures;
 import io.isochron.core.schema.Backfill;
 import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.PatchCalls;
@@ -15,9 +13,11 @@ import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.Refusals;
 import io.isochron.nodeapi.Route;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Fills {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration SLOW = Duration.ofMillis(750);
   private static final Duration PAUSE = Duration.ofMillis(20);
 
   /**
@@ -37,6 +38,7 @@ public final class Fills {
   private static final String IN_MEMORY = "memory";
 
   private final Peers peers;
+  private final Hedging hedging;
 
   /** By node, how many requests all of this gateway's statements have running there. */
   private final Map<String, Integer> running;
@@ -44,7 +46,8 @@ public final class Fills {
   /** Once waiting has been no use, it does not wait again. */
   private volatile boolean patient = true;
 
-  Fills(Peers peers, Map<String, Integer> running) {
+  Fills(Peers peers, Hedging hedging, Map<String, Integer> running) {
+    this.hedging = hedging;
     this.peers = peers;
     this.running = running;
   }
@@ -62,19 +65,18 @@ public final class Fills {
         new PatchCalls.Fill(copy, delta, route.needed(), columns, PackedBatch.pack(keys));
     Deadline deadline = peers.scheduler().deadline(route.maxWait());
     while (true) {
-      for (Node node : leastBusyFirst(route.candidates(peers))) {
-        running.merge(node.name(), 1, Integer::sum);
-        try {
-          return withBackfills(
-              Futures.join(peers.call(node, PatchCalls.FILL, request, TIMEOUT)),
-              table.backfillsAt(delta));
-        } catch (IsochronException e) {
-          if (!Refusals.isRefusal(e)) {
-            throw e;
-          }
-        } finally {
-          running.computeIfPresent(node.name(), (_, count) -> count == 1 ? null : count - 1);
-        }
+      List<PatchCalls.Filled> answer = new ArrayList<>();
+      if (hedging.ask(
+          leastBusyFirst(route.candidates(peers)),
+          SLOW,
+          node -> call(node, request),
+          answer::add,
+          (_, e) -> {
+            if (!Refusals.isRefusal(e)) {
+              throw e;
+            }
+          })) {
+        return withBackfills(answer.getFirst(), table.backfillsAt(delta));
       }
       if (!patient || deadline.hasPassed()) {
         patient = false;
@@ -82,6 +84,15 @@ public final class Fills {
       }
       peers.scheduler().sleep(PAUSE);
     }
+  }
+
+  private CompletableFuture<PatchCalls.Filled> call(Node node, PatchCalls.Fill request) {
+    running.merge(node.name(), 1, Integer::sum);
+    return peers
+        .call(node, PatchCalls.FILL, request, TIMEOUT)
+        .whenComplete(
+            (_, _) ->
+                running.computeIfPresent(node.name(), (_, count) -> count == 1 ? null : count - 1));
   }
 
   /** The engines that read a disk cost about the same, and one alone has too few threads. */

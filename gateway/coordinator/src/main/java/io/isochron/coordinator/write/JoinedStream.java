@@ -47,8 +47,7 @@ final class JoinedStream implements ChangeStream {
   public List<Fate> fates(Table table, BytesVector keys) {
     OpenWrite open = Write.requireOpen(atStart, write);
     LongPredicate closed = it -> it <= atStart.index() && !open.streams().containsKey(it);
-    return new StagedChanges(writes.peers(), write, open.staged(), closed, maxWait)
-        .fates(table, keys);
+    return new StagedChanges(writes, write, open.staged(), closed, maxWait).fates(table, keys);
   }
 
   @Override

@@ -49,6 +49,10 @@ public final class PatchStream {
 
   /** As {@link ChangeStream#add(Table, Batch)}. Calls for one key must not overlap. */
   public void add(Batch rows) {
+    ShardedBatch.inPieces(rows, this::addPiece);
+  }
+
+  private void addPiece(Batch rows) {
     LongVector ops = rows.longs(ColumnIds.OP);
     ShardedBatch all = scheduler.call(Scheduler.Pool.WRITE, () -> ShardedBatch.of(rows, sharding));
     ShardedBatch deleted =

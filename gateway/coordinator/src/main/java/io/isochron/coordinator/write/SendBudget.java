@@ -24,6 +24,9 @@ import java.util.function.Supplier;
 final class SendBudget {
   private static final long LARGEST_FLUSH = 48 << 20;
 
+  /** With the batch that takes it past this, a chunk still fits in a message between nodes. */
+  private static final long LARGEST_CHUNK = 24 << 20;
+
   /** While it packs a shard, a packer has its rows collected, sorted, packed and cut to size. */
   private static final int PACKING_COPIES = 5;
 
@@ -70,7 +73,7 @@ final class SendBudget {
 
   /** How much of that may be of one shard, which is packed as a whole. */
   long shardBytes() {
-    return bufferBytes / 2 / PACKING_COPIES;
+    return Math.min(LARGEST_CHUNK, bufferBytes / 2 / PACKING_COPIES);
   }
 
   private long share() {

@@ -11,7 +11,6 @@ import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.bytes.ByteSource;
-import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.run.Deadline;
@@ -22,6 +21,7 @@ import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.PatchCalls;
 import io.isochron.nodeapi.Peers;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -39,12 +39,14 @@ import java.util.stream.Collectors;
 final class Settlement {
   private static final int SHARDS_AT_ONCE = 16;
   private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration PATIENCE = Duration.ofMillis(750);
   private static final Duration PAUSE = Duration.ofMillis(50);
 
   /** A node is given time to read a stage at this rate. */
   private static final long SLOWEST_BYTES_A_SECOND = 10 << 20;
 
   private final Peers peers;
+  private final Hedging hedging;
   private final long write;
   private final Map<Long, Patch> patches;
   private final Function<Table, WholeRows> rules;
@@ -63,6 +65,7 @@ final class Settlement {
     this.rules = rules;
     this.maxWait = maxWait;
     peers = writes.peers();
+    hedging = writes.hedging();
     stager = writes.stager(write, PatchCalls.LAST_STREAM, 0, false, maxWait);
   }
 
@@ -105,8 +108,12 @@ final class Settlement {
       Batch rows = PackedBatch.wrap(new ByteSource(reply.rows())).unpack();
       if (rows.rows() > 0) {
         whole.check(rows);
-        ShardedBatch sharded = ShardedBatch.of(rows, table.sharding());
-        Locks.holding(staging, () -> stager.add(table.id(), sharded));
+        ShardedBatch.inPieces(
+            rows,
+            piece -> {
+              ShardedBatch sharded = ShardedBatch.of(piece, table.sharding());
+              Locks.holding(staging, () -> stager.add(table.id(), sharded));
+            });
       }
       hash = reply.nextHash();
     }
@@ -115,7 +122,7 @@ final class Settlement {
   /** The holders take turns at being asked first, so that they share the work. */
   private PatchCalls.Settled ask(PatchCalls.Settle request, List<Boot> sealers) {
     Deadline deadline = peers.scheduler().deadline(maxWait);
-    Duration timeout = FIRST_TIMEOUT.plusSeconds(request.staged().bytes() / SLOWEST_BYTES_A_SECOND);
+    Duration reading = Duration.ofSeconds(request.staged().bytes() / SLOWEST_BYTES_A_SECOND);
     Map<String, String> refusals = new TreeMap<>();
     do {
       CatalogState state = peers.catalog().state();
@@ -125,12 +132,14 @@ final class Settlement {
       Peers.standIns(state, request.shard()).stream()
           .filter(node -> sealers.stream().anyMatch(boot -> boot.node().equals(node.name())))
           .forEach(nodes::add);
-      for (Node node : peers.upFirst(nodes)) {
-        try {
-          return Futures.join(peers.call(node, PatchCalls.SETTLE, request, timeout));
-        } catch (IsochronException e) {
-          refusals.put(node.name(), String.valueOf(e.getMessage()));
-        }
+      List<PatchCalls.Settled> answer = new ArrayList<>();
+      if (hedging.ask(
+          peers.upFirst(nodes),
+          PATIENCE.plus(reading),
+          node -> peers.call(node, PatchCalls.SETTLE, request, FIRST_TIMEOUT.plus(reading)),
+          answer::add,
+          (node, e) -> refusals.put(node.name(), String.valueOf(e.getMessage())))) {
+        return answer.getFirst();
       }
       peers.scheduler().sleep(PAUSE);
     } while (!deadline.hasPassed());

@@ -12,6 +12,7 @@ import io.isochron.core.batch.Vector;
 import io.isochron.core.run.BufferPool;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,18 @@ public final class ShardedBatch {
     }
     for (ShardPiece piece : room.pieces) {
       memoryBytes += piece == null ? 0 : piece.capacityBytes();
+    }
+  }
+
+  /**
+   * Passes on some changes in order, in pieces of one row or of no more than a batch's usual size.
+   */
+  static void inPieces(Batch changes, Consumer<Batch> sink) {
+    if (changes.rows() <= 1 || changes.byteSize() <= Batch.BYTES) {
+      sink.accept(changes);
+    } else {
+      inPieces(changes.slice(0, changes.rows() / 2), sink);
+      inPieces(changes.slice(changes.rows() / 2, changes.rows()), sink);
     }
   }
 

@@ -7,10 +7,8 @@ import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.ByShard;
 import io.isochron.core.batch.BytesVector;
-import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
-import io.isochron.core.run.Futures;
 import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.StageCalls;
@@ -20,9 +18,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /**
  * What the finished statements of an open write have staged, read back from the nodes. No one node
@@ -31,8 +31,9 @@ import java.util.function.LongPredicate;
  * @param streams which streams {@code staged} sums up
  */
 record StagedChanges(
-    Peers peers, long write, List<Staged> staged, LongPredicate streams, Duration maxWait) {
+    Writes writes, long write, List<Staged> staged, LongPredicate streams, Duration maxWait) {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PATIENCE = Duration.ofMillis(500);
   private static final Duration PAUSE = Duration.ofMillis(50);
 
   /** The last change to each key. */
@@ -61,33 +62,37 @@ record StagedChanges(
   private NavigableMap<StagedChunk.Place, StageCalls.Finding> findings(
       StageCalls.Peek request, Manifest whole) {
     NavigableMap<StagedChunk.Place, StageCalls.Finding> findings = new TreeMap<>();
-    Manifest sum = Manifest.EMPTY;
-    String reason = "some of it is missing";
+    Map<String, String> refusals = new TreeMap<>();
+    Peers peers = writes.peers();
     Deadline deadline = peers.scheduler().deadline(maxWait);
     do {
       CatalogState state = peers.catalog().state();
       Write.requireOpen(state, write);
       List<Node> nodes = new ArrayList<>(Peers.holders(state, request.shard()));
       nodes.addAll(Peers.standIns(state, request.shard()));
-      for (Node node : peers.upFirst(nodes)) {
-        try {
-          for (StageCalls.Finding finding :
-              Futures.join(peers.call(node, StageCalls.PEEK, request, TIMEOUT)).chunks()) {
-            if (streams.test(finding.place().stream())
-                && findings.putIfAbsent(finding.place(), finding) == null) {
-              sum = sum.plus(finding.manifest());
-            }
-          }
-        } catch (IsochronException e) {
-          reason = node.name() + ": " + e.getMessage();
-        }
-        if (sum.equals(whole)) {
-          return findings;
-        }
+      Predicate<StageCalls.Findings> completes =
+          reply -> {
+            reply.chunks().stream()
+                .filter(it -> streams.test(it.place().stream()))
+                .forEach(it -> findings.putIfAbsent(it.place(), it));
+            return findings.values().stream()
+                .map(StageCalls.Finding::manifest)
+                .reduce(Manifest.EMPTY, Manifest::plus)
+                .equals(whole);
+          };
+      if (writes
+          .hedging()
+          .ask(
+              peers.upFirst(nodes),
+              PATIENCE,
+              node -> peers.call(node, StageCalls.PEEK, request, TIMEOUT),
+              completes,
+              (node, e) -> refusals.put(node.name(), String.valueOf(e.getMessage())))) {
+        return findings;
       }
       peers.scheduler().sleep(PAUSE);
     } while (!deadline.hasPassed());
     throw SqlState.UNAVAILABLE.error(
-        "the write's stage could not be read within max_wait, and nothing was saved; " + reason);
+        "the write's stage could not be read within max_wait, and nothing was saved " + refusals);
   }
 }

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ public final class Write {
 
   private List<Staged> corrections = List.of();
 
+  private UnaryOperator<Command> guard = UnaryOperator.identity();
   private final InlineRows inline;
   private final Brevity brevity;
 
@@ -168,7 +170,7 @@ public final class Write {
 
       @Override
       public List<Fate> fates(Table table, BytesVector keys) {
-        return new StagedChanges(writes.peers(), id, staging().drain(), _ -> true, maxWait)
+        return new StagedChanges(writes, id, staging().drain(), _ -> true, maxWait)
             .fates(table, keys);
       }
 
@@ -230,7 +232,8 @@ public final class Write {
     }
     List<Command.Rows> few = shared ? null : inline.forCommit(state);
     if (few != null) {
-      return writes.commit(tables, _ -> new Command.CommitRows(id, few, fingerprint), maxWait);
+      return writes.commit(
+          tables, _ -> guard.apply(new Command.CommitRows(id, few, fingerprint)), maxWait);
     }
     List<StagedChunk> unsent = shared ? null : inline.pack(state);
     if (unsent != null) {
@@ -250,8 +253,14 @@ public final class Write {
   private long commit(List<Staged> mine, Sealing sealing, @Nullable String fingerprint) {
     return writes.commit(
         sealing.staged().stream().map(Staged::table).distinct().toList(),
-        deadline -> new Command.Commit(id, mine, sealing.gather(deadline), fingerprint),
+        deadline ->
+            guard.apply(new Command.Commit(id, mine, sealing.gather(deadline), fingerprint)),
         maxWait);
+  }
+
+  /** Has its commit wrapped in a command that may refuse it. */
+  public void guardBy(UnaryOperator<Command> condition) {
+    guard = condition;
   }
 
   /** Ends the write unless it has ended. If the catalog is away, the locks go when it is back. */

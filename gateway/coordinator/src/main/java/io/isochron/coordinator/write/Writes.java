@@ -42,6 +42,7 @@ public final class Writes {
   private final SendBudget couriers;
   private final OwnedWrites leases;
   private final TableQueues queues;
+  private final Hedging hedging;
   private final JoinedRollbacks joinedRollbacks;
   private final Map<String, Integer> runningFills = new ConcurrentHashMap<>();
   private volatile Deadline inTouch;
@@ -57,6 +58,7 @@ public final class Writes {
     couriers = new SendBudget(peers, pace, bufferBytes);
     leases = new OwnedWrites(catalog, scheduler);
     queues = new TableQueues(catalog, scheduler);
+    hedging = new Hedging(scheduler);
     joinedRollbacks = new JoinedRollbacks(this, peers);
     inTouch = scheduler.deadline(Duration.ZERO);
     HealthCalls.answerPings(network, catalog);
@@ -180,7 +182,7 @@ public final class Writes {
 
   /** What gives a change the values of the columns that it leaves out. */
   public Fills fills() {
-    return new Fills(peers, runningFills);
+    return new Fills(peers, hedging, runningFills);
   }
 
   /**
@@ -204,6 +206,10 @@ public final class Writes {
         }
       }
     }
+  }
+
+  Hedging hedging() {
+    return hedging;
   }
 
   Peers peers() {

@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,15 @@ public final class ChangeLayout implements WholeRows {
     Locator NOWHERE = (error, _, _) -> error;
 
     IsochronException locate(IsochronException error, int row, String column);
+
+    /** For the rows from this one on. */
+    default Locator from(int first) {
+      return (error, row, column) -> locate(error, first + row, column);
+    }
   }
+
+  /** Many shards of a statement may be given their defaults at the same time. */
+  private static final int DEFAULTS_BYTES = Batch.BYTES / 2;
 
   private final String table;
   private final Schema schema;
@@ -51,6 +60,7 @@ public final class ChangeLayout implements WholeRows {
   private final List<Column> omitted;
   private final int[] omittedIds;
   private final KeyCodec codec;
+  private final int rowsAtOnce;
   private final Map<Integer, Vector> defaults = new HashMap<>();
 
   ChangeLayout(Table table, List<Column> named) {
@@ -69,6 +79,12 @@ public final class ChangeLayout implements WholeRows {
             column ->
                 defaults.put(
                     column.id(), defaultOf(column.type(), column.defaultValue(), ZoneOffset.UTC)));
+    long rowBytes =
+        1
+            + IntStream.of(omittedIds)
+                .mapToLong(id -> requireNonNull(defaults.get(id)).byteSize())
+                .sum();
+    rowsAtOnce = (int) Math.max(1, DEFAULTS_BYTES / rowBytes);
   }
 
   /** The rules for a table's whole rows. */
@@ -121,6 +137,17 @@ public final class ChangeLayout implements WholeRows {
   /** The ids of the columns outside the key that are not named, ascending. */
   int[] omittedIds() {
     return omittedIds;
+  }
+
+  /**
+   * Passes on some changes in pieces that stay small, though each row should get all the defaults.
+   */
+  void inPieces(Batch changes, Locator locator, BiConsumer<Batch, Locator> sink) {
+    for (int from = 0; from < changes.rows(); from += rowsAtOnce) {
+      int to = Math.min(changes.rows(), from + rowsAtOnce);
+      sink.accept(
+          to - from == changes.rows() ? changes : changes.slice(from, to), locator.from(from));
+    }
   }
 
   /** Adds the omitted columns: from each upsert's row before it, or else their defaults. */

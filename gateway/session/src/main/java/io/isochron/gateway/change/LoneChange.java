@@ -5,6 +5,7 @@ import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.write.AutocommitWrite;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Deadline;
 import io.isochron.gateway.read.CompiledPlan;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.ReadRules;
@@ -78,10 +79,31 @@ public final class LoneChange {
         passes = write == null || !write.neededLock();
       }
     }
-    CatalogState locked = Changes.take(session, statement.table());
-    session.transaction().expectByKey();
-    Snapshot snapshot = new Snapshot(session, parameters).knowing(locked);
-    return Changes.runAndCommit(session, statement, locked, snapshot, parameters, planner);
+    return runLocked(settings);
+  }
+
+  /** The lock does not keep other tables from changing, so it may still have to run again. */
+  private Result runLocked(Settings settings) {
+    Deadline deadline = session.cluster().deadline(settings);
+    while (true) {
+      CatalogState locked = Changes.take(session, statement.table());
+      session.transaction().expectByKey(ReadRules.latest(locked, statement.table()));
+      Snapshot snapshot = new Snapshot(session, parameters).knowing(locked);
+      try {
+        return Changes.runAndCommit(session, statement, locked, snapshot, parameters, planner);
+      } catch (IsochronException e) {
+        if (e.state() != SqlState.TABLE_BUSY) {
+          throw e;
+        }
+        if (deadline.hasPassed()) {
+          throw SqlState.UNAVAILABLE.error(
+              "other writes kept changing the rows that the statement reads for all of max_wait, and nothing was saved; run it after BEGIN",
+              e);
+        }
+        session.transaction().release(settings);
+        session.transaction().forgetSnapshot();
+      }
+    }
   }
 
   /**

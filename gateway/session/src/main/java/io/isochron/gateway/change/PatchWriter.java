@@ -181,7 +181,8 @@ final class PatchWriter {
         SHARDS_AT_ONCE,
         shard -> {
           Sorted sorted = compute(() -> Sorted.of(parts, shard));
-          fill(shard, sorted.changes, sorted.locator);
+          layout.inPieces(
+              sorted.changes, sorted.locator, (piece, within) -> fill(shard, piece, within));
         });
   }
 
@@ -199,8 +200,7 @@ final class PatchWriter {
       asked = 2 * replaced.rows();
       int from = done;
       done = answered < upserts.length ? upserts[answered] : changes.rows();
-      ChangeLayout.Locator within =
-          (error, row, column) -> locator.locate(error, from + row, column);
+      ChangeLayout.Locator within = locator.from(from);
       int to = done;
       Batch whole = compute(() -> layout.fill(changes.slice(from, to), replaced, within));
       if (isFirst) {

@@ -143,7 +143,11 @@ public final class Undo {
         if (history.table().shards().get(shard).neededFor(through) > after) {
           stage(
               new Part(history, shard, through),
-              changes -> writer.add(layout.asNewRows(changes.project(kept))));
+              changes ->
+                  layout.inPieces(
+                      changes.project(kept),
+                      ChangeLayout.Locator.NOWHERE,
+                      (piece, _) -> writer.add(layout.asNewRows(piece))));
         }
       }
       return writer.finish();

@@ -67,7 +67,7 @@ public record TableAccess(
 
   @Override
   public List<StoredRow> lookup(BytesVector keys) {
-    session.noteLookup(table, keys);
+    session.noteLookup(table, last, keys);
     try (Hold memory = session.memory().hold("the rows of a list of keys")) {
       return session
           .cancellation()

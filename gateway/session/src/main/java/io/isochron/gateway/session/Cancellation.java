@@ -10,10 +10,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The means to stop one statement. Thread-safe. */
 public final class Cancellation {
+  private final Runnable giveWay;
   private volatile @Nullable IsochronException reason;
 
   /** Guarded by this. A statement waits for few things at once. */
   private final List<Consumer<IsochronException>> wakers = new ArrayList<>(1);
+
+  public Cancellation() {
+    this(() -> {});
+  }
+
+  /** Long work looks for a cancellation often, so that is where it can let others have a turn. */
+  Cancellation(Runnable giveWay) {
+    this.giveWay = giveWay;
+  }
 
   public void cancel(IsochronException error) {
     List<Consumer<IsochronException>> woken;
@@ -25,6 +35,11 @@ public final class Cancellation {
   }
 
   public void check() {
+    giveWay.run();
+    throwIfCancelled();
+  }
+
+  private void throwIfCancelled() {
     IsochronException error = reason;
     if (error != null) {
       throw error;
@@ -33,7 +48,7 @@ public final class Cancellation {
 
   /** Says how to end a wait that the statement is about to begin. */
   public synchronized void onCancel(Consumer<IsochronException> waker) {
-    check();
+    throwIfCancelled();
     wakers.add(waker);
   }
 

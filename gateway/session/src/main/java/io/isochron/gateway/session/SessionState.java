@@ -174,9 +174,9 @@ public final class SessionState {
   }
 
   /** A statement has looked up some keys. */
-  public void noteLookup(Table table, BytesVector keys) {
+  public void noteLookup(Table table, long delta, BytesVector keys) {
     if (transaction != null) {
-      transaction.hasRead(table, keys);
+      transaction.hasRead(table, delta, keys);
     }
   }
 

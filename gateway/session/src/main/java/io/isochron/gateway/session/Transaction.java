@@ -22,8 +22,10 @@ import io.isochron.gateway.settings.Settings;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,7 @@ public final class Transaction {
   /** In place of that, while its only statement runs without a lock. */
   private @Nullable AutocommitWrite unlocked;
 
+  private @Nullable SideReads sideReads;
   private @Nullable Overlay overlay;
   private @Nullable Cursors cursors;
   private @Nullable Savepoints savepoints;
@@ -218,6 +221,7 @@ public final class Transaction {
    * or a later one, and commit before it ends.
    */
   public AutocommitWrite beginUnlocked(Table table, CatalogState known, Settings settings) {
+    sideReads = new SideReads(table.id());
     unlocked = cluster.writes().unlocked(user, table.id(), known, settings.maxWait());
     return unlocked;
   }
@@ -226,7 +230,11 @@ public final class Transaction {
     return unlocked != null;
   }
 
-  void hasRead(Table table, BytesVector keys) {
+  void hasRead(Table table, long delta, BytesVector keys) {
+    SideReads noted = sideReads;
+    if (noted != null && Objects.equals(snapshot, delta)) {
+      noted.add(table, delta, keys);
+    }
     if (unlocked != null) {
       unlocked.hasRead(table, keys);
     }
@@ -241,12 +249,14 @@ public final class Transaction {
   }
 
   /** Its only statement holds the lock, and will commit before it answers. */
-  public void expectByKey() {
+  public void expectByKey(Table table) {
+    sideReads = new SideReads(table.id());
     requireNonNull(write).expectByKey();
   }
 
   /** A scan may take long, so it needs the lock, and others should not wait for its end. */
   public void beginsScan() {
+    sideReads = null;
     takeLock();
     if (write != null) {
       write.beginsScan();
@@ -255,6 +265,8 @@ public final class Transaction {
 
   /** It is the client's turn, so others should not wait long for its write. */
   void awaitsClient() {
+    sideReads = null; // Its statement has ended, and cannot run again.
+
     if (write != null) {
       write.prolongAfter(explicit ? Duration.ZERO : BRIEF_SILENCE);
     }
@@ -366,7 +378,10 @@ public final class Transaction {
     }
     try {
       String fingerprint = settings.ifSet(Setting.FINGERPRINT);
+      UnaryOperator<Command> guard =
+          sideReads == null ? UnaryOperator.identity() : sideReads::guard;
       if (unlocked != null && settings.ifSet(Setting.LABEL) == null) {
+        unlocked.guardBy(guard);
         return unlocked.commit(null, fingerprint);
       }
       takeLock();
@@ -375,6 +390,7 @@ public final class Transaction {
         requireClient.run();
       }
       ending.settle(rules);
+      ending.guardBy(guard);
       return ending.commit(fingerprint);
     } finally {
       release(settings);
@@ -402,6 +418,7 @@ public final class Transaction {
     }
     write = null;
     unlocked = null;
+    sideReads = null;
     dropOverlay();
   }
 

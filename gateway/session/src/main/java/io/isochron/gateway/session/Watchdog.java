@@ -1,6 +1,7 @@
 package io.isochron.gateway.session;
 
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Scheduler;
 import io.isochron.pgwire.Client;
 import java.time.Duration;
@@ -23,7 +24,7 @@ public final class Watchdog {
   /** Begins a statement, or a further fetch from a portal. */
   Cancellation start(Duration timeout) {
     stop();
-    Cancellation statement = new Cancellation();
+    Cancellation statement = new Cancellation(new TimeSlices());
     running = statement;
     if (!timeout.isZero()) {
       Runnable expire =
@@ -76,6 +77,25 @@ public final class Watchdog {
     if (watch != null) {
       idle = null;
       watch.cancel();
+    }
+  }
+
+  /** Has a statement that is no longer small give way every few milliseconds. */
+  private final class TimeSlices implements Runnable {
+    private static final Duration FIRST = Duration.ofMillis(100);
+    private static final Duration LATER = Duration.ofMillis(5);
+
+    private volatile @Nullable Deadline end;
+
+    @Override
+    public void run() {
+      Deadline present = end;
+      if (present == null) {
+        end = cluster.scheduler().deadline(FIRST);
+      } else if (present.hasPassed()) {
+        cluster.scheduler().giveWay();
+        end = cluster.scheduler().deadline(LATER);
+      }
     }
   }
 

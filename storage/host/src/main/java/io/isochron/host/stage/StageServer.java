@@ -186,7 +186,8 @@ public final class StageServer {
       ShardStage shard = stage.shard(request.shard());
       long bytes = 0;
       for (ShardStage.Entry entry : shard.entries()) {
-        if (bytes < StageCalls.FETCH_BYTES && !request.held().contains(entry.place)) {
+        boolean fits = chunks.isEmpty() || bytes + entry.manifest.bytes() <= StageCalls.FETCH_BYTES;
+        if (fits && !request.held().contains(entry.place)) {
           chunks.add(shard.read(entry));
           bytes += chunks.getLast().packed().length;
         }

@@ -25,6 +25,8 @@ import io.isochron.testkit.sim.SimProcess;
 import io.isochron.testkit.sim.SimWorld;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -98,6 +100,32 @@ class StageServerTest {
                   new StageCalls.Chunks(WRITE, List.of(settled)),
                   ANY_TIME));
           assertThat(stages.obtain(WRITE).shard(SHARD).entries()).hasSize(2);
+        });
+  }
+
+  @Test
+  void aLargeChunkIsFetchedAloneSoThatItsReplyIsNoLargerThanItsMessageWas() {
+    simulate(
+        here -> {
+          Stages stages = here.start(disk);
+          StageFetcher fetcher =
+              new StageFetcher(new Peers(here.catalog, here.network, here.clock), stages);
+          new StageServer(here.catalog, here.clock, stages, fetcher, new MemoryBudget(1 << 20))
+              .serve(here.network);
+          int bytes = 2 * StageCalls.FETCH_BYTES;
+          StagedChunk large = new StagedChunk(SHARD, chunk(1).place(), 1, bytes, new byte[bytes]);
+          stages.obtain(WRITE).store(List.of(chunk(0), large), _ -> false);
+
+          Set<StagedChunk.Place> held = new TreeSet<>();
+          for (StagedChunk next : List.of(chunk(0), large)) {
+            StageCalls.Fetch fetch = new StageCalls.Fetch(WRITE, SHARD, held);
+            assertThat(
+                    Futures.join(here.network.call("here", StageCalls.FETCH, fetch, ANY_TIME))
+                        .chunks())
+                .extracting(StagedChunk::place)
+                .containsExactly(next.place());
+            held.add(next.place());
+          }
         });
   }
 
