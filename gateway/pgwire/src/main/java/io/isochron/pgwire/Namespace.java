@@ -4,6 +4,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Scheduler;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** One connection's prepared statements and portals. The empty name may be used over and over. */
@@ -84,6 +85,13 @@ final class Namespace {
   void closePortals() {
     portals.values().forEach(this::close);
     portals.clear();
+  }
+
+  /** Closes those that were made or started under a savepoint, or under a later one. */
+  void closePortalsSince(long savepoint) {
+    List.copyOf(portals.keySet()).stream()
+        .filter(name -> portal(name).savepoint >= savepoint)
+        .forEach(this::closePortal);
   }
 
   private void close(Portal portal) {

@@ -16,6 +16,10 @@ final class Portal {
   private final Runnable onDescribed;
   private final Hold memory;
   private long blockBytes;
+
+  /** The latest when it was made, or once it has started, when it did. */
+  long savepoint;
+
   private Session.@Nullable Step unstarted;
   private @Nullable RowSource source;
   private ValueFormat[] formats = {};

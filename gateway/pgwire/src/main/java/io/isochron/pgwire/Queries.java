@@ -44,6 +44,9 @@ final class Queries {
   /** For the simple query that is running, or the statement or portal that has no name yet. */
   private @Nullable Hold pending;
 
+  /** The portal that the latest message runs, which cannot go on if that fails. */
+  private @Nullable String executing;
+
   private boolean atRest;
 
   /** Whether a message has come since the session last knew it to be the client's turn. */
@@ -90,6 +93,7 @@ final class Queries {
   void handle(Message message) {
     atRest = false;
     awaitsSync = true;
+    executing = null;
     char type = message.type();
     if (mode == Mode.SKIPPING && type != 'S' && type != 'X') {
       return;
@@ -119,7 +123,10 @@ final class Queries {
 
   void fail(IsochronException error) {
     dropPending();
-    names.closePortals();
+    if (executing != null) {
+      names.closePortal(executing);
+    }
+    names.closePortalsSince(session.latestSavepoint());
     mode = isMidway() ? Mode.SYNCING : Mode.SKIPPING;
     conversation.await(
         session.fail(error),
@@ -265,6 +272,7 @@ final class Queries {
     conversation.await(
         statement.bind(message, session, held),
         bound -> {
+          bound.savepoint = session.latestSavepoint();
           names.addPortal(portal, bound);
           pending = null;
           replies.bindComplete();
@@ -310,6 +318,10 @@ final class Queries {
     int maxRows = message.readInt();
     message.end();
     Portal portal = names.portal(name);
+    if (portal.isStarted() && session.status() == Session.Status.FAILED) {
+      throw Session.aborted();
+    }
+    executing = name;
     long limit = maxRows <= 0 ? ALL_ROWS : maxRows;
     if (!portal.isStarted()) {
       run(portal, limit);
@@ -321,6 +333,7 @@ final class Queries {
   }
 
   private void run(Portal portal, long limit) {
+    portal.savepoint = session.latestSavepoint();
     conversation.await(portal.start(), result -> deliver(result, portal, limit));
   }
 
@@ -344,6 +357,10 @@ final class Queries {
       }
       case Result.Ended(Result inner) -> {
         names.closePortals();
+        deliver(inner, portal, limit);
+      }
+      case Result.WentBack(Result inner) -> {
+        names.closePortalsSince(session.latestSavepoint());
         deliver(inner, portal, limit);
       }
       case Result.Deallocate(String name, String tag) -> {

@@ -20,6 +20,11 @@ public sealed interface Result {
   /** The statement has ended the transaction, or reset the session, and so closed every portal. */
   record Ended(Result result) implements Result {}
 
+  /**
+   * The statement has gone back to the savepoint that is now the latest, and closed later portals.
+   */
+  record WentBack(Result result) implements Result {}
+
   /** The connection is to forget one of its prepared statements, or all if the name is null. */
   record Deallocate(@Nullable String name, String tag) implements Result {}
 

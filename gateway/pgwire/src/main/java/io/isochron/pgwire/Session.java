@@ -1,6 +1,7 @@
 package io.isochron.pgwire;
 
 import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import io.isochron.core.schema.DataType;
 import io.isochron.pgvalues.ValueFormat;
@@ -31,6 +32,12 @@ public interface Session {
     CompletableFuture<Result> run();
   }
 
+  /** What a failed transaction answers to all but the statements that end it. */
+  static IsochronException aborted() {
+    return SqlState.FAILED_TRANSACTION.error(
+        "current transaction is aborted, commands ignored until end of transaction block");
+  }
+
   /** The bytes that a long text will take once it is read and planned. It may block. */
   default long footprint(String sql) {
     return sql.length();
@@ -53,6 +60,14 @@ public interface Session {
    */
   default @Nullable List<ResultColumn> cursorColumns(String name) {
     return null;
+  }
+
+  /**
+   * The number of the latest savepoint that can still be gone back to, or 0. A later one has a
+   * greater number.
+   */
+  default long latestSavepoint() {
+    return 0;
   }
 
   /** A warning to send ahead of an error, if some of the transaction's work stays despite it. */

@@ -25,6 +25,7 @@ import io.isochron.gateway.settings.Setting;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.pgvalues.CopyOptions;
 import io.isochron.pgwire.Result;
+import io.isochron.pgwire.Session;
 import io.isochron.sql.Tables;
 import io.isochron.sql.statement.Statement;
 import java.util.EnumSet;
@@ -64,8 +65,7 @@ final class Dispatch {
         && !(statement instanceof Statement.Commit
             || statement instanceof Statement.Rollback
             || statement instanceof Statement.RollbackTo)) {
-      throw SqlState.FAILED_TRANSACTION.error(
-          "current transaction is aborted, commands ignored until end of transaction block");
+      throw Session.aborted();
     }
   }
 

@@ -56,7 +56,7 @@ record SessionControl(SessionState session) {
 
   Result rollBackTo(Statement.RollbackTo back) {
     session.transaction().savepoints().rollBackTo(back.name(), session.settingScopes());
-    return new Result.Ended(new Result.Completed("ROLLBACK"));
+    return new Result.WentBack(new Result.Completed("ROLLBACK"));
   }
 
   Result declare(Statement.Declare declare, boolean inBlock, Supplier<Result.Rows> query) {

@@ -142,6 +142,11 @@ public final class SqlSession implements Session {
   }
 
   @Override
+  public long latestSavepoint() {
+    return session.latestSavepoint();
+  }
+
+  @Override
   public Status status() {
     return session.status();
   }

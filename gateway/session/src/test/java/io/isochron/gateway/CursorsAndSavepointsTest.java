@@ -3,7 +3,9 @@ package io.isochron.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.core.error.SqlState;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +41,27 @@ class CursorsAndSavepointsTest extends GatewayTest {
     assertThat(two.rows()).isEqualTo("1,a,10");
     assertThat(one.run("SHOW engine")).isEqualTo("auto");
     one.refuses(SqlState.UNKNOWN_SAVEPOINT, "BEGIN; ROLLBACK TO s");
+  }
+
+  @Test
+  void goingBackClosesOnlyThePortalsThatCameAfterTheSavepoint() throws SQLException {
+    two.connection().setAutoCommit(false);
+    try (Statement older = two.connection().createStatement();
+        Statement newer = two.connection().createStatement()) {
+      older.setFetchSize(1);
+      newer.setFetchSize(1);
+      ResultSet kept = older.executeQuery("SELECT * FROM generate_series(1, 4)");
+      two.run("SAVEPOINT s");
+      ResultSet closed = newer.executeQuery("SELECT * FROM generate_series(1, 4)");
+      two.run("ROLLBACK TO s");
+      Sql.refused(SqlState.UNKNOWN_PORTAL, () -> Sql.text(closed));
+      two.run("ROLLBACK TO s");
+      assertThat(Sql.text(kept)).isEqualTo("1;2;3;4");
+
+      ResultSet waiting = older.executeQuery("SELECT * FROM generate_series(1, 4)");
+      two.refuses(SqlState.DIVISION_BY_ZERO, "SAVEPOINT t; SELECT 1 / 0");
+      Sql.refused(SqlState.FAILED_TRANSACTION, () -> Sql.text(waiting));
+    }
   }
 
   @Test

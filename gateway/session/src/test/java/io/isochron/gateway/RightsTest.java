@@ -9,12 +9,14 @@ import static io.isochron.core.error.SqlState.UNDEFINED_OBJECT;
 import static io.isochron.core.error.SqlState.UNDEFINED_TABLE;
 import static io.isochron.core.error.SqlState.UNIQUE_VIOLATION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 final class RightsTest extends WithUsers {
@@ -48,6 +50,41 @@ final class RightsTest extends WithUsers {
       bob.refuses(NOT_PERMITTED, "SELECT count(*) FROM #");
       Sql.refused(NOT_PERMITTED, () -> Sql.text(rows));
     }
+  }
+
+  @Test
+  void aChangeThatLosesItsRightToReadWhileItRunsSavesNothing() throws SQLException {
+    one.run("CREATE TABLE #_loot (id BIGINT PRIMARY KEY); GRANT ALL ON #_loot TO #_ann");
+    for (String change : List.of("UPSERT INTO #_loot SELECT id FROM #", "UPDATE # SET n = n + 1")) {
+      one.run("GRANT SELECT, WRITE ON # TO #_ann");
+      // With its write open, the statement is held up where it first tells the catalog of a label.
+      ann.run("BEGIN; LOCK TABLE #_loot, #");
+      AtomicBoolean revoked = new AtomicBoolean();
+      SmallCluster.CATALOGS
+          .get(1)
+          .intercept(
+              command -> {
+                if (!revoked.getAndSet(true)) {
+                  assertThat(catchThrowable(() -> one.run("REVOKE SELECT ON # FROM #_ann")))
+                      .isNull();
+                }
+                return command;
+              });
+      ann.refuses(
+          NOT_PERMITTED, change + " WHERE length(set_config('label', '#', true)) < write_id()");
+      assertThat(revoked).isTrue();
+      ann.run("ROLLBACK");
+    }
+  }
+
+  @Test
+  void aReadOfAViewStopsWhenTheViewPassesToAnOwnerWhoMayNotRead() throws SQLException {
+    one.run("INSERT INTO # (id) SELECT i FROM generate_series(3, 20000) i");
+    one.run("CREATE VIEW #_v AS TABLE #; GRANT SELECT ON #_v TO #_ann");
+    ann.run("BEGIN; DECLARE c CURSOR FOR TABLE #_v; FETCH 1 FROM c");
+    one.run("ALTER VIEW #_v OWNER TO #_bob");
+    bob.refuses(NOT_PERMITTED, "TABLE #_v");
+    ann.refuses(NOT_PERMITTED, "FETCH ALL FROM c");
   }
 
   @Test

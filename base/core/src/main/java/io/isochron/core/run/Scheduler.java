@@ -63,7 +63,7 @@ public interface Scheduler {
   Timer after(Duration delay, Runnable action);
 
   /**
-   * Lets other spawned tasks run. One that computes for long must call this, as none is preempted.
+   * Waits while other spawned tasks want a core. None is preempted, so long work must call this.
    */
   default void giveWay() {}
 

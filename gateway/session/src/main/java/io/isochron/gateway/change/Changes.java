@@ -121,9 +121,11 @@ public final class Changes {
                 if (!name.equals(written) && !name.equals(read)) {
                   return snapshot.resolve(name);
                 }
-                session
-                    .rights(name.written() ? known : snapshot.state())
-                    .require(name.written() ? Right.WRITE : Right.SELECT, table);
+                if (name.written()) {
+                  session.rights(known).require(Right.WRITE, table);
+                } else {
+                  snapshot.requireReadable(table);
+                }
                 return new Tables.Stored(table.id(), table.name(), table.schema());
               });
       // Its own changes are laid over a table's current rows, but have no place in its history.
@@ -147,6 +149,7 @@ public final class Changes {
                       overlaid(it, overlay, () -> mayReadSysFrom(statement, plan)), transaction));
 
       write(plan, run, writer, returned);
+      snapshot.requireRightsKept();
       long rows = writer.finish();
       if (commits && returned.isSureToBeSent()) {
         session.commitAhead();

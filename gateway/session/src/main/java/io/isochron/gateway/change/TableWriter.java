@@ -86,9 +86,12 @@ final class TableWriter {
     if (!layout.isPartial()) {
       send(changes);
     } else if (rows <= FEW_ROWS && overlay.isComplete(table().id())) {
-      send(layout.complete(changes, rowsBefore(changes), locator));
+      layout.inPieces(
+          changes,
+          locator,
+          (piece, within) -> send(layout.complete(piece, rowsBefore(piece), within)));
     } else if (patches == null && ChangeLayout.upserts(changes).length == 0) {
-      send(layout.asNewRows(changes));
+      layout.inPieces(changes, locator, (piece, _) -> send(layout.asNewRows(piece)));
     } else {
       if (patches == null) {
         session.transaction().takeLock();
@@ -131,6 +134,11 @@ final class TableWriter {
   }
 
   void insert(Batch changes, ChangeLayout layout) {
+    layout.inPieces(
+        changes, ChangeLayout.Locator.NOWHERE, (piece, _) -> insertPiece(piece, layout));
+  }
+
+  private void insertPiece(Batch changes, ChangeLayout layout) {
     List<StoredRow> before = lookUp(visible(), changes.keys());
     Batch whole = layout.complete(changes, before, ChangeLayout.Locator.NOWHERE);
     for (int row = 0; row < changes.rows(); row++) {

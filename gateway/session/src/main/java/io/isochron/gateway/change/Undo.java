@@ -21,6 +21,7 @@ import io.isochron.gateway.read.Cells;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.Queries;
 import io.isochron.gateway.read.ReadRules;
+import io.isochron.gateway.read.Snapshot;
 import io.isochron.gateway.read.TableAccess;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
@@ -58,13 +59,15 @@ public final class Undo {
   }
 
   private final SessionState session;
+  private final Snapshot snapshot;
   private final CatalogState state;
   private final Deque<Part> withSkippedKeys = new ArrayDeque<>();
 
   private Undo(SessionState session) {
     Transaction.requireWritable(session.settings());
     this.session = session;
-    state = session.fresh();
+    snapshot = new Snapshot(session, Parameters.NONE);
+    state = snapshot.state();
   }
 
   public static Result restore(SessionState session, Statement.Restore statement) {
@@ -117,7 +120,7 @@ public final class Undo {
 
   private Table stillLiving(String name, long delta) {
     Table table = ReadRules.table(state, name, delta);
-    session.rights(state).require(Right.SELECT, table);
+    snapshot.requireReadable(table);
     session.rights(state).require(Right.WRITE, table);
     if (table.droppedAt() != 0) {
       throw SqlState.UNDEFINED_TABLE.error(
@@ -160,6 +163,7 @@ public final class Undo {
     boolean skips = false;
     try (Inverse inverse = part.open()) {
       for (Inverse.Step step = inverse.next(); step != null; step = inverse.next()) {
+        snapshot.requireRightsKept();
         if (step.changes().rows() > 0) {
           writer.accept(step.changes());
         }
@@ -201,6 +205,7 @@ public final class Undo {
     @Override
     public @Nullable Rows next() {
       while (!withSkippedKeys.isEmpty()) {
+        snapshot.requireRightsKept();
         Part part = withSkippedKeys.element();
         inverse = inverse == null ? part.open() : inverse;
         Inverse.Step step = inverse.next();

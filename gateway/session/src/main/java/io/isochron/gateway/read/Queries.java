@@ -1,6 +1,5 @@
 package io.isochron.gateway.read;
 
-import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.coordinator.read.Reads;
@@ -183,7 +182,7 @@ public final class Queries {
             ? snapshot.delta()
             : Parameters.delta(statement.delta(), snapshot.state());
     Table table = ReadRules.table(snapshot.state(), ReadRules.storedName(statement.table()), delta);
-    snapshot.rights().require(Right.SELECT, table);
+    snapshot.requireReadable(table);
     if (statement.delta() == null) {
       snapshot.requireUnchanged(
           Tables.Reference.current(statement.table()),

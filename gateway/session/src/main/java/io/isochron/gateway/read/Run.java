@@ -109,6 +109,7 @@ public class Run implements QueryContext {
   @Override
   public void checkCancelled() {
     session.cancellation().check();
+    snapshot.requireRightsKept();
   }
 
   @Override

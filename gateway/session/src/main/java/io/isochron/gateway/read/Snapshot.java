@@ -44,11 +44,15 @@ public final class Snapshot implements Tables {
   /** A table, and the first and last delta that a reference to it reads. */
   record Span(Table table, long first, long last) {}
 
-  /** Something that the statement reads, and by whose right. */
-  private record Read(String user, Securable thing) {}
+  /**
+   * Something that the statement reads, and by whose right.
+   *
+   * @param view that whose owner the user was; null for the session's own
+   */
+  private record Read(String user, Securable thing, @Nullable String view) {}
 
   private final Set<Read> reads = new HashSet<>();
-  private @Nullable Access checked;
+  private volatile @Nullable Access checked;
   private final SessionState session;
   private final Settings settings;
   private final @Nullable Parameters parameters;
@@ -212,21 +216,33 @@ public final class Snapshot implements Tables {
     }
     rights.require(reference.written() ? Right.WRITE : Right.SELECT, thing);
     if (!reference.written()) {
-      reads.add(new Read(rights.user(), thing));
+      reads.add(new Read(rights.user(), thing, view == null ? null : view.name()));
     }
+  }
+
+  /** Refuses unless the user may read a table that is not resolved here, and notes that they do. */
+  public void requireReadable(Table table) {
+    rights().require(Right.SELECT, table);
+    reads.add(new Read(session.user(), Securable.table(table.id()), null));
   }
 
   /**
    * Refuses if, by what this gateway has heard so far, a right that was used has since been lost.
    */
   @SuppressWarnings("ReferenceEquality") // States share the one object until a right changes.
-  void requireRightsKept() {
+  public void requireRightsKept() {
     CatalogState now = session.cluster().catalog().state();
     if (!reads.isEmpty() && now.access() != checked && now.index() > state().index()) {
       var _ = session.rights(now);
-      reads.forEach(read -> now.rights(read.user).require(Right.SELECT, read.thing));
+      reads.forEach(read -> now.rights(readerIn(now, read)).require(Right.SELECT, read.thing));
       checked = now.access();
     }
+  }
+
+  /** A view reads as whoever owns it now. */
+  private static String readerIn(CatalogState now, Read read) {
+    var view = read.view == null ? null : now.views().get(read.view);
+    return view == null ? read.user : now.access().on(Securable.view(view.id())).owner();
   }
 
   private String owner(io.isochron.catalog.state.View view) {

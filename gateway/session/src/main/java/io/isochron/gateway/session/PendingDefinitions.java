@@ -57,6 +57,9 @@ public final class PendingDefinitions {
   private @Nullable CatalogState rehearsed;
   private boolean running;
 
+  /** Why they did not take effect. A caller that tries another way must not send them again. */
+  private @Nullable IsochronException failure;
+
   /** Whether the running statement is its whole transaction, and so needs no rehearsal. */
   private boolean alone;
 
@@ -69,7 +72,7 @@ public final class PendingDefinitions {
    * Whether some wait to take effect, so that no state of the catalog shows what this session has.
    */
   public boolean arePending() {
-    return !parts.isEmpty();
+    return !parts.isEmpty() || failure != null;
   }
 
   /** Whether ending the transaction may take a call to the catalog. */
@@ -227,11 +230,24 @@ public final class PendingDefinitions {
 
   /** Returns a warning if any stay. */
   @Nullable IsochronException rollBack(boolean mayUndo) {
+    failure = null;
     forget();
     return early.undo(mayUndo);
   }
 
   private void apply() {
+    if (failure != null) {
+      throw failure;
+    }
+    try {
+      applyUntilTheirPremiseHolds();
+    } catch (IsochronException e) {
+      failure = e;
+      throw e;
+    }
+  }
+
+  private void applyUntilTheirPremiseHolds() {
     Deadline deadline = session.cluster().deadline(session.settings());
     while (arePending()) {
       CatalogState from = requireNonNull(base);

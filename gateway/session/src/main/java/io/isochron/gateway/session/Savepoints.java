@@ -12,10 +12,12 @@ import java.util.List;
 public final class Savepoints {
   private static final int MOST = 1000;
 
-  private record Savepoint(String name, Runnable restoreSettings, long cursors) {}
+  private record Savepoint(String name, Runnable restoreSettings, long cursors, long number) {}
 
   private final Transaction transaction;
   private final List<Savepoint> oldestFirst = new ArrayList<>();
+
+  private long count;
 
   Savepoints(Transaction transaction) {
     this.transaction = transaction;
@@ -31,7 +33,12 @@ public final class Savepoints {
       throw SqlState.LIMIT_EXCEEDED.error(
           "a transaction may have at most " + MOST + " savepoints; release some first");
     }
-    oldestFirst.add(new Savepoint(name, settings.savepoint(), transaction.cursors().declared()));
+    oldestFirst.add(
+        new Savepoint(name, settings.savepoint(), transaction.cursors().declared(), ++count));
+  }
+
+  long latest() {
+    return oldestFirst.isEmpty() ? 0 : oldestFirst.getLast().number;
   }
 
   public void release(String name) {

@@ -145,6 +145,11 @@ public final class SessionState {
     return transaction;
   }
 
+  /** As {@link Session#latestSavepoint}. */
+  public long latestSavepoint() {
+    return transaction == null ? 0 : transaction.latestSavepoint();
+  }
+
   public Session.Status status() {
     if (transaction == null || !transaction.isExplicit()) {
       return Session.Status.IDLE;

@@ -158,6 +158,10 @@ public final class Transaction {
     return savepoints;
   }
 
+  long latestSavepoint() {
+    return savepoints == null ? 0 : savepoints.latest();
+  }
+
   /** Rolls back its write, and lets it go on as if it had neither changed anything nor failed. */
   void startOver(Settings settings) {
     if (hasJoined) {
