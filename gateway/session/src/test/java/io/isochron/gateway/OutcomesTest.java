@@ -81,6 +81,13 @@ class OutcomesTest extends GatewayTest {
   }
 
   @Test
+  void anEmptyWriteUnderALabelKeepsALateOneFromCommitting() throws SQLException {
+    two.run("BEGIN; SET LOCAL label = '#'; SELECT write_id(); COMMIT");
+    one.refuses(SqlState.UNIQUE_VIOLATION, "SET label = '#'; DELETE FROM #");
+    assertThat(one.rows()).isEqualTo(UNCHANGED);
+  }
+
+  @Test
   void aLabelThatWasAbsentAfterItsConnectionClosedNeverCommits() throws Exception {
     Map<String, String> answeredAndLost =
         Map.of(
