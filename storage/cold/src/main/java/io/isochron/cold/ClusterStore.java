@@ -23,7 +23,7 @@ public record ClusterStore(ColdStore store, UUID cluster, @Nullable String copie
     return new ClusterStore(store, cluster, file);
   }
 
-  @Override
+  /** Throws if this node may be a copy's, and so must not be the first to claim the store. */
   public void requireClaimable() {
     if (copiedFile != null) {
       throw SqlState.IO_ERROR.error(

@@ -164,10 +164,11 @@ class PostgresContractTest extends ServerContract {
 
   private static String backendsOf(String application) {
     String pids =
-        "SELECT array_agg(pid ORDER BY pid) FROM pg_stat_activity WHERE application_name = '%s'";
+        "SELECT array_agg(pid ORDER BY pid) FROM pg_stat_activity WHERE application_name = '%s'"
+            .formatted(application);
     try (Connection connection = server.connect();
         Statement statement = connection.createStatement();
-        ResultSet rows = statement.executeQuery(pids.formatted(application))) {
+        ResultSet rows = statement.executeQuery(pids)) {
       assertThat(rows.next()).isTrue();
       return rows.getString(1);
     } catch (SQLException e) {

@@ -25,9 +25,6 @@ public interface ColdStore extends FileSink {
   /** Tells this store from a copy of it. */
   long identity();
 
-  /** Throws if this node may be a copy's, and so must not be the first to claim the store. */
-  default void requireClaimable() {}
-
   /** Deletes a file, if it exists. */
   void delete(String name);
 }

@@ -125,8 +125,8 @@ public final class StoreOwnership {
           // A mark on an empty mount point would make it pass for the store.
           ClusterStore.requirePresent(store, catalog.state().clusterId());
         }
-        if (catalog.state().coldClaims() == null) {
-          store.requireClaimable();
+        if (catalog.state().coldClaims() == null && store instanceof ClusterStore seen) {
+          seen.requireClaimable();
         }
         return 0;
       }
