@@ -2,6 +2,7 @@ package io.isochron.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.KeyRange;
@@ -9,7 +10,9 @@ import io.isochron.core.batch.StoredRow;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.MemoryBudget;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
+import io.isochron.core.run.Scheduler;
 import io.isochron.engine.Scan;
+import io.isochron.testkit.sim.SimProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -61,7 +64,30 @@ class DrainingStageTest {
   }
 
   @Test
-  void soDoReadsOfAFewRows() {
+  void aNewTablesFirstRowIsFoundWhileEveryWriteThreadIsBusy() {
+    Scene.play(
+        List.of("memory"),
+        scene -> {
+          for (String name : List.of("memory-1", "memory-2")) {
+            SimProcess node = scene.node(name).process;
+            node.limit(Scheduler.Pool.WRITE, 1);
+            node.start(
+                () -> node.run(Scheduler.Pool.WRITE, () -> node.sleep(Duration.ofMinutes(3))));
+          }
+          scene.clock.sleep(Duration.ofSeconds(1));
+          int id = scene.create("new", List.of("memory")).id();
+          long delta = scene.upsert(scene.catalog.state().tables().get(id), KEYS.subList(0, 1), 10);
+
+          Table table = scene.catalog.state().tables().get(id);
+          assertThat(
+                  Futures.join(scene.reads.lookup(table, delta, Rows.keys(KEYS).get(0), MEMORY))
+                      .sysFrom())
+              .isEqualTo(delta);
+        });
+  }
+
+  @Test
+  void readsOfAFewRowsSeeThroughAStageOnDisk() {
     play(
         scene -> {
           long delta = scene.upsert(KEYS, 10);

@@ -151,8 +151,10 @@ final class ApplyLoop {
     upkeep.excluding(
         () -> {
           try {
-            Copy copy =
-                context.scheduler().call(Scheduler.Pool.WRITE, () -> openWithIndexes(table));
+            // A new copy opens in no time, and must not wait behind other tables' applies.
+            Scheduler.Pool pool =
+                shard.released() == 0 ? Scheduler.Pool.SYNC : Scheduler.Pool.WRITE;
+            Copy copy = context.scheduler().call(pool, () -> openWithIndexes(table));
             long held = copy.applied();
             invariant(
                 held <= shard.released() || shard.neededFor(held) == held,
