@@ -17,14 +17,17 @@ import io.isochron.core.schema.Schema;
 import io.isochron.nodeapi.StagedChunk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Turns a shard's chunks into what an engine takes: one stream in key order, with the last change
- * to each key. Chunks that do not fit in memory together are first merged, in groups, into files.
+ * to each key. Chunks that do not fit in memory together are first merged, in groups, into files,
+ * and those again until they can all be read at once.
  */
 public final class StageMerge {
   private static final String FOLDER = "scratch";
@@ -35,6 +38,13 @@ public final class StageMerge {
 
   /** How often a row is held at once, on its way from a chunk to an engine's file. */
   private static final int COPIES_OF_A_ROW = 6;
+
+  /**
+   * Sorted changes in a file.
+   *
+   * @param weight the most that reading them holds at once: a batch, packed and unpacked
+   */
+  private record Spilled(BatchCursor rows, long weight) {}
 
   private final Semaphore room;
   private final int sharedKib;
@@ -65,12 +75,17 @@ public final class StageMerge {
   }
 
   public BatchCursor open(ShardStage stage, Manifest manifest) {
-    List<BatchCursor> runs = new ArrayList<>();
+    return merge(stage.entries(manifest).stream().map(stage::read).iterator());
+  }
+
+  /** Takes chunks in the order in which they take effect. */
+  BatchCursor merge(Iterator<StagedChunk> chunks) {
+    Deque<Spilled> runs = new ArrayDeque<>();
     List<PackedMerge.Input> group = new ArrayList<>();
     long groupBytes = 0;
     try {
-      for (ShardStage.Entry entry : stage.entries(manifest)) {
-        StagedChunk chunk = stage.read(entry);
+      while (chunks.hasNext()) {
+        StagedChunk chunk = chunks.next();
         if (!group.isEmpty() && groupBytes + chunk.packed().length > memoryBytes) {
           runs.add(spill(PackedMerge.lastOfEachKey(group)));
           group.clear();
@@ -80,12 +95,50 @@ public final class StageMerge {
         group.add(new PackedMerge.Input(packed, chunk.unpackedBytes()));
         groupBytes += chunk.packed().length + COLUMN_BYTES * packed.ids().length;
       }
+      if (weight(runs) <= memoryBytes / 2) {
+        List<BatchCursor> all = new ArrayList<>(rowsOf(runs));
+        all.add(PackedMerge.lastOfEachKey(group));
+        return KeyMerge.lastOfEachKey(all);
+      }
+      runs.add(spill(PackedMerge.lastOfEachKey(group)));
+      group.clear();
+      while (runs.size() > 2 && weight(runs) > memoryBytes) {
+        mergeNeighbours(runs);
+      }
+      return KeyMerge.lastOfEachKey(rowsOf(runs));
     } catch (IsochronException e) {
-      runs.forEach(BatchCursor::close);
+      runs.forEach(run -> run.rows.close());
       throw e;
     }
-    runs.add(PackedMerge.lastOfEachKey(group));
-    return KeyMerge.lastOfEachKey(runs);
+  }
+
+  /**
+   * One pass over the runs, which replaces each group that fits in memory, or each pair, by one.
+   */
+  private void mergeNeighbours(Deque<Spilled> runs) {
+    for (int left = runs.size(); left > 0; ) {
+      List<Spilled> group = new ArrayList<>();
+      for (;
+          left > 0 && (group.size() < 2 || weight(group) + runs.getFirst().weight <= memoryBytes);
+          left--) {
+        group.add(runs.removeFirst());
+      }
+      if (group.size() == 1) {
+        runs.add(group.getFirst());
+      } else {
+        try (BatchCursor merged = KeyMerge.lastOfEachKey(rowsOf(group))) {
+          runs.add(spill(merged));
+        }
+      }
+    }
+  }
+
+  private static long weight(Collection<Spilled> runs) {
+    return runs.stream().mapToLong(Spilled::weight).sum();
+  }
+
+  private static List<BatchCursor> rowsOf(Collection<Spilled> runs) {
+    return runs.stream().map(Spilled::rows).toList();
   }
 
   /** The memory that a stage's chunks would take unpacked. It reads them all. */
@@ -105,16 +158,20 @@ public final class StageMerge {
     return PackedBatch.pack(Batch.concat(batches));
   }
 
-  private BatchCursor spill(BatchCursor rows) {
+  private Spilled spill(BatchCursor rows) {
     String file = Long.toString(lastFile.incrementAndGet());
     Deque<BlockRef> blocks = new ArrayDeque<>();
     try (BlockWriter writer = new BlockWriter(scratch, file, KIND)) {
-      rows.forEach(batch -> blocks.add(writer.append(PackedBatch.pack(batch))));
+      long weight = 0;
+      for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+        blocks.add(writer.append(PackedBatch.pack(batch)));
+        weight = Math.max(weight, batch.byteSize() + blocks.getLast().length());
+      }
       writer.flush();
       BlockReader reader = BlockReader.open(scratch, file, KIND);
       BatchCursor run =
           () -> blocks.isEmpty() ? null : PackedBatch.wrap(reader.read(blocks.remove())).unpack();
-      return run.onClose(reader::close);
+      return new Spilled(run.onClose(reader::close), weight);
     } finally {
       scratch.delete(file); // The reader keeps it until it closes.
     }
