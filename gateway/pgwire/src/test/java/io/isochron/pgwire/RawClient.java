@@ -10,6 +10,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Base64;
@@ -24,7 +25,11 @@ final class RawClient implements AutoCloseable {
   private byte[] last = {};
 
   RawClient(PgServer server) throws IOException {
-    socket = new Socket(server.address().getAddress(), server.address().getPort());
+    this(server.address());
+  }
+
+  RawClient(InetSocketAddress address) throws IOException {
+    socket = new Socket(address.getAddress(), address.getPort());
     socket.setTcpNoDelay(true);
     in = new DataInputStream(socket.getInputStream());
   }

@@ -21,6 +21,18 @@ import org.postgresql.copy.CopyIn;
  * Changes that name only some columns keep the others, at any size and in any number of streams.
  */
 class PartialChangesTest extends GatewayTest {
+  @Test
+  void aFewRowsThatAreTooLargeToLookUpAtOnceAreFilledInAsManyWouldBe() throws Exception {
+    CountingNetwork.failLookups(".*", SqlState.OUT_OF_MEMORY);
+    try {
+      assertThat(two.copy("id, n", "1,11\n3,33\n1,12\n")).isEqualTo(3);
+      assertThat(one.run("UPSERT INTO # (id, n) VALUES (2, 22)")).isEqualTo("1");
+    } finally {
+      CountingNetwork.refuseLookupsOf("");
+    }
+    assertThat(one.rows()).isEqualTo("1,a,12;2,b,22;3,null,33");
+  }
+
   private static final List<String> COLUMNS = List.of("name", "n", "added");
   private static final List<String> DEFAULTS = List.of("null", "7", "fresh");
   private static final int KEYS = 8000;

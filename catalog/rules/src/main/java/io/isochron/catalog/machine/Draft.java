@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
@@ -209,7 +208,7 @@ final class Draft {
     CatalogState next = state();
     Outcome outcome = new Outcome(index, next.lastDelta(), refusal);
     if (!audited) {
-      return new Step(next, outcome, Stream.ofNullable(delta).toList(), List.of());
+      return new Step(next, outcome, delta == null ? List.of() : List.of(delta), List.of());
     }
     return new Step(
         next,

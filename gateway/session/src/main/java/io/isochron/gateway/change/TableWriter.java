@@ -10,6 +10,7 @@ import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.StoredRow;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.executor.context.OpenTable;
@@ -86,20 +87,38 @@ final class TableWriter {
     if (!layout.isPartial()) {
       send(changes);
     } else if (rows <= FEW_ROWS && overlay.isComplete(table().id())) {
-      layout.inPieces(
-          changes,
-          locator,
-          (piece, within) -> send(layout.complete(piece, rowsBefore(piece), within)));
+      layout.inPieces(changes, locator, (piece, within) -> upsertFew(piece, layout, within));
     } else if (patches == null && ChangeLayout.upserts(changes).length == 0) {
       layout.inPieces(changes, locator, (piece, _) -> send(layout.asNewRows(piece)));
     } else {
-      if (patches == null) {
-        session.transaction().takeLock();
-        patches = new PatchWriter(session, committed, layout, stream);
-      }
-      session.cluster().traffic().rowsReceived().add(changes.rows());
-      patches.add(changes, locator);
+      patch(changes, layout, locator);
     }
+  }
+
+  /** Rows that are too large to look up at once go the way of many, and so do all after them. */
+  private void upsertFew(Batch changes, ChangeLayout layout, ChangeLayout.Locator locator) {
+    List<StoredRow> before = null;
+    try {
+      before = patches == null ? rowsBefore(changes) : null;
+    } catch (IsochronException e) {
+      if (e.state() != SqlState.OUT_OF_MEMORY) {
+        throw e;
+      }
+    }
+    if (before == null) {
+      patch(changes, layout, locator);
+    } else {
+      send(layout.complete(changes, before, locator));
+    }
+  }
+
+  private void patch(Batch changes, ChangeLayout layout, ChangeLayout.Locator locator) {
+    if (patches == null) {
+      session.transaction().takeLock();
+      patches = new PatchWriter(session, committed, layout, stream);
+    }
+    session.cluster().traffic().rowsReceived().add(changes.rows());
+    patches.add(changes, locator);
   }
 
   /**
