@@ -21,7 +21,7 @@ newcomers then keep their logs. The manual says to copy the file after a change 
 **Tests.** `GateTest.twoBadDisksOfFiveWaitForTheMembersThatTheirLogsDoNotName`, seen to fail before. `aLogIsNotOverwrittenByACatalogThatNeverHeardOfItsVoters` and
 `aMemberThatWasRemovedIsNotWaitedForThoughTheConfigurationListsIt` were run only with the fix.
 
-**Rerun.** `deep/gate-forgets-added-members`: exit 1 before, RERUN.
+**Rerun.** `deep/gate-forgets-added-members`: exit 1 before, exit 0 after.
 
 **Cost.** A member whose `cluster add` was left half done is waited for at a start with no leader, until it is started, struck from the
 file or given up by `cluster recover`. A member's status carries its list of members.

@@ -20,6 +20,6 @@ The rest name things by ids that are never used again, are resolved inside the e
 
 **Tests.** `StaleCommandsTest`. Each case was seen to fail with the new fields present and the rules unchanged.
 
-**Rerun.** `history/policy-lost-update`: exit 1 before, RERUN.
+**Rerun.** `history/policy-lost-update`: exit 1 before, exit 0 after.
 
 **Cost.** New components of format 2 in five commands. Entries of format 1 replay as they did.

@@ -12,6 +12,6 @@ answer and deletes nothing.
 
 **Test.** `StaleCommandsTest.noHistoryIsDeletedByAPolicyThatHasBeenRemovedOrChanged`, seen to fail before.
 
-**Rerun.** `history/paused-leader-truncates`: exit 1 before, RERUN.
+**Rerun.** `history/paused-leader-truncates`: exit 1 before, exit 0 after.
 
 **Cost.** One component of format 2.

@@ -97,7 +97,9 @@ final class Releases {
             .skip(Placement.FEWEST_MACHINES - 1)
             .findFirst()
             .orElse(0L);
-    return Math.min(slowest, onTwoMachines);
+    // Entries that a recovery lost may have released these already, and a copy would wait for ever.
+    long recovered = state.recoveries().isEmpty() ? 0 : state.recoveries().getLast();
+    return Math.min(Math.max(slowest, recovered), onTwoMachines);
   }
 
   private Patience patience(CatalogState state) {

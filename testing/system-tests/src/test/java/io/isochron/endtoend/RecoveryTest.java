@@ -11,19 +11,32 @@ import io.isochron.testkit.sim.SimDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RecoveryTest extends OnCluster {
-  /** Sets the same thousand rows, and waits until every copy has them on its disk. */
+  private static final int MANY = 200_000;
+
+  private static String rows(int count, int value) {
+    return IntStream.range(0, count)
+        .mapToObj(id -> id + "," + value + "\n")
+        .collect(Collectors.joining());
+  }
+
   private long load(int value) throws Exception {
-    first.copyIn(
-        "t",
-        IntStream.range(0, 1000)
-            .mapToObj(id -> id + "," + value + "\n")
-            .collect(Collectors.joining()));
+    return load("t", 1000, value);
+  }
+
+  /** Sets the same rows each time, and waits until every copy has them on its disk. */
+  private long load(String table, int count, int value) throws Exception {
+    first.copyIn(table, rows(count, value));
     long delta = first.commit();
     for (String node : cluster.config().names()) {
       Path stages = cluster.dataFolder(node).resolve("host/stage");
@@ -47,12 +60,17 @@ class RecoveryTest extends OnCluster {
     }
   }
 
-  private void rollBack(String node) throws IOException {
+  private void wipe(String node) {
     new LocalDisk(backup(node).getParent(), SimDisk.CLUSTER).delete("data");
+  }
+
+  private void rollBack(String node) throws IOException {
+    wipe(node);
     Files.move(backup(node), cluster.dataFolder(node));
   }
 
   @Test
+  @Order(1)
   void noCopyServesALostDeltaUnderItsReusedNumber() throws Exception {
     first.run("CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER)");
     load(1);
@@ -88,6 +106,59 @@ class RecoveryTest extends OnCluster {
           Thread.sleep(100);
         }
       }
+    }
+  }
+
+  /** Every node stops, so nothing but the engines' disks shows what the lost entries did. */
+  @Test
+  @Order(2) // By then catalog-1 is the only member, and so has every entry.
+  void theDeltasThatAreKeptCanBeReadThoughLostEntriesMovedTheirData() throws Exception {
+    String create = "CREATE TABLE %s (id INTEGER PRIMARY KEY, n INTEGER) WITH (engines = '%s')";
+    first.run(
+        create.formatted("moved", "row, column"),
+        create.formatted("trimmed", "row, column"),
+        create.formatted("staged", "row, column, analytic"));
+    load("moved", MANY, 1);
+    load("trimmed", MANY, 1);
+    long trimmedAt = load("trimmed", MANY, 2);
+    cluster.kill(
+        "analytic-1"); // So that the next stage is still unreleased in the log that is kept.
+    first.copyIn("staged", rows(MANY, 1));
+    long kept = first.commit();
+    cluster.kill("catalog-1");
+    backUp("catalog-1");
+    cluster.up();
+    first.run(
+        "ALTER TABLE moved SET (engines = 'memory, analytic')",
+        "ALTER TABLE trimmed TRUNCATE HISTORY BEFORE DELTA " + trimmedAt);
+    while (!first
+        .rows("SELECT 1 FROM sys.shards WHERE table_name = 'moved' AND engine IN ('row', 'column')")
+        .isEmpty()) {
+      Thread.sleep(100);
+    }
+    load("trimmed", MANY, 3);
+    disconnect();
+    cluster.down();
+
+    rollBack("catalog-1");
+    wipe("column-1");
+    cluster.start("catalog-1");
+    Recovery plan = plan();
+    assertThat(plan.lastDelta()).isEqualTo(kept);
+    cluster.recover(plan);
+    connect();
+    first.run("SET max_wait = '1min'");
+    assertThat(first.rows("SELECT sum(n) FROM trimmed")).containsExactly("400000");
+    // As the manual says. It lets the emptied node be rebuilt without what has gone.
+    first.run(
+        "ALTER TABLE trimmed TRUNCATE HISTORY BEFORE DELTA " + trimmedAt,
+        "SELECT await_applied(" + kept + ")");
+    for (String engine : List.of("row", "column")) {
+      first.run("SET engine = '" + engine + "'");
+      assertThat(
+              first.rows(
+                  "SELECT (SELECT sum(n) FROM moved), (SELECT sum(n) FROM trimmed), (SELECT sum(n) FROM staged)"))
+          .containsExactly("200000,400000,200000");
     }
   }
 }

@@ -163,15 +163,15 @@ final class ClusterCommand {
     try (Operator operator = new Operator(place.file())) {
       Recovery plan = operator.planRecovery();
       System.out.println(plan.describe());
-      if (!agreed) {
-        throw SqlState.CANCELLED.error("nothing was changed; add --yes to go ahead");
-      }
+      ReviewedPlan reviewed = ReviewedPlan.beside(place.file());
+      reviewed.requireAgreed(plan.describe(), agreed);
       if (place.folder != null) {
         LocalCluster.open(place.folder).telling(ClusterCommand::tell).recover(plan);
       } else {
         operator.recover(plan, PATIENCE);
         new Deployment(place.file()).writeMachines();
       }
+      reviewed.forget();
     }
     System.out.println("recovered");
   }

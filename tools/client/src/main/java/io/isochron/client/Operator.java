@@ -160,7 +160,11 @@ public final class Operator implements AutoCloseable {
 
   /** Carries a plan out, and returns the members that it left out, now struck from the file. */
   public List<String> recover(Recovery plan, Duration patience) {
-    admin().recover(plan, scheduler.deadline(patience));
+    admin()
+        .recover(
+            plan,
+            file.read().nodes().stream().map(NodeConfig::toNode).toList(),
+            scheduler.deadline(patience));
     List<String> lost =
         file.read().withRole(Node.CATALOG).stream()
             .map(NodeConfig::name)

@@ -9,7 +9,6 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
 import io.isochron.catalog.state.Node;
-import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
@@ -127,7 +126,8 @@ public final class CatalogAdmin {
         .forEach(
             (name, address) -> {
               MemberStatus status = statuses.get(address);
-              if (status != null) {
+              if (status != null
+                  && preview.nodes().stream().anyMatch(it -> it.name().equals(name))) {
                 voters.put(name, address);
               }
               if (status == null || status.log() == null) {
@@ -145,27 +145,21 @@ public final class CatalogAdmin {
         highestTerm,
         voters,
         unheard,
+        preview.keptIndex(),
+        preview.helper(),
         preview.lastDelta(),
-        seenLater(preview),
+        preview.seenLater(),
+        preview.tablesAtRisk(),
         !unknown.isEmpty() || before.couldCommitAlone(unheard));
   }
 
-  private Map<String, Long> seenLater(Preview preview) {
-    Map<String, Long> seen =
-        peers.askAll(
-            preview.nodes().stream().map(Node::address).toList(), CatalogMethods.LAST_SEEN);
-    Map<String, Long> later = new TreeMap<>();
-    for (Node node : preview.nodes()) {
-      long delta = seen.getOrDefault(node.address(), 0L);
-      if (delta > preview.lastDelta()) {
-        later.put(node.name(), delta);
-      }
-    }
-    return later;
-  }
-
-  /** Carries out a plan, unless the catalog has moved on since, and waits for a leader. */
-  public void recover(Recovery plan, Deadline deadline) {
+  /**
+   * Carries out a plan, unless the catalog has moved on since, and waits for a leader.
+   *
+   * @param configured the cluster's nodes, of which some may have been added by entries that are
+   *     lost
+   */
+  public void recover(Recovery plan, List<Node> configured, Deadline deadline) {
     Set<String> givenUp = new TreeSet<>();
     leaderless().values().forEach(status -> givenUp.addAll(status.acquaintances().keySet()));
     givenUp.removeAll(plan.voters().keySet());
@@ -175,9 +169,11 @@ public final class CatalogAdmin {
         new Force(
             plan.clusterId(),
             plan.last(),
+            plan.keptIndex(),
             plan.highestTerm(),
             plan.voters(),
-            List.copyOf(givenUp)));
+            List.copyOf(givenUp),
+            configured));
     persist(this::leader, deadline);
   }
 

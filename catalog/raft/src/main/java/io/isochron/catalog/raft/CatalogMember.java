@@ -357,17 +357,23 @@ public final class CatalogMember implements AutoCloseable {
     lock.lock();
     try {
       RaftImage image = image();
-      CatalogState state = replayed(image).state();
-      return new Preview(image.last(), state.lastDelta(), List.copyOf(state.nodes().values()));
+      Salvage salvage = salvage(image);
+      CatalogState state = salvage.replica().state();
+      return new Preview(
+          image.last(),
+          state.index(),
+          state.lastDelta(),
+          List.copyOf(state.nodes().values()),
+          salvage.helper(),
+          salvage.seenLater(),
+          salvage.tablesAtRisk());
     } finally {
       lock.unlock();
     }
   }
 
-  private Replica replayed(RaftImage image) {
-    Replica replica = restore(image);
-    InitialRaftStates.replay(replica, image);
-    return replica;
+  private Salvage salvage(RaftImage image) {
+    return Salvage.of(settings.name(), image, () -> restore(image), peers);
   }
 
   private void force(Force force) {
@@ -381,11 +387,15 @@ public final class CatalogMember implements AutoCloseable {
             scheduler.start(this::waitAtGate);
             requireUnchanged(force);
           }
+          Replica kept = salvage(image()).replica();
+          if (kept.state().index() != force.keptIndex()) {
+            throw movedOn();
+          }
           LOG.warn(
               "Recovering the catalog from the log of {}, with voters {}",
               settings.name(),
               force.voters().keySet());
-          store(InitialRaftStates.recovered(replayed(image()), force));
+          store(InitialRaftStates.recovered(kept, force));
         });
   }
 
@@ -395,9 +405,13 @@ public final class CatalogMember implements AutoCloseable {
         || now.log() == null
         || !now.log().last().equals(force.expected())
         || !force.clusterId().equals(now.clusterId())) {
-      throw SqlState.ROLLED_BACK.error(
-          "the catalog has moved on since the recovery was planned; look at it again");
+      throw movedOn();
     }
+  }
+
+  private static IsochronException movedOn() {
+    return SqlState.ROLLED_BACK.error(
+        "the catalog has moved on since the recovery was planned; look at it again");
   }
 
   private void store(RaftImage seed) {

@@ -12,7 +12,6 @@ import io.isochron.core.error.SqlState;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
 /**
  * Raft states that no leader made. A bootstrap or a recovery gives one to a single member, and the
@@ -48,22 +47,15 @@ final class InitialRaftStates {
         new Position(1, state.index()), members(List.copyOf(state.nodes().values())), replica);
   }
 
-  /** Runs every entry of an image, committed or not, on a replica restored to its snapshot. */
-  static void replay(Replica replica, RaftImage image) {
-    image
-        .decodedEntries()
-        .filter(LogEntryProto::hasStateMachineLogEntry)
-        .forEach(
-            entry ->
-                replica.apply(
-                    entry.getIndex(), entry.getStateMachineLogEntry().getLogData().toByteArray()));
-  }
-
   /** The state after a recovery, from a replica that has replayed the log that it keeps. */
   static RaftImage recovered(Replica replica, Force force) {
     Position position =
-        new Position(force.highestTerm() + RECOVERY_GAP, force.expected().index() + RECOVERY_GAP);
-    Request recover = new Request.Recover(List.copyOf(force.voters().keySet()), force.givenUp());
+        new Position(
+            force.highestTerm() + RECOVERY_GAP,
+            Math.max(force.expected().index(), force.keptIndex()) + RECOVERY_GAP);
+    Request recover =
+        new Request.Recover(
+            List.copyOf(force.voters().keySet()), force.givenUp(), force.configured());
     replica.apply(position.index(), Entry.untimed(recover).encode()).accepted();
     return seed(position, force.voters(), replica);
   }

@@ -12,6 +12,7 @@ import io.isochron.rpc.Method;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** What catalog members and their operator say to each other, apart from Raft's own messages. */
 final class MemberMethods {
@@ -42,7 +43,7 @@ final class MemberMethods {
   static final Method<String, Done> REMOVE =
       Method.of("member.remove", Lane.CONTROL, String.class, Done.class);
 
-  /** What the catalog would be if this member's whole log were committed. */
+  /** What the catalog would be if it were recovered from this member. */
   static final Method<Done, Preview> PREVIEW =
       Method.of("member.preview", Lane.CONTROL, Done.class, Preview.class);
 
@@ -68,19 +69,31 @@ final class MemberMethods {
 
   record Inherit(Form form, List<DeltaRecord> deltas, List<EventRecord> events) {}
 
-  record Preview(Position last, long lastDelta, List<Node> nodes) {}
+  /** As in a {@link Recovery}. */
+  record Preview(
+      Position last,
+      long keptIndex,
+      long lastDelta,
+      List<Node> nodes,
+      @Nullable String helper,
+      Map<String, Long> seenLater,
+      List<String> tablesAtRisk) {}
 
   /**
    * Makes a member's whole log the truth.
    *
    * @param expected where its log ended when the operator was told what could be lost
+   * @param keptIndex that of the state which it could then reach
    * @param highestTerm of all the members that answered
    * @param givenUp every other member that any of them knows of
+   * @param configured the nodes that the operator has listed
    */
   record Force(
       UUID clusterId,
       Position expected,
+      long keptIndex,
       long highestTerm,
       Map<String, String> voters,
-      List<String> givenUp) {}
+      List<String> givenUp,
+      List<Node> configured) {}
 }

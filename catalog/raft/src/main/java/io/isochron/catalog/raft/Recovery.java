@@ -1,9 +1,11 @@
 package io.isochron.catalog.raft;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a forced recovery would keep and could lose.
@@ -11,8 +13,11 @@ import java.util.UUID;
  * @param source the member whose log becomes the truth, uncommitted entries included
  * @param voters the members that answered, with their addresses; they will be the whole catalog
  * @param unheard the voters that did not answer, or that have lost their data
+ * @param keptIndex the last entry that is kept
+ * @param helper the node that supplies entries which that log lacks, if any
  * @param lastDelta the last delta that is kept
  * @param seenLater nodes that have heard of a later delta, with its number; those will be lost
+ * @param tablesAtRisk those that lost entries are known to have archived, truncated or purged
  * @param couldHaveCommitted whether the unheard voters were enough to commit on their own
  */
 public record Recovery(
@@ -22,16 +27,25 @@ public record Recovery(
     long highestTerm,
     Map<String, String> voters,
     Set<String> unheard,
+    long keptIndex,
+    @Nullable String helper,
     long lastDelta,
     Map<String, Long> seenLater,
+    List<String> tablesAtRisk,
     boolean couldHaveCommitted) {
 
   /** What the operator should read before agreeing. */
   public String describe() {
     StringJoiner lines = new StringJoiner("\n");
     lines.add(
-        "The catalog will continue from the log of %s, which ends at delta %d."
-            .formatted(source, lastDelta));
+        "The catalog will continue from the log of %s%s, which ends at delta %d."
+            .formatted(
+                source,
+                helper == null ? "" : ", continued by the entries that " + helper + " has kept",
+                lastDelta));
+    if (helper != null) {
+      lines.add("Keep %s running until this is done.".formatted(helper));
+    }
     if (!seenLater.isEmpty()) {
       lines.add(
           "Acknowledged deltas WILL be lost, and their numbers used again. These nodes have seen later ones: %s."
@@ -43,6 +57,17 @@ public record Recovery(
     } else {
       lines.add(
           "No acknowledged delta will be lost, unless a member that answered is running on an old or damaged disk.");
+    }
+    if (!tablesAtRisk.isEmpty()) {
+      lines.add(
+          "Lost entries archived, truncated or purged the tables %s. What they removed WILL be unreadable, even at the deltas that are kept."
+              .formatted(tablesAtRisk));
+    } else if (couldHaveCommitted || !seenLater.isEmpty()) {
+      lines.add(
+          "If lost entries archived, truncated or purged a table, what they removed will be unreadable, even at the deltas that are kept.");
+    }
+    if (couldHaveCommitted || !seenLater.isEmpty()) {
+      lines.add("Rights, views, tags and policies go back to how that log has them.");
     }
     lines.add(
         "Its members will be %s. Any other must stay stopped, or be emptied and added again."

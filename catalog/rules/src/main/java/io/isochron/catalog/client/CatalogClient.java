@@ -120,8 +120,7 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     poller.start();
     boot = start(nodeName, heapBytes);
     follower.guard(boot);
-    network.serve(
-        CatalogMethods.LAST_SEEN, _ -> CompletableFuture.completedFuture(feed.state().lastDelta()));
+    network.serve(CatalogMethods.LAST_SEEN, _ -> CompletableFuture.completedFuture(feed.seen()));
   }
 
   /** Members may have been added since the node was configured. */

@@ -12,6 +12,7 @@ import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.CatalogMethods.Event;
 import io.isochron.catalog.wire.CatalogMethods.Known;
 import io.isochron.catalog.wire.CatalogMethods.News;
+import io.isochron.catalog.wire.Seen;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Scheduler;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's copy of the state, kept current by replaying the leader's feed. Thread-safe. */
 final class CatalogMirror {
-  /** Enough for the nodes that poll this one, which are seldom more than a moment behind. */
+  /** For the nodes that poll this one, seldom more than a moment behind, and for a recovery. */
   private static final int RELAY_BYTES = 1 << 20;
 
   private final Scheduler scheduler;
@@ -49,6 +50,10 @@ final class CatalogMirror {
   Known known(UUID clusterId) {
     CatalogState now = state();
     return new Known(clusterId, now.index(), now.stampedAt());
+  }
+
+  Seen seen() {
+    return feed.seen();
   }
 
   Signal changed() {

@@ -4,6 +4,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.CatalogMethods.Event;
 import io.isochron.catalog.wire.CatalogMethods.Known;
+import io.isochron.catalog.wire.Seen;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Scheduler;
 import java.time.Instant;
@@ -40,6 +41,8 @@ public final class Feed {
   /** Every event after this index is kept. */
   private long completeAfter;
 
+  private Instant completeAfterStamp = Instant.EPOCH;
+
   /** Keeps about {@code mostBytes} of the latest events. */
   public Feed(Scheduler scheduler, long mostBytes) {
     this.scheduler = scheduler;
@@ -75,9 +78,10 @@ public final class Feed {
       keptBytes += weight(kept.event);
     }
     while (keptBytes > mostBytes) {
-      Event oldest = events.pollFirstEntry().getValue().event();
-      keptBytes -= weight(oldest);
-      completeAfter = oldest.index();
+      Kept oldest = events.pollFirstEntry().getValue();
+      keptBytes -= weight(oldest.event);
+      completeAfter = oldest.event.index();
+      completeAfterStamp = oldest.stampedAt;
     }
   }
 
@@ -88,6 +92,7 @@ public final class Feed {
       events.clear();
       keptBytes = 0;
       completeAfter = next.index();
+      completeAfterStamp = next.stampedAt();
     }
     wakeAll();
   }
@@ -100,6 +105,10 @@ public final class Feed {
     Poll poll = new Poll(new CompletableFuture<>());
     polls.put(poll, scheduler.after(CatalogMethods.POLL_HOLD, () -> giveUp(poll)));
     return poll.over;
+  }
+
+  public synchronized Seen seen() {
+    return Seen.of(state, completeAfter, completeAfterStamp);
   }
 
   /** Whether it has every event after a state. */

@@ -57,6 +57,20 @@ final class Nodes {
         draft.recorder.addOnceTimed(Deeds.about(node, "remove_node"));
       }
     }
+    recover.configured().forEach(node -> readmit(draft, node));
+  }
+
+  /** A node that only lost entries had added may hold the only copies of some shards. */
+  private static void readmit(Draft draft, Node node) {
+    if (node.role().equals(Node.CATALOG)
+        || draft.nodes.containsKey(node.name())
+        || draft.before.audit().formerNodes().contains(node.name())) {
+      return;
+    }
+    if (draft.nodes.values().stream().noneMatch(other -> other.address().equals(node.address()))) {
+      admit(draft, node);
+      draft.recorder.addOnceTimed(Deeds.about(node, "add_node"));
+    }
   }
 
   /** What is said of an earlier run changes nothing. */

@@ -48,6 +48,9 @@ public sealed interface Request {
    *
    * @param givenUp members that count as having left, though only the lost entries may have listed
    *     them
+   * @param configured nodes that are let in, unless they are catalog members or have left
    */
-  record Recover(List<String> members, @Since(2) List<String> givenUp) implements Request {}
+  record Recover(
+      List<String> members, @Since(2) List<String> givenUp, @Since(2) List<Node> configured)
+      implements Request {}
 }

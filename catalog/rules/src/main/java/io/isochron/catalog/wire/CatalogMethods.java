@@ -66,9 +66,9 @@ public final class CatalogMethods {
   public static final Method<EventsAfter, Events> EVENTS =
       Method.of("catalog.events", Lane.CONTROL, EventsAfter.class, Events.class);
 
-  /** Answered by every node that follows the feed, with the last delta that it has heard of. */
-  public static final Method<Done, Long> LAST_SEEN =
-      Method.of("catalog.last-seen", Lane.CONTROL, Done.class, Long.class);
+  /** Answered by every node that follows the feed, even while the catalog has no leader. */
+  public static final Method<Done, Seen> LAST_SEEN =
+      Method.of("catalog.last-seen", Lane.CONTROL, Done.class, Seen.class);
 
   /** Answered by every member. */
   public static final Method<Done, Time> CLOCK =

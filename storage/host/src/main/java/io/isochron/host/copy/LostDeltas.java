@@ -1,5 +1,8 @@
 package io.isochron.host.copy;
 
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.bytes.Codec;
@@ -13,6 +16,8 @@ import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
 import io.isochron.engine.Snapshot;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +31,9 @@ public final class LostDeltas {
   private static final FileKind KIND = new FileKind("RECO");
 
   private final HostServices context;
+
+  private static final int MOVES_AN_ENTRY = 4096;
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   /** How many recoveries the copies on this disk have been checked against. */
   private final SmallFile<Integer> checked;
@@ -43,9 +51,41 @@ public final class LostDeltas {
         .min(Long::compare)
         .ifPresent(
             kept -> {
-              context.engine().stored().forEach(id -> undoAfter(kept, id));
+              List<CopyId> stored = context.engine().stored();
+              placeHereAgain(stored);
+              stored.forEach(id -> undoAfter(kept, id));
               context.scheduler().run(Scheduler.Pool.SYNC, () -> checked.write(recoveries.size()));
             });
+  }
+
+  /**
+   * Lost entries may have moved a shard here, and had its earlier holders delete it. So this node
+   * becomes one more holder, until the supervisor finds that the others can stand alone.
+   */
+  private void placeHereAgain(List<CopyId> stored) {
+    Catalog catalog = context.catalog();
+    for (List<Command.Move> moves = strays(stored); !moves.isEmpty(); moves = strays(stored)) {
+      try {
+        catalog.submit(new Command.Place(moves), context.scheduler().deadline(PATIENCE));
+      } catch (IsochronException e) {
+        LOG.warn("still keeping copies that the catalog does not place here: {}", e.getMessage());
+        context.scheduler().sleep(PATIENCE.dividedBy(10));
+      }
+    }
+  }
+
+  private List<Command.Move> strays(List<CopyId> stored) {
+    List<Command.Move> moves = new ArrayList<>();
+    for (CopyId id : stored) {
+      Table table = context.catalog().state().tables().get(id.table());
+      Shard shard = table == null ? null : table.shards().get(id.shard());
+      if (shard != null && !context.isPlacedHere(shard) && moves.size() < MOVES_AN_ENTRY) {
+        List<String> holders = new ArrayList<>(shard.holders());
+        holders.add(context.catalog().boot().node());
+        moves.add(new Command.Move(id.table(), id.shard(), shard.holders(), holders));
+      }
+    }
+    return moves;
   }
 
   private int checkedSoFar() {
@@ -86,10 +126,11 @@ public final class LostDeltas {
         return false;
       }
       long delta = table.shards().get(id.shard()).neededFor(kept);
-      long floor = table.droppable(id.shard());
-      if (delta == 0 || copy.historyFloor() > floor) {
+      if (delta == 0 || copy.historyFloor() > kept) {
         return false;
       }
+      // Lost entries may have had history dropped. The shard did not change from delta to kept.
+      long floor = Math.min(delta, Math.max(table.droppable(id.shard()), copy.historyFloor()));
       try (BatchCursor versions = copy.scan(Scan.history(floor, delta, table.everyValueId()))) {
         context
             .engine()

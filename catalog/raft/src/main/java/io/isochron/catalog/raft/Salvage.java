@@ -1,0 +1,139 @@
+package io.isochron.catalog.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.member.Replica;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.CatalogMethods.Event;
+import io.isochron.catalog.wire.CatalogMethods.Known;
+import io.isochron.catalog.wire.Seen;
+import io.isochron.core.error.IsochronException;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * As much of a catalog as can still be had: one member's whole log, and the committed entries after
+ * it that a running node has kept. The engines and the cold store have acted on those entries, so a
+ * state without them may look for data that is no longer there.
+ *
+ * @param helper the node that supplied the last entries, if the log lacked any
+ * @param ahead by name, the nodes that have seen entries which are lost all the same
+ */
+record Salvage(Replica replica, @Nullable String helper, Map<String, Seen> ahead) {
+  private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
+
+  /**
+   * Blocks.
+   *
+   * @param restored gives a new replica at the image's snapshot
+   */
+  static Salvage of(String self, RaftImage image, Supplier<Replica> restored, Peers peers) {
+    Replica own = restored.get();
+    long certain = own.state().index();
+    Set<Known> passed = replay(own, image, Long.MAX_VALUE);
+    Collection<Node> nodes = own.state().nodes().values();
+    Map<String, Seen> replies =
+        peers.askAll(nodes.stream().map(Node::address).toList(), CatalogMethods.LAST_SEEN);
+    Map<String, Seen> ahead = new TreeMap<>();
+    for (Node node : nodes) {
+      Seen seen = replies.get(node.address());
+      if (seen != null
+          && seen.latest().clusterId().equals(own.clusterId())
+          && seen.latest().index() > certain
+          && !passed.contains(seen.latest())) {
+        ahead.put(node.name(), seen);
+      }
+    }
+    List<Node> furthestFirst =
+        nodes.stream()
+            .filter(node -> ahead.containsKey(node.name()))
+            .sorted(
+                Comparator.comparingLong(
+                    node -> -requireNonNull(ahead.get(node.name())).latest().index()))
+            .toList();
+    for (Node node : furthestFirst) {
+      Seen seen = requireNonNull(ahead.get(node.name()));
+      if (seen.keptAfter().index() > certain && !passed.contains(seen.keptAfter())) {
+        continue;
+      }
+      // The log may end in entries that never committed, so the node's own replace all that they
+      // can.
+      Replica replica = restored.get();
+      replay(replica, image, seen.keptAfter().index());
+      if (follow(replica, node, seen, peers) && replica.state().nodes().containsKey(self)) {
+        ahead.values().removeIf(it -> it.latest().index() <= replica.state().index());
+        return new Salvage(replica, node.name(), ahead);
+      }
+    }
+    return new Salvage(own, null, ahead);
+  }
+
+  /**
+   * Runs an image's entries up to an index, committed or not, and gives the states that they made.
+   */
+  private static Set<Known> replay(Replica replica, RaftImage image, long through) {
+    Set<Known> passed = new HashSet<>();
+    image
+        .decodedEntries()
+        .filter(entry -> entry.hasStateMachineLogEntry() && entry.getIndex() <= through)
+        .forEach(
+            entry -> {
+              replica.apply(
+                  entry.getIndex(), entry.getStateMachineLogEntry().getLogData().toByteArray());
+              passed.add(known(replica));
+            });
+    return passed;
+  }
+
+  /** Returns whether the replica has reached the state that a node has seen. */
+  private static boolean follow(Replica replica, Node node, Seen seen, Peers peers) {
+    while (replica.state().index() < seen.latest().index()) {
+      long before = replica.state().index();
+      List<Event> events;
+      try {
+        events = peers.call(node.address(), CatalogMethods.RELAY, known(replica)).events();
+      } catch (IsochronException e) {
+        LOG.warn("{} did not supply its entries: {}", node.name(), e.getMessage());
+        return false;
+      }
+      events.stream()
+          .filter(it -> it.index() <= seen.latest().index())
+          .forEach(it -> replica.apply(it.index(), it.entry()));
+      if (replica.state().index() == before) {
+        return false;
+      }
+    }
+    return known(replica).equals(seen.latest());
+  }
+
+  private static Known known(Replica replica) {
+    return new Known(replica.clusterId(), replica.state().index(), replica.state().stampedAt());
+  }
+
+  /** The nodes that have heard of a later delta, with its number. */
+  Map<String, Long> seenLater() {
+    Map<String, Long> later = new TreeMap<>();
+    ahead.forEach((name, seen) -> later.put(name, seen.lastDelta()));
+    later.values().removeIf(delta -> delta <= replica.state().lastDelta());
+    return later;
+  }
+
+  /** The tables that lost entries are known to have archived, truncated or purged. */
+  List<String> tablesAtRisk() {
+    return replica.state().tables().values().stream()
+        .filter(table -> ahead.values().stream().anyMatch(seen -> seen.mayHaveLetGo(table)))
+        .map(Table::name)
+        .toList();
+  }
+}
