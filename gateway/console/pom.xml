@@ -46,5 +46,15 @@
       <artifactId>netty-pkitesting</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-memory-catalog</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

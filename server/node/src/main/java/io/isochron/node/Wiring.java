@@ -69,6 +69,7 @@ public final class Wiring {
   /** An apply in a server waits for a socket, and so takes none of this machine's cores. */
   private static final int SERVER_WRITE_THREADS = 32;
 
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
   private static final String HOST = "host";
 
   private final ConfigFile file;
@@ -134,6 +135,7 @@ public final class Wiring {
               network,
               scheduler);
       health.consult(member::trouble);
+      health.dependOn(member::unfitness);
     }
     if (node.toNode().isEngine()) {
       new Receiver(
@@ -150,12 +152,16 @@ public final class Wiring {
     Disk disk = folder.claim(cluster);
     Vitals vitals;
     if (member != null) {
+      // The other members may have let it join the cluster before it has passed its own gate.
+      while (member.unfitness().isPresent()) {
+        scheduler.sleep(BETWEEN_LOOKS);
+      }
       Supervisor.start(
           supervision(), catalog, network, scheduler, member.clock(), member::isLeader);
       BackupCatalogServer.serve(network, catalog, scheduler);
       vitals = new MemberVitals(catalog, scheduler, member::isLeader);
     } else if (node.role().equals(Node.GATEWAY)) {
-      vitals = startGateway(catalog);
+      vitals = startGateway(catalog, health);
     } else {
       vitals = startHost(catalog, disk);
     }
@@ -220,7 +226,7 @@ public final class Wiring {
   private Catalog join(List<String> members, @Nullable UUID cluster) {
     for (boolean told = false; ; told = true) {
       try {
-        return CatalogClient.join(network, scheduler, members, node.name(), cluster);
+        return CatalogClient.join(network, scheduler, members, node.toNode(), cluster);
       } catch (IsochronException e) {
         if (e.state() != SqlState.UNDEFINED_OBJECT || !node.role().equals(Node.CATALOG)) {
           throw e;
@@ -233,7 +239,7 @@ public final class Wiring {
     }
   }
 
-  private Vitals startGateway(Catalog catalog) {
+  private Vitals startGateway(Catalog catalog, Health health) {
     Secrets secrets = file.secrets();
     GatewaySettings settings =
         GatewaySettings.of(
@@ -251,7 +257,12 @@ public final class Wiring {
                     network,
                     scheduler,
                     new Seats(network.bulkLoops(), network.lookupLoops())));
-    Runtime.getRuntime().addShutdownHook(new Thread(gateway::drain));
+    Runnable stop =
+        () -> {
+          health.dependOn(() -> Optional.of("it is stopping, and lets its transactions finish"));
+          gateway.drain();
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(stop));
     return new GatewayVitals(gateway.traffic());
   }
 

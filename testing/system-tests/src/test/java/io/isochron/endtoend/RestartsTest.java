@@ -67,6 +67,8 @@ class RestartsTest extends OnCluster {
       while (idle.connection().isValid(0)) {
         Thread.sleep(50);
       }
+      assertThat(second.rows("SELECT state FROM sys.nodes WHERE name = 'gateway-1'"))
+          .containsExactly("down");
       first.run("INSERT INTO drained VALUES (2)", "COMMIT");
       stopped.join();
     } finally {
@@ -101,7 +103,9 @@ class RestartsTest extends OnCluster {
     var restarted =
         CompletableFuture.runAsync(
             () -> {
-              for (String node : List.of("gateway-1", "catalog-1", "memory-1", "column-1")) {
+              for (String node :
+                  List.of(
+                      "gateway-1", "catalog-1", "catalog-2", "catalog-3", "memory-1", "column-1")) {
                 cluster.stop(node);
                 cluster.up();
               }

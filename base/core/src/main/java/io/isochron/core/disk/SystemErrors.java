@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * Tells failures apart by their error numbers. Java gives only the C library's words for a number,
  * in the user's language, so the library is asked what its words are.
  */
-final class SystemErrors {
+public final class SystemErrors {
   private static final int EIO = 5;
   private static final int ENOSPC = 28;
   private static final int EDQUOT = Linux.IS_RUNNING ? 122 : 69;
@@ -34,7 +34,7 @@ final class SystemErrors {
 
   private SystemErrors() {}
 
-  static boolean isLackOfSpace(IOException failure) {
+  public static boolean isLackOfSpace(IOException failure) {
     return isAmong(failure, ENOSPC, EDQUOT);
   }
 

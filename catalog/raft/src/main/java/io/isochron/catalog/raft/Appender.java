@@ -19,6 +19,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ final class Appender extends LogAppenderBase {
   private static final int FAILURES_A_WARNING = 10;
 
   private final NetworkRpc rpc;
+  private final RatisMachine machine;
 
   /** Held from making a request until its reply has been dealt with. */
   private final Semaphore turn = new Semaphore(1);
@@ -52,9 +54,14 @@ final class Appender extends LogAppenderBase {
   private int failures;
 
   Appender(
-      NetworkRpc rpc, RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+      NetworkRpc rpc,
+      RatisMachine machine,
+      RaftServer.Division division,
+      LeaderState leader,
+      FollowerInfo follower) {
     super(division, leader, follower);
     this.rpc = rpc;
+    this.machine = machine;
   }
 
   @Override
@@ -128,6 +135,12 @@ final class Appender extends LogAppenderBase {
         turn.acquire();
         try {
           sendWhatIsDue();
+        } catch (RaftLogIOException e) {
+          // Ratis reports no failed read. It would start this appender again, without end.
+          lastSucceeded = false;
+          if (isRunning()) {
+            machine.discardThrough(getRaftLog(), getFollower().getNextIndex(), e);
+          }
         } finally {
           turn.release();
         }
@@ -210,6 +223,9 @@ final class Appender extends LogAppenderBase {
     FollowerInfo follower = getFollower();
     LOG.info("{} sends {} to a member that is at {}", this, snapshot, follower.getNextIndex());
     lastSucceeded = false;
+    if (!machine.isIntact(snapshot)) {
+      return;
+    }
     boolean whole = true;
     InstallSnapshotReplyProto reply = null;
     try {

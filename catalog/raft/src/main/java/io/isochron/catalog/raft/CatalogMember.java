@@ -48,6 +48,11 @@ public final class CatalogMember implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogMember.class);
   private static final Duration BETWEEN_ATTEMPTS = Duration.ofMillis(50);
 
+  private static final String FIRST_LOOK = "its first look at the other members";
+
+  /** A disk with room for the gate and none for the log must not keep the others electing. */
+  private static final Duration AFTER_BAD_DISK = Duration.ofSeconds(2);
+
   private sealed interface Phase {}
 
   /** Raft is off, and the disk holds {@code stored}. */
@@ -79,7 +84,7 @@ public final class CatalogMember implements AutoCloseable {
 
   private @Nullable RestoredHistory heir;
   private volatile Phase phase;
-  private volatile String waitingFor = "its first look at the other members";
+  private volatile String waitingFor = FIRST_LOOK;
 
   private CatalogMember(MemberSettings settings, Network network, Scheduler scheduler) {
     this.settings = settings;
@@ -145,11 +150,20 @@ public final class CatalogMember implements AutoCloseable {
     return Optional.of(others.values());
   }
 
-  /** What this member waits for at its gate, or what is wrong with its clock. Does not block. */
+  /** Why the catalog cannot count on this member for its majority, if it cannot. Does not block. */
+  public Optional<String> unfitness() {
+    return switch (phase) {
+      case Waiting _ -> Optional.of("it waits for " + waitingFor);
+      case Silent _ -> Optional.of("it is starting or stopping Raft");
+      case Running(RatisLog log) ->
+          log.takesPart()
+              ? Optional.empty()
+              : Optional.of("it hears from no leader, or is behind the leader's log");
+    };
+  }
+
+  /** What is wrong with this member's clock. Does not block. */
   public Optional<String> trouble() {
-    if (phase instanceof Waiting) {
-      return Optional.of("it waits for " + waitingFor);
-    }
     long seconds = clock.error().toSeconds();
     return seconds == 0
         ? Optional.empty()
@@ -187,7 +201,7 @@ public final class CatalogMember implements AutoCloseable {
         settings.listed());
   }
 
-  private RatisLog running() {
+  RatisLog running() {
     if (phase instanceof Running(RatisLog log)) {
       return log;
     }
@@ -233,7 +247,8 @@ public final class CatalogMember implements AutoCloseable {
             replica,
             file -> fetchSegment(image, file),
             network,
-            scheduler);
+            scheduler,
+            cause -> scheduler.start(() -> backToGate(cause)));
     new CatalogServer(settings.name(), replica, log, clock, scheduler).serve(network);
     phase = new Running(log);
     SlowDiskWatch.start(log, scheduler);
@@ -244,6 +259,30 @@ public final class CatalogMember implements AutoCloseable {
         image.last().index(),
         log.voters().all().keySet());
     clusterId.complete(image.clusterId());
+  }
+
+  /** The gate keeps what is intact, fetches the rest, and waits for room, as at any start. */
+  private void backToGate(Throwable cause) {
+    LOG.error(
+        "{} stops Raft until its disk is in order: {}", settings.name(), cause.getMessage(), cause);
+    exclusively(
+        () -> {
+          if (phase instanceof Running(RatisLog log) && log.isStopped()) {
+            stopRaft(log, AFTER_BAD_DISK);
+          }
+        });
+  }
+
+  private void stopRaft(RatisLog log, Duration rest) {
+    phase = new Silent();
+    log.close();
+    waitingFor = FIRST_LOOK;
+    phase = Waiting.with(folder.read());
+    scheduler.start(
+        () -> {
+          scheduler.sleep(rest);
+          waitAtGate();
+        });
   }
 
   private Replica newReplica(UUID cluster) {
@@ -381,10 +420,7 @@ public final class CatalogMember implements AutoCloseable {
         () -> {
           requireUnchanged(force);
           if (phase instanceof Running(RatisLog log)) {
-            phase = new Silent();
-            log.close();
-            phase = Waiting.with(folder.read());
-            scheduler.start(this::waitAtGate);
+            stopRaft(log, Duration.ZERO);
             requireUnchanged(force);
           }
           Replica kept = salvage(image()).replica();

@@ -3,6 +3,8 @@ package io.isochron.catalog.raft;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Lane;
 import io.isochron.rpc.Method;
 import io.isochron.rpc.Network;
@@ -20,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -73,6 +76,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   private record Ballot(long term, CompletableFuture<byte[]> reply) {}
 
   private static final Duration SOON = Duration.ofSeconds(1);
+  private static final Duration LEVEL_FOR = Duration.ofSeconds(5);
   private static final Duration INSTALL_RETRY = Duration.ofMillis(250);
 
   private static final Kind<RequestVoteRequestProto, RequestVoteReplyProto> VOTE =
@@ -106,7 +110,9 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
           SOON);
 
   private final Network network;
+  private final Scheduler scheduler;
   private final RatisMachine machine;
+  private final Installs installs;
   private final ElectionTimeouts pace;
   private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
   private final Map<String, FollowerInfo> followers = new ConcurrentHashMap<>();
@@ -116,10 +122,18 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
 
   private volatile @Nullable RaftServer server;
   private volatile long followedTerm = -1;
+  private volatile @Nullable Deadline levelUntil;
 
-  NetworkRpc(Network network, RatisMachine machine, ElectionTimeouts pace) {
+  NetworkRpc(
+      Network network,
+      Scheduler scheduler,
+      RatisMachine machine,
+      Installs installs,
+      ElectionTimeouts pace) {
     this.network = network;
+    this.scheduler = scheduler;
     this.machine = machine;
+    this.installs = installs;
     this.pace = pace;
   }
 
@@ -129,6 +143,14 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   long matchIndex(String member) {
     FollowerInfo follower = followers.get(member);
     return follower == null ? 0 : follower.getMatchIndex();
+  }
+
+  /**
+   * Whether this member has lately told a leader that it holds all which that one had committed.
+   */
+  boolean keepsUp() {
+    Deadline until = levelUntil;
+    return until != null && !until.hasPassed();
   }
 
   Parameters asParameters() {
@@ -147,7 +169,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
     followers.put(follower.getId().toString(), follower);
-    return new Appender(this, division, leader, follower);
+    return new Appender(this, machine, division, leader, follower);
   }
 
   @Override
@@ -168,17 +190,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
         });
     network.serve(APPEND.method(), bytes -> takeAppend(raft, parse(APPEND.request(), bytes)));
     serve(STAND, raft::startLeaderElection);
-    serve(
-        INSTALL,
-        request -> {
-          // Ratis would miss a second snapshot.
-          if (machine.isReloading()) {
-            throw new IOException("still loading the last snapshot");
-          }
-          InstallSnapshotReplyProto reply = raft.installSnapshot(request);
-          machine.syncReceivedSnapshot();
-          return reply;
-        });
+    serve(INSTALL, request -> installs.take(raft, request));
   }
 
   /** In a term that this member already follows, Ratis only queues the entries for its disk. */
@@ -194,6 +206,10 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
                   reply -> {
                     pace.appended(began);
                     followedTerm = reply.getTerm();
+                    if (reply.getResult() == AppendResult.SUCCESS
+                        && reply.getNextIndex() > request.getLeaderCommit()) {
+                      levelUntil = scheduler.deadline(LEVEL_FOR);
+                    }
                     return reply.toByteArray();
                   });
         });

@@ -9,10 +9,10 @@ import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.member.ReplicatedLog;
 import io.isochron.catalog.wire.Standing;
 import io.isochron.core.disk.LocalDisk;
+import io.isochron.core.disk.SystemErrors;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
-import io.isochron.core.run.RetryingTask;
 import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Network;
 import java.io.IOException;
@@ -69,14 +69,20 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
   private final Map<String, String> listed;
   private final Replica replica;
   private final RatisMachine machine;
+  private final Installs installs;
   private final NetworkRpc rpc;
+  private final Consumer<Throwable> onBadDisk;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
   private final AtomicBoolean stopped = new AtomicBoolean();
 
-  /** Starts on a folder that holds {@code start}, to which the replica has been restored. */
+  /**
+   * Starts on a folder that holds {@code start}, to which the replica has been restored.
+   *
+   * @param onBadDisk is told, and must not block, if this run has ended on a full or damaged disk
+   */
   RatisLog(
       MemberSettings settings,
       Path storage,
@@ -84,8 +90,10 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
       Replica replica,
       History.Source history,
       Network network,
-      Scheduler scheduler) {
+      Scheduler scheduler,
+      Consumer<Throwable> onBadDisk) {
     this.scheduler = scheduler;
+    this.onBadDisk = onBadDisk;
     this.replica = replica;
     listed = settings.listed();
     UUID clusterId = replica.clusterId();
@@ -103,7 +111,8 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
             this::fail);
     RaftProperties properties = RatisSettings.of(storage, settings.snapshotEntries());
     ElectionTimeouts pace = new ElectionTimeouts(properties);
-    rpc = new NetworkRpc(network, machine, pace);
+    installs = new Installs(machine);
+    rpc = new NetworkRpc(network, scheduler, machine, installs, pace);
     try {
       server =
           RaftServer.newBuilder()
@@ -124,15 +133,17 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
     int segmentBytes = RatisSettings.segmentBytes(settings.snapshotEntries());
     Erasure erasure = new Erasure(this, division.getRaftLog(), machine, scheduler, segmentBytes);
-    RetryingTask.repeat(
-        scheduler,
-        "erasing purged tables from the log",
-        Erasure.PAUSE,
-        () -> {
-          if (!stopped.get()) {
-            whileOpen(Futures.asSupplier(erasure::step)::get);
-          }
-        });
+    scheduler.start(() -> eraseUntilStopped(erasure));
+  }
+
+  private void eraseUntilStopped(Erasure erasure) {
+    for (scheduler.sleep(Erasure.PAUSE); !stopped.get(); scheduler.sleep(Erasure.PAUSE)) {
+      try {
+        whileOpen(Futures.asSupplier(erasure::step)::get);
+      } catch (IsochronException e) {
+        LOG.warn("Purged tables are not yet erased from the log: {}", e.getMessage());
+      }
+    }
   }
 
   /** Ratis has already installed the snapshot that needs this file, so there is no way back. */
@@ -154,10 +165,23 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
   }
 
-  private void fail(Throwable cause) {
-    if (stopped.compareAndSet(false, true)) {
+  void fail(Throwable cause) {
+    if (!stopped.compareAndSet(false, true)) {
+      return;
+    }
+    if (isLackOfSpace(cause)
+        || cause instanceof IsochronException e && e.state() == SqlState.DAMAGED) {
+      onBadDisk.accept(cause);
+    } else {
       scheduler.halt(cause);
     }
+  }
+
+  /** Ratis wraps what the disk said. */
+  static boolean isLackOfSpace(@Nullable Throwable failure) {
+    return failure != null
+        && (failure instanceof IOException io && SystemErrors.isLackOfSpace(io)
+            || isLackOfSpace(failure.getCause()));
   }
 
   String name() {
@@ -214,6 +238,11 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
             server.setConfigurationAsync(
                 new SetConfigurationRequest(
                     client, server.getId(), group(), calls.incrementAndGet(), change)));
+  }
+
+  /** Whether the catalog could count on this member for its majority now. */
+  boolean takesPart() {
+    return isLeader() || rpc.keepsUp() && !stopped.get() && !machine.isReloading();
   }
 
   boolean isStopped() {
@@ -282,7 +311,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   Voters voters() {
-    return Voters.of(division.getRaftConf());
+    return installs.voters(division);
   }
 
   @Override
@@ -380,7 +409,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
     try {
       return read.get();
     } catch (IOException e) {
-      fail(e);
+      fail(SqlState.DAMAGED.error("the log cannot be read: " + e, e));
       throw unsettled();
     } catch (IllegalArgumentException | IllegalStateException e) {
       if (division.getRaftLog().isOpened()) {

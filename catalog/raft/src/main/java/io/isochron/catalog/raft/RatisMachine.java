@@ -9,6 +9,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Locks;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,12 +22,15 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Lets Ratis drive a {@link Replica}: applying entries, and taking and installing snapshots. */
 final class RatisMachine extends BaseStateMachine {
@@ -37,6 +41,8 @@ final class RatisMachine extends BaseStateMachine {
       return ByteString.EMPTY;
     }
   }
+
+  private static final Logger LOG = LoggerFactory.getLogger(RatisMachine.class);
 
   private final Replica replica;
   private final SnapshotFolder snapshots;
@@ -257,6 +263,40 @@ final class RatisMachine extends BaseStateMachine {
       saving.unlock();
     }
     return RaftLog.INVALID_LOG_INDEX;
+  }
+
+  /**
+   * Whether a snapshot may be sent. Ratis would checksum whatever it reads, and the follower would
+   * take the damage for its own. A bad one is replaced from memory.
+   */
+  boolean isIntact(SnapshotInfo snapshot) {
+    try {
+      snapshots.verify(Position.of(snapshot.getTermIndex()));
+      return true;
+    } catch (IsochronException e) {
+      LOG.warn("A new snapshot is taken: {}", e.getMessage());
+      var _ = saveSnapshot();
+      return false;
+    }
+  }
+
+  /** Lets a log do without an entry that cannot be read, by a snapshot that covers it. */
+  void discardThrough(RaftLog log, long index, IOException damage) {
+    LOG.warn("A new snapshot replaces a damaged part of the log: {}", damage.toString());
+    long start = log.getStartIndex();
+    long saved = saveSnapshot();
+    if (saved != RaftLog.INVALID_LOG_INDEX) {
+      Futures.join(log.purge(saved));
+    }
+    if (log.getStartIndex() <= Math.max(start, index)
+        && log.getStartIndex() != RaftLog.INVALID_LOG_INDEX) {
+      failed.accept(SqlState.DAMAGED.error("the log cannot be read: " + damage, damage));
+    }
+  }
+
+  /** Ratis has paused this machine for a snapshot, and will never resume it. */
+  void installFailed(Exception cause) {
+    failed.accept(SqlState.DAMAGED.error("a snapshot could not be put in place: " + cause, cause));
   }
 
   /** Ratis is about to swap the folder of snapshots, so this waits for any that is being saved. */

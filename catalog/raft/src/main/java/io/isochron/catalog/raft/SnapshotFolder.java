@@ -49,6 +49,14 @@ final class SnapshotFolder implements StateMachineStorage {
     return snapshot;
   }
 
+  /** Reads back a snapshot, or throws {@code DAMAGED} if it is bad or gone. */
+  void verify(Position position) {
+    var _ =
+        file(name(position))
+            .read()
+            .orElseThrow(() -> SqlState.DAMAGED.error(path + " has lost " + name(position)));
+  }
+
   /** Ratis does not sync a snapshot that it has received. */
   void syncInstalled() {
     names()

@@ -213,10 +213,14 @@ final class Members implements AutoCloseable {
   }
 
   CatalogClient join(String name) {
+    return joinAs(name, node(name));
+  }
+
+  CatalogClient joinAs(String name, Node claimed) {
     stop(name);
     Run run = new Run(name);
     runs.put(name, run);
-    CatalogClient client = CatalogClient.join(run, run.scheduler, seeds(), name, null);
+    CatalogClient client = CatalogClient.join(run, run.scheduler, seeds(), claimed, null);
     run.program = client;
     return client;
   }

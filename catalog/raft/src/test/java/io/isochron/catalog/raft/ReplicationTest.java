@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Node;
 import io.isochron.core.run.Futures;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -166,6 +168,34 @@ class ReplicationTest {
       members.commit(other, 2);
       members.assertHolds(cut, 4);
       members.assertHolds(members.join("gateway-1"), 5);
+    }
+  }
+
+  @Test
+  void aNodeAtAnotherAddressCannotEndTheRunOfItsNamesake() {
+    try (Members members = new Members(root, THREE, 1000).form()) {
+      Catalog catalog = members.join("gateway-1");
+      Node namesake = Node.of("gateway-1", Node.GATEWAY, members.address("old"), "old");
+
+      assertThatThrownBy(() -> members.joinAs("old", namesake)).hasMessageContaining("cannot move");
+      members.assertHolds(catalog, 0);
+    }
+  }
+
+  @Test
+  void aMemberIsFitOnlyWhileTheCatalogCanCountOnIt() {
+    try (Members members = new Members(root, THREE, 1000).form()) {
+      String follower = without(THREE, members.leaderAmong(THREE)).getFirst();
+      BooleanSupplier isFit = () -> members.member(follower).unfitness().isEmpty();
+      members.await("it is fit", isFit);
+      members.cut(follower, THREE);
+      members.await("it is unfit", () -> !isFit.getAsBoolean());
+
+      members.stop(follower);
+      members.start(follower);
+      assertThat(members.member(follower).unfitness()).get().asString().contains("it waits for");
+      members.heal();
+      members.await("it is fit again", isFit);
     }
   }
 }

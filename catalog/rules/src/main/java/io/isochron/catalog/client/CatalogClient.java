@@ -80,6 +80,26 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     return join(network, scheduler, memberAddresses, nodeName, expectedClusterId, heapBytes);
   }
 
+  /**
+   * The same, but refuses if the catalog has that name at another address. This node would end the
+   * run of the one that is there.
+   */
+  public static CatalogClient join(
+      Network network,
+      Scheduler scheduler,
+      List<String> memberAddresses,
+      Node self,
+      @Nullable UUID expectedClusterId) {
+    return new CatalogClient(
+        network,
+        scheduler,
+        List.copyOf(memberAddresses),
+        self.name(),
+        self.address(),
+        expectedClusterId,
+        Runtime.getRuntime().maxMemory());
+  }
+
   /** The same, for a node that has only so much of this process's heap. */
   public static CatalogClient join(
       Network network,
@@ -89,7 +109,13 @@ public final class CatalogClient implements Catalog, AutoCloseable {
       @Nullable UUID expectedClusterId,
       long heapBytes) {
     return new CatalogClient(
-        network, scheduler, List.copyOf(memberAddresses), nodeName, expectedClusterId, heapBytes);
+        network,
+        scheduler,
+        List.copyOf(memberAddresses),
+        nodeName,
+        null,
+        expectedClusterId,
+        heapBytes);
   }
 
   private CatalogClient(
@@ -97,6 +123,7 @@ public final class CatalogClient implements Catalog, AutoCloseable {
       Scheduler scheduler,
       List<String> seeds,
       String nodeName,
+      @Nullable String address,
       @Nullable UUID expected,
       long heapBytes) {
 
@@ -118,7 +145,7 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     freshReads = new FreshReads(probe, feed, network, scheduler);
     poller = new Poller(network, scheduler, feed, link, found, nodeName);
     poller.start();
-    boot = start(nodeName, heapBytes);
+    boot = start(nodeName, address, heapBytes);
     follower.guard(boot);
     network.serve(CatalogMethods.LAST_SEEN, _ -> CompletableFuture.completedFuture(feed.seen()));
   }
@@ -130,11 +157,17 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     return addresses;
   }
 
-  private Boot start(String nodeName, long heapBytes) {
+  private Boot start(String nodeName, @Nullable String address, long heapBytes) {
     long nonce = scheduler.random().nextLong();
     long known = 1;
     while (true) {
       Node node = Futures.join(follower.reach(known)).nodes().get(nodeName);
+      if (node != null && address != null && !node.address().equals(address)) {
+        follower.stop();
+        throw SqlState.BAD_CONFIGURATION.error(
+            "the cluster's %s is at %s, not %s; a node cannot move, so add this one under another name"
+                .formatted(nodeName, node.address(), address));
+      }
       Proposal start =
           new Proposal(
               clusterId,

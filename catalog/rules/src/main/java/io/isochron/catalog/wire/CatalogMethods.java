@@ -90,6 +90,12 @@ public final class CatalogMethods {
   public static final Method<Done, String> TROUBLE =
       Method.of("catalog.trouble", Lane.CONTROL, Done.class, String.class);
 
+  /**
+   * Whether a node that answers is nevertheless unable to do its job. {@link #TROUBLE} says why.
+   */
+  public static final Method<Done, Boolean> UNFIT =
+      Method.of("catalog.unfit", Lane.CONTROL, Done.class, Boolean.class);
+
   private CatalogMethods() {}
 
   /** For a node whose state holds an entry that the catalog turns out not to have. */

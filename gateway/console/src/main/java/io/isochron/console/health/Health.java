@@ -26,6 +26,7 @@ public final class Health {
   private volatile Vitals vitals = _ -> {};
   private volatile @Nullable String starting;
   private volatile Supplier<Optional<String>> own = Optional::empty;
+  private volatile Supplier<Optional<String>> unfitness = Optional::empty;
 
   public Health(Scheduler scheduler, Path data) {
     this.scheduler = scheduler;
@@ -37,6 +38,7 @@ public final class Health {
   public void serve(Network network) {
     network.serve(
         CatalogMethods.TROUBLE, _ -> CompletableFuture.completedFuture(trouble().orElse("")));
+    network.serve(CatalogMethods.UNFIT, _ -> CompletableFuture.completedFuture(isUnfit()));
   }
 
   /** Lets a part of the node that knows better say that. It must not block. */
@@ -44,8 +46,17 @@ public final class Health {
     own = part;
   }
 
+  /** The same for a part without which the node is neither ready nor up. */
+  public void dependOn(Supplier<Optional<String>> part) {
+    unfitness = part;
+  }
+
+  private boolean isUnfit() {
+    return starting != null || unfitness.get().isPresent();
+  }
+
   private Optional<String> trouble() {
-    return own.get().or(() -> Optional.ofNullable(starting));
+    return unfitness.get().or(own).or(() -> Optional.ofNullable(starting));
   }
 
   /** The node has joined the cluster, and takes up its role. */
@@ -73,13 +84,14 @@ public final class Health {
   /** Looks at the node now. May block for a few seconds. */
   public Checkup check() {
     Checkup checkup = new Checkup();
-    boolean unready = starting != null;
-    trouble()
-        .ifPresent(
-            why ->
-                checkup.add(
-                    new Trouble(
-                        unready ? "This node is starting" : "This node needs care", why, unready)));
+    String step = starting;
+    Optional<String> unfit = unfitness.get();
+    if (step != null) {
+      checkup.add(new Trouble("This node is starting", unfit.orElse(step), true));
+    } else {
+      unfit.ifPresent(why -> checkup.add(new Trouble("This node does not serve", why, true)));
+    }
+    own.get().ifPresent(why -> checkup.add(new Trouble("This node needs care", why, false)));
     vitals.check(checkup);
     checkup.put(Metric.DISK_FREE_BYTES, (double) data.getUsableSpace());
     checkup.put(Metric.DISK_SIZE_BYTES, (double) data.getTotalSpace());

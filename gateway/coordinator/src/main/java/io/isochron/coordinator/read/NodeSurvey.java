@@ -31,6 +31,7 @@ final class NodeSurvey {
   private final CatalogState state;
   private final Map<String, CompletableFuture<?>> answers = new HashMap<>();
   private final Map<String, CompletableFuture<String>> ownTroubles = new HashMap<>();
+  private final Map<String, CompletableFuture<Boolean>> unfit = new HashMap<>();
   private final List<CompletableFuture<Standing.Electorate>> electorates = new ArrayList<>();
 
   NodeSurvey(Peers peers, CatalogState state) {
@@ -43,6 +44,9 @@ final class NodeSurvey {
               ? Progress.report(peers, node, state)
               : peers.call(node, HealthCalls.PING, Done.DONE, Progress.REPORT_TIMEOUT));
       ownTroubles.put(node.name(), ask(node, CatalogMethods.TROUBLE));
+      if (!node.isEngine()) {
+        unfit.put(node.name(), ask(node, CatalogMethods.UNFIT));
+      }
       if (node.role().equals(Node.CATALOG)) {
         electorates.add(ask(node, CatalogMethods.VOTERS));
       }
@@ -83,6 +87,9 @@ final class NodeSurvey {
     if (answer == null) {
       standing = NodeState.DOWN;
       troubles.add(cause == null ? "it does not answer this gateway" : "it is starting");
+    } else if (!node.isEngine() && answer(unfit.get(node.name())).orElse(true)) {
+      standing = NodeState.DOWN;
+      troubles.add("it runs, but does not serve");
     } else if (answer instanceof HealthCalls.Report report) {
       Optional.ofNullable(report.shortage()).ifPresent(troubles::add);
       List<String> lags = lags(Progress.copiesIn(report, state));

@@ -154,7 +154,7 @@ public final class Progress {
     return new NodeSurvey(peers, state).statuses();
   }
 
-  private static CopyStatus status(
+  static CopyStatus status(
       CatalogState state, Table table, int shard, Node node, HealthCalls.@Nullable Report report) {
     if (report == null) {
       return new CopyStatus(table, shard, node, null, CopyState.DOWN);
@@ -171,9 +171,11 @@ public final class Progress {
       return new CopyStatus(table, shard, node, null, CopyState.FENCED);
     }
     if (copy.applied() < changes.released()) {
-      return copy.applied() == 0
+      // One that has never checkpointed opens empty, and may get everything from the redo log.
+      return copy.condition() == HealthCalls.Condition.REBUILDING
           ? new CopyStatus(table, shard, node, null, CopyState.REBUILDING)
-          : new CopyStatus(table, shard, node, copy.applied(), CopyState.LAGGING);
+          : new CopyStatus(
+              table, shard, node, copy.applied() == 0 ? null : copy.applied(), CopyState.LAGGING);
     }
     List<Change> missing = changes.between(copy.applied(), state.lastDelta());
     return missing.isEmpty()

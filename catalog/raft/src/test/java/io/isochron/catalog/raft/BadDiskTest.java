@@ -1,0 +1,195 @@
+package io.isochron.catalog.raft;
+
+import static io.isochron.catalog.raft.Members.THREE;
+import static io.isochron.catalog.raft.Members.without;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchIOException;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.turbo.TurboFilter;
+import ch.qos.logback.core.spi.FilterReply;
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.View;
+import io.isochron.core.disk.LocalDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Marker;
+
+/** One member's disk fails it while it runs. No member may halt, and each must take part again. */
+@Timeout(180)
+class BadDiskTest {
+  @TempDir Path root;
+
+  private static String follower(Members members) {
+    return without(THREE, members.leaderAmong(THREE)).getFirst();
+  }
+
+  /** Shows it by stopping a third member, so that the catalog needs this one. */
+  private static void assertTakesPart(
+      Members members, String member, Catalog catalog, long deltas) {
+    members.await(
+        member + " has caught up",
+        () ->
+            members
+                .status(member)
+                .filter(
+                    it ->
+                        it.waitingFor() == null
+                            && it.requireLog().last().index() >= catalog.state().index())
+                .isPresent());
+    THREE.forEach(members::awaitRunning);
+    members.stop(without(THREE, member, members.leaderAmong(THREE)).getFirst());
+    members.assertHolds(catalog, deltas);
+  }
+
+  private static void spoil(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  /** Entries that fill files of the log much sooner than they bring on a snapshot. */
+  private static void logLargeEntries(Members members, Catalog catalog, int count) {
+    View view = new View(0, "v", "x".repeat(5000), List.of(), 0, Map.of(), Map.of(), Map.of());
+    for (int i = 0; i < count; i++) {
+      catalog.submit(new Command.CreateView(view, true), members.deadline());
+    }
+  }
+
+  @Test
+  void aFollowerCatchesUpThoughTheLeadersLogIsDamaged() throws IOException {
+    try (Members members = new Members(root, THREE, 200).form()) {
+      Catalog catalog = members.join("gateway-1");
+      String leader = members.leaderAmong(THREE);
+      String behind = follower(members);
+      members.cut(behind, THREE);
+      logLargeEntries(members, catalog, 150);
+      for (Path file : members.files(leader, "log_")) {
+        if (!file.getFileName().toString().contains("inprogress")) {
+          spoil(file);
+        }
+      }
+
+      members.heal();
+      assertTakesPart(members, behind, catalog, 0);
+    }
+  }
+
+  @Test
+  void aLeaderReplacesItsDamagedSnapshotBeforeItSendsIt() throws IOException {
+    try (Members members = new Members(root, THREE, 100).form()) {
+      Catalog catalog = members.join("gateway-1");
+      String leader = members.leaderAmong(THREE);
+      String behind = follower(members);
+      Path first = members.files(leader, "log_").getFirst().getParent();
+      members.cut(behind, THREE);
+      logLargeEntries(members, catalog, 160);
+      members.await(
+          "the log is purged",
+          () -> Stream.of(first.toFile().list()).noneMatch(name -> name.startsWith("log_2-")));
+      List<Path> before = members.files(behind, "raft-meta");
+      for (Path file : members.files(leader, "snapshot.")) {
+        spoil(file);
+      }
+
+      members.heal();
+      assertTakesPart(members, behind, catalog, 0);
+      assertThat(members.files(behind, "raft-meta"))
+          .as("it never went back to its gate")
+          .containsAll(before);
+    }
+  }
+
+  /** Ratis receives a snapshot in its folder tmp, and cannot move that to another file system. */
+  @Test
+  void aFollowerTakesPartAgainAfterASnapshotCouldNotBePutInPlace() throws IOException {
+    Path elsewhere = Files.createTempDirectory(Path.of("/dev/shm"), "isochron");
+    try (Members members = new Members(root, THREE, 20).form()) {
+      assumeFalse(Files.getFileStore(elsewhere).equals(Files.getFileStore(root)));
+      Catalog catalog = members.join("gateway-1");
+      String behind = follower(members);
+      members.cut(behind, THREE);
+      long deltas = members.commit(catalog, 100);
+      Path tmp = members.files(behind, "raft-meta").getFirst().getParent().resolveSibling("tmp");
+      Files.deleteIfExists(tmp);
+      Files.createSymbolicLink(tmp, elsewhere);
+
+      members.heal();
+      assertTakesPart(members, behind, catalog, deltas);
+    } finally {
+      new LocalDisk(elsewhere.getParent(), UUID.randomUUID())
+          .delete(elsewhere.getFileName().toString());
+    }
+  }
+
+  @Test
+  void aMemberWhoseLogFindsNoRoomStartsRaftAgain() {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      Catalog catalog = members.join("gateway-1");
+      String full = follower(members);
+      long deltas = members.commit(catalog, 5);
+      RatisLog log = members.member(full).running();
+      IOException noRoom = catchIOException(() -> Files.write(Path.of("/dev/full"), new byte[1]));
+
+      log.fail(new RaftLogIOException("as Ratis reports a write of its log", noRoom));
+      members.await("it runs Raft anew", () -> members.member(full).unfitness().isEmpty());
+      assertTakesPart(members, full, catalog, deltas);
+    }
+  }
+
+  /** Ratis logs this line between dropping the voters and setting them again. */
+  @Test
+  void aFollowerThatIsSlowToTakeASnapshotIsNotShutDown() {
+    AtomicBoolean heldUp = new AtomicBoolean();
+    TurboFilter holdUp =
+        new TurboFilter() {
+          @Override
+          public FilterReply decide(
+              Marker marker,
+              Logger logger,
+              Level level,
+              String format,
+              Object[] arguments,
+              Throwable thrown) {
+            if (format != null && format.endsWith("from snapshot") && !heldUp.getAndSet(true)) {
+              LockSupport.parkNanos(Duration.ofSeconds(3).toNanos());
+            }
+            return FilterReply.NEUTRAL;
+          }
+        };
+    LoggerContext logs = (LoggerContext) LoggerFactory.getILoggerFactory();
+    logs.addTurboFilter(holdUp);
+    try (Members members = new Members(root, THREE, 20).form()) {
+      Catalog catalog = members.join("gateway-1");
+      String behind = follower(members);
+      members.stop(behind);
+      members.start(behind);
+      members.awaitRunning(behind);
+      members.cut(behind, THREE);
+      long deltas = members.commit(catalog, 100);
+
+      members.heal();
+      assertTakesPart(members, behind, catalog, deltas);
+      assertThat(heldUp).isTrue();
+    } finally {
+      logs.getTurboFilterList().remove(holdUp);
+    }
+  }
+}
