@@ -26,6 +26,6 @@ delta is not readable at all. The plan says so beforehand. It takes the loss of 
 The catalog's `RecoveryTest.whatARunningNodeStillHoldsIsNotLostWithTheMajority`, whose scenario the old code was tested to lose, and
 `aNodeThatOnlyLostEntriesAddedIsLetInAgain`. `ReviewedPlanTest`. The last two were run only with the fix.
 
-**Rerun.** `operator/recover-loses-kept-table`: exit 1 before, RERUN8.
+**Rerun.** `operator/recover-loses-kept-table`: exit 1 before, exit 0 after, with both its cases; delta 3 reads as before.
 
 **Cost.** A plan replays the log up to twice. A script that runs `recover`, and later `recover --yes`, must run it again if the plan has changed.

@@ -8,8 +8,9 @@
 | A follower stopped on the leader's damaged snapshot | Ratis checksums whatever it reads | The leader reads a snapshot back before sending it, and replaces a bad one |
 | A follower whose rename failed during an install never took part again | Ratis pauses the state machine and never resumes it | The member goes back to its gate (`Installs`) |
 
-**Tests.** The first three of `BadDiskTest`. SEEN38
+**Tests.** The first three of `BadDiskTest`. Each was seen to fail before.
 
-**Rerun.** RERUN38
+**Rerun.** `review/leader-snapshot-stops-follower` and `deep/failed-install-wedges-follower`: exit 0, with 13,600 commits in place of 10,400, since
+snapshots now come later.
 
 **Cost.** One more read of a snapshot before it is sent.

@@ -8,8 +8,6 @@
 assumes that the disk has lost anything, waits for room, and writes a new folder. A failed sync for any other reason, and a bug, still stop the node.
 
 **Test.** `BadDiskTest.aMemberWhoseLogFindsNoRoomStartsRaftAgain` hands the log a real ENOSPC as Ratis reports one, since a test cannot
-mount a small disk. SEEND4
-
-**Rerun.** RERUND4
+mount a small disk. It was seen to fail before.
 
 **Cost.** None over a restart: like one, it needs a leader or every other member.

@@ -10,8 +10,6 @@ second the first time. An election in that gap found the member in no list of vo
 **Fix.** Each piece is handed over under the lock that an election needs, and the voters are reported as they were until it is done (`Installs`).
 Giving Ratis a first list to fall back on was rejected: an election would then count voters that may be out of date.
 
-**Test.** `BadDiskTest.aFollowerThatIsSlowToTakeASnapshotIsNotShutDown` holds up that log line. SEENBUSY
-
-**Rerun.** RERUNBUSY
+**Test.** `BadDiskTest.aFollowerThatIsSlowToTakeASnapshotIsNotShutDown` holds up that log line. It was seen to fail before, with that message.
 
 **Cost.** None.

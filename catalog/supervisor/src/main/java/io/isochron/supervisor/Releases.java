@@ -97,9 +97,7 @@ final class Releases {
             .skip(Placement.FEWEST_MACHINES - 1)
             .findFirst()
             .orElse(0L);
-    // Entries that a recovery lost may have released these already, and a copy would wait for ever.
-    long recovered = state.recoveries().isEmpty() ? 0 : state.recoveries().getLast();
-    return Math.min(Math.max(slowest, recovered), onTwoMachines);
+    return Math.min(Math.max(slowest, state.lastRecovery()), onTwoMachines);
   }
 
   private Patience patience(CatalogState state) {

@@ -67,7 +67,9 @@ class BadDiskTest {
 
   /** Entries that fill files of the log much sooner than they bring on a snapshot. */
   private static void logLargeEntries(Members members, Catalog catalog, int count) {
-    View view = new View(0, "v", "x".repeat(5000), List.of(), 0, Map.of(), Map.of(), Map.of());
+    View view =
+        new View(
+            0, "v", "x".repeat(5000), List.of(), 0, Map.of(), Map.of(), Map.of(), List.of(), "UTC");
     for (int i = 0; i < count; i++) {
       catalog.submit(new Command.CreateView(view, true), members.deadline());
     }

@@ -126,7 +126,16 @@ class RecoveryTest {
                 // More than a node keeps of the latest entries.
                 View large =
                     new View(
-                        0, "v", "x".repeat(2 << 20), List.of(), 0, Map.of(), Map.of(), Map.of());
+                        0,
+                        "v",
+                        "x".repeat(2 << 20),
+                        List.of(),
+                        0,
+                        Map.of(),
+                        Map.of(),
+                        Map.of(),
+                        List.of(),
+                        "UTC");
                 catalog.submit(new Command.CreateView(large, false), members.deadline());
               });
       assertThat(plan.lastDelta()).isEqualTo(20);

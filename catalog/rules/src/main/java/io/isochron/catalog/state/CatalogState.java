@@ -129,6 +129,14 @@ public record CatalogState(
         () -> SqlState.UNDEFINED_TABLE.error("the relation has been dropped meanwhile"));
   }
 
+  /**
+   * The last delta that the latest recovery kept, or 0. Stages up to it may be gone though they
+   * count as pending, since the entries that released them may be lost.
+   */
+  public long lastRecovery() {
+    return recoveries.isEmpty() ? 0 : recoveries.getLast();
+  }
+
   public void requireCommitted(long delta) {
     if (delta < 0 || delta > lastDelta) {
       throw SqlState.INVALID_PARAMETER.error(

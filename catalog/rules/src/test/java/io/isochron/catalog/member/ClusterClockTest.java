@@ -29,33 +29,33 @@ class ClusterClockTest {
   private final Map<String, ClusterClock> clocks = new TreeMap<>();
 
   @ParameterizedTest
-  @ValueSource(ints = {1, -1})
-  void oneSteppedClockNeverDecidesTheTime(int hours) {
+  @ValueSource(ints = {20, -20, 3600, -3600})
+  void oneSteppedClockNeverDecidesTheTime(int seconds) {
     play(
         truth -> {
-          processes.get("a").stepClock(HOUR.multipliedBy(hours));
+          processes.get("a").stepClock(Duration.ofSeconds(seconds));
           assertThatThrownBy(clocks.get("a")::instant).hasMessageContaining("comparing its clock");
           truth.sleep(Duration.ofMillis(200));
           requireAllShow(truth.now());
           assertThat(clocks.get("a").error())
-              .isCloseTo(HOUR.multipliedBy(hours), ClusterClock.TOLERANCE);
+              .isCloseTo(Duration.ofSeconds(seconds), ClusterClock.TOLERANCE);
           assertThat(clocks.get("b").error()).isZero();
         });
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, -1})
-  void whenTheOnlyTwoLeftDisagreeTheTimeRunsOn(int hours) {
+  @ValueSource(ints = {20, -20, 3600, -3600})
+  void whenTheOnlyTwoLeftDisagreeTheTimeRunsOn(int seconds) {
     play(
         truth -> {
           processes.get("c").kill();
           clocks.remove("c");
-          processes.get("a").stepClock(HOUR.multipliedBy(hours));
+          processes.get("a").stepClock(Duration.ofSeconds(seconds));
           truth.sleep(A_FEW_ROUNDS);
           requireAllShow(truth.now());
 
           processes.get("a").kill();
-          start("a", HOUR.multipliedBy(hours));
+          start("a", Duration.ofSeconds(seconds));
           truth.sleep(A_FEW_ROUNDS);
           requireAllShow(truth.now());
         });

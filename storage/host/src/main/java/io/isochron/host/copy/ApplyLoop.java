@@ -94,7 +94,9 @@ final class ApplyLoop {
       case OPENING -> open(table, shard);
       case FENCED, REBUILDING -> upkeep.excluding(() -> rebuild(now.condition()));
       case SERVING -> {
-        if (now.applied() < shard.released() && small.redo(table, now.applied())) {
+        long unstaged =
+            Math.max(shard.released(), shard.neededFor(context.catalog().state().lastRecovery()));
+        if (now.applied() < unstaged && small.redo(table, now.applied())) {
           return true;
         } else if (now.applied() < shard.released()) {
           catchUp(now.applied());

@@ -1,0 +1,61 @@
+package io.isochron.catalog.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isochron.catalog.member.Replica;
+import io.isochron.testkit.sim.SimDisk;
+import io.isochron.testkit.sim.SimWorld;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LogFilesTest {
+  private static final Position START = new Position(1, 1);
+
+  private static byte[] entry(long index) {
+    return LogEntryProto.newBuilder()
+        .setTerm(2)
+        .setIndex(index)
+        .setStateMachineLogEntry(
+            StateMachineLogEntryProto.newBuilder()
+                .setLogData(ByteString.copyFromUtf8("entry " + index)))
+        .build()
+        .toByteArray();
+  }
+
+  /** A run of such bytes makes a length that is huge, negative or endless. */
+  @Test
+  void aDamagedLengthAnywhereInTheLogCostsOnlyTheEntriesFromThereOn(@TempDir Path folder)
+      throws IOException {
+    Replica replica = new Replica(new SimDisk(1).mount(), new SimWorld(1).newProcess("member"));
+    Snapshot snapshot =
+        new Snapshot(START, new Voters(1, Map.of(), Map.of()), true, replica.snapshot());
+    List<byte[]> entries = List.of(entry(2), entry(3));
+    LogFiles.write(folder, new RaftImage(2, snapshot, entries));
+    Path file = folder.resolve("log_inprogress_2");
+    byte[] whole = Files.readAllBytes(file);
+    assertThat(LogFiles.read(folder, START)).hasSize(2);
+
+    for (String damage :
+        List.of("7f", "ff", "ffffffff07", "ffffffff0f", "ffffffffffffffffffffff")) {
+      byte[] bad = HexFormat.of().parseHex(damage);
+      for (int at = 0; at + bad.length <= whole.length; at++) {
+        byte[] bytes = whole.clone();
+        System.arraycopy(bad, 0, bytes, at, bad.length);
+        Files.write(file, bytes);
+        List<byte[]> kept = LogFiles.read(folder, START);
+        assertThat(kept)
+            .as("%s at byte %d", damage, at)
+            .containsExactlyElementsOf(entries.subList(0, kept.size()));
+      }
+    }
+  }
+}
