@@ -84,6 +84,18 @@ class EventsTest extends WithUsers {
   }
 
   @Test
+  void droppingAnothersViewByCascadeDoesNotShowItsQuery() throws SQLException {
+    one.run("CREATE TABLE #_t (id INTEGER PRIMARY KEY)");
+    one.run("ALTER TABLE #_t OWNER TO #_ann");
+    one.run("CREATE VIEW #_v AS SELECT id * 424242 AS price FROM #_t");
+    ann.run("DROP TABLE #_t CASCADE");
+
+    assertThat(ann.run("SELECT kind, detail" + MINE))
+        .contains("drop_view")
+        .doesNotContain("424242");
+  }
+
+  @Test
   void aLongDetailIsCutAndHashed() throws SQLException {
     one.run("CREATE VIEW #_long AS SELECT '" + "é".repeat(5000) + "' AS text");
     assertThat(one.run("SELECT detail" + MINE + " AND kind = 'create_view'"))

@@ -10,6 +10,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
@@ -28,10 +29,10 @@ final class Deeds {
   private Deeds() {}
 
   /** Of a user's command that has just run in a draft. The first is what the user asked for. */
-  static List<Deed> of(Command.Definition command, Draft draft) {
+  static List<Deed> of(Command.As as, Draft draft) {
     CatalogState before = draft.before;
     Stream<Deed> asked =
-        switch (command) {
+        switch (as.command()) {
           case Command.CreateTable it -> one("create_table", it.name(), definition(it));
           case Command.DropTable it ->
               one(
@@ -90,11 +91,17 @@ final class Deeds {
                   before.nameOf(it.thing()),
                   "from " + before.access().on(it.thing()).owner() + " to " + it.owner());
         };
-    // Views also go with a table or a column.
+    // Views also go with a table or a column, whose owner sees these events.
+    Rights rights = before.rights(as.user());
     Stream<Deed> droppedViews =
         before.views().values().stream()
             .filter(view -> !draft.views.containsKey(view.name()))
-            .map(view -> Deed.of("drop_view", view.name(), view.query()));
+            .map(
+                view ->
+                    Deed.of(
+                        "drop_view",
+                        view.name(),
+                        rights.sees(Securable.view(view.id())) ? view.query() : ""));
     return Stream.concat(asked, droppedViews).toList();
   }
 

@@ -55,7 +55,7 @@ public final class Rules {
         Permits.require(draft, as);
         run(draft, sender, as.command());
         Ownership.adopt(draft, as);
-        Deeds.of(as.command(), draft).forEach(deed -> draft.recorder.add(as.user(), deed));
+        Deeds.of(as, draft).forEach(deed -> draft.recorder.add(as.user(), deed));
       }
       case Command.Decided decided -> {
         draft.decide(decided.known());
