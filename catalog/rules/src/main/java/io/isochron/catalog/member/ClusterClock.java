@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
  * for nobody. Thread-safe.
  *
  * <p>A clock that a majority confirms is read as it is. Otherwise the time runs on by the monotonic
- * clock, and moves only as far as a majority says it must.
+ * clock, and moves only as far as a majority says it must: at once if they agree or no clock
+ * confirms it, and else by a little each round.
  */
 public final class ClusterClock implements InstantSource {
   /** Clocks agree if they are this close, give or take the time that comparing them took. */
@@ -38,6 +39,9 @@ public final class ClusterClock implements InstantSource {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
   private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  /** More than two working clocks part by between rounds. */
+  private static final Duration MOST_DRIFT = Duration.ofMillis(1);
 
   /**
    * What a clock showed when this member's monotonic clock showed 0. That stays the same until the
@@ -166,7 +170,11 @@ public final class ClusterClock implements InstantSource {
     }
 
     private boolean isConfirmed() {
-      return clocks.stream().filter(clock -> clock.confirms(own)).count() >= majority;
+      return confirmations(own) >= majority;
+    }
+
+    private long confirmations(Instant origin) {
+      return clocks.stream().filter(clock -> clock.confirms(origin)).count();
     }
 
     /** Null unless a majority has answered. */
@@ -182,8 +190,19 @@ public final class ClusterClock implements InstantSource {
       Instant atMost = clocks.stream().map(Origin::latest).sorted().toList().get(majority - 1);
       // With nothing to go on, too early is the lesser evil: stamps can never be taken back.
       Instant expected = last != null ? last.agreed : Objects.requireNonNullElse(hearsay, atLeast);
+      boolean othersAgree =
+          clocks.stream().anyMatch(clock -> confirmations(clock.earliest()) >= majority);
+      Instant middle = clamp(expected, atLeast, atMost);
+      // Wrong clocks that disagree are no majority, but the members must not drift apart for ever.
       return new Agreement(
-          own, Collections.max(List.of(atLeast, Collections.min(List.of(expected, atMost)))));
+          own,
+          othersAgree || confirmations(expected) == 0
+              ? middle
+              : clamp(middle, expected.minus(MOST_DRIFT), expected.plus(MOST_DRIFT)));
+    }
+
+    private static Instant clamp(Instant time, Instant least, Instant most) {
+      return Collections.max(List.of(least, Collections.min(List.of(time, most))));
     }
   }
 }

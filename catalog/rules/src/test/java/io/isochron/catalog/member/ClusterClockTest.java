@@ -61,6 +61,18 @@ class ClusterClockTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void twoClocksThatStepByDifferentAmountsAreNoMajority(int sign) {
+    play(
+        truth -> {
+          processes.get("a").stepClock(Duration.ofSeconds(20L * sign));
+          processes.get("b").stepClock(HOUR.multipliedBy(sign));
+          truth.sleep(A_FEW_ROUNDS.multipliedBy(10));
+          requireAllShow(truth.now());
+        });
+  }
+
   @Test
   void theTimeFollowsAMajority() {
     play(

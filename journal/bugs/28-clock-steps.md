@@ -1,0 +1,19 @@
+# A step of 20 s in a member's clock moved stamps, and reads by time
+
+**Found by** the model tester who checked clients' records against the promises, at the last release.
+
+**One clock was already right** when it was rerun. Stamps come from the time that a majority agrees on, and retention also needs measured time
+(`journal/clocks-and-two-supervisors.md`). We first took the bug for fixed, after one run of the checker.
+
+**How it still showed.** In a second run one member's clock stepped 20 s ahead, and another's an hour. Stamps jumped 20 s, and 11 reads by time gave older data.
+
+**Cause.** With no majority, the time went at once to the middle clock, though the manual said that it runs on.
+
+**Fix.** While some clock still confirms the time and no majority agrees on another, it moves by at most 1 ms a round. Not moving at all would let members
+with drifting clocks part without bound. A majority that steps by the same amount is still followed, as the guarantees say.
+
+**Tests.** `ClusterClockTest.twoClocksThatStepByDifferentAmountsAreNoMajority`, seen to fail before. The cases of one clock now step by 20 s too, both ways.
+
+**Rerun.** `record/checker` with `catalog_clock`.
+
+**Cost.** None.
