@@ -10,7 +10,7 @@
 
 **Tests.** The first three of `BadDiskTest`. Each was seen to fail before.
 
-**Rerun.** `review/leader-snapshot-stops-follower` and `deep/failed-install-wedges-follower`: exit 0, with 13,600 commits in place of 10,400, since
+**Rerun.** `review/leader-log-damage-unnoticed`: exit 1 before, exit 0 after. `review/leader-snapshot-stops-follower` and `deep/failed-install-wedges-follower`: exit 0, with 13,600 commits in place of 10,400, since
 snapshots now come later.
 
 **Cost.** One more read of a snapshot before it is sent.

@@ -13,6 +13,6 @@ waits too. An unfit member or a draining gateway gives 503 and is `down` in `sys
 **Tests.** `ReplicationTest.aMemberIsFitOnlyWhileTheCatalogCanCountOnIt`, `HealthTest`, and in `RestartsTest` the stopping gateway's state and a rolling
 restart of all three members. They were run only with the fix; the finds showed the failures.
 
-**Rerun.** `operator/member-at-gate-reported-up` and `operator/ready-while-draining`: exit 1 before, exit 0 after.
+**Rerun.** `review/ready-before-the-gate`, `operator/member-at-gate-reported-up` and `operator/ready-while-draining`: exit 1 before, exit 0 after.
 
 **Cost.** One more request for each gateway and member in `sys.nodes`.

@@ -12,4 +12,6 @@ Giving Ratis a first list to fall back on was rejected: an election would then c
 
 **Test.** `BadDiskTest.aFollowerThatIsSlowToTakeASnapshotIsNotShutDown` holds up that log line. It was seen to fail before, with that message.
 
+**Rerun.** The tester's script: no member stopped in ten tries.
+
 **Cost.** None.

@@ -245,7 +245,7 @@ public final class CatalogMember implements AutoCloseable {
             folder.storage(),
             image.snapshot(),
             replica,
-            file -> fetchSegment(image, file),
+            (file, from) -> fetchSegment(image, file, from),
             network,
             scheduler,
             cause -> scheduler.start(() -> backToGate(cause)));
@@ -292,16 +292,16 @@ public final class CatalogMember implements AutoCloseable {
   /** A replica at an image's snapshot, with every file of its history verified and on this disk. */
   private Replica restore(RaftImage image) {
     Replica replica = newReplica(image.clusterId());
-    replica.restore(image.snapshot().replica(), file -> fetchSegment(image, file));
+    replica.restore(image.snapshot().replica(), (file, from) -> fetchSegment(image, file, from));
     return replica;
   }
 
-  private byte[] fetchSegment(RaftImage image, History.File file) {
+  private byte[] fetchSegment(RaftImage image, History.File file, int from) {
     Voters voters =
         phase instanceof Running(RatisLog log) ? log.voters() : image.describe().voters();
     Set<String> addresses = new TreeSet<>(settings.listed().values());
     addresses.addAll(voters.all().values());
-    return peers.segment(addresses, settings.name(), new SegmentOf(image.clusterId(), file));
+    return peers.segment(addresses, settings.name(), new SegmentOf(image.clusterId(), file, from));
   }
 
   private byte[] segment(SegmentOf wanted) {
@@ -310,8 +310,8 @@ public final class CatalogMember implements AutoCloseable {
           settings.name() + " holds nothing of cluster " + wanted.clusterId());
     }
     return phase instanceof Running(RatisLog log)
-        ? log.replica().contents(wanted.file())
-        : History.read(folder.history(wanted.clusterId()), wanted.file());
+        ? log.replica().contents(wanted.file(), wanted.from())
+        : History.read(folder.history(wanted.clusterId()), wanted.file(), wanted.from());
   }
 
   private Piece export(Export export) {

@@ -38,7 +38,7 @@ final class InitialRaftStates {
   static RaftImage restored(Replica replica, CatalogState state, History.Image history) {
     replica.restore(
         new Replica.Image(new Machine.Image(state, Map.of()), history),
-        file -> {
+        (file, _) -> {
           throw SqlState.DAMAGED.error(
               "the file %s of the history was not stored whole; look at the disk, and restore again"
                   .formatted(file));

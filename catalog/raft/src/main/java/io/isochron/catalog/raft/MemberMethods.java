@@ -59,7 +59,7 @@ final class MemberMethods {
    */
   record Export(boolean afterBarrier) {}
 
-  record SegmentOf(UUID clusterId, History.File file) {}
+  record SegmentOf(UUID clusterId, History.File file, int from) {}
 
   record Form(UUID clusterId, List<Node> nodes) {
     static Form of(CatalogState state) {

@@ -107,7 +107,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
                 new LocalDisk(folder.resolve(RaftStorageDirectory.CURRENT_DIR_NAME), clusterId)),
             start,
             RatisSettings.keptEntries(settings.snapshotEntries()),
-            file -> fetchPatiently(history, file),
+            (file, from) -> fetchPatiently(history, file, from),
             this::fail);
     RaftProperties properties = RatisSettings.of(storage, settings.snapshotEntries());
     ElectionTimeouts pace = new ElectionTimeouts(properties);
@@ -147,9 +147,9 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   /** Ratis has already installed the snapshot that needs this file, so there is no way back. */
-  private byte[] fetchPatiently(History.Source history, History.File file) {
+  private byte[] fetchPatiently(History.Source history, History.File file, int from) {
     while (true) {
-      CompletableFuture<byte[]> fetch = scheduler.spawn(() -> history.fetch(file));
+      CompletableFuture<byte[]> fetch = scheduler.spawn(() -> history.fetch(file, from));
       // Closing waits for this thread, so it must not sit out the timeouts of silent members.
       for (boolean done = false; !done; done = scheduler.awaitDone(fetch, BETWEEN_FETCHES)) {
         if (stopped.get()) {

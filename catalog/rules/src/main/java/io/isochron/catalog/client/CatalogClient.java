@@ -278,21 +278,21 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   @Override
   public List<DeltaRecord> deltas(long after, int limit, Deadline deadline) {
     List<DeltaRecord> found = new ArrayList<>();
-    List<DeltaRecord> page;
+    CatalogMethods.Found page;
     do {
       page =
           search(
               new Query.After(
                   found.isEmpty() ? after : found.getLast().delta(), limit - found.size()),
               deadline);
-      found.addAll(page);
-    } while (page.size() == CatalogMethods.MOST_DELTAS && found.size() < limit);
+      found.addAll(page.deltas());
+    } while (page.more() && found.size() < limit);
     return found;
   }
 
   @Override
   public Optional<DeltaRecord> labelled(String label, Deadline deadline) {
-    return search(new Query.Labelled(label), deadline).stream().findFirst();
+    return search(new Query.Labelled(label), deadline).deltas().stream().findFirst();
   }
 
   @Override
@@ -300,7 +300,7 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     // Messages cannot carry every instant, and no delta is stamped before 1970.
     return time.isBefore(Instant.EPOCH)
         ? 0
-        : search(new Query.LastBy(time), deadline).stream()
+        : search(new Query.LastBy(time), deadline).deltas().stream()
             .mapToLong(DeltaRecord::delta)
             .findFirst()
             .orElse(0);
@@ -312,9 +312,8 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     return ask(CatalogMethods.EVENTS, request, deadline).events();
   }
 
-  private List<DeltaRecord> search(Query query, Deadline deadline) {
-    return ask(CatalogMethods.HISTORY, new Search(follower.known(clusterId), query), deadline)
-        .deltas();
+  private CatalogMethods.Found search(Query query, Deadline deadline) {
+    return ask(CatalogMethods.HISTORY, new Search(follower.known(clusterId), query), deadline);
   }
 
   private <Q, R> R ask(Method<Q, R> method, Q request, Deadline deadline) {

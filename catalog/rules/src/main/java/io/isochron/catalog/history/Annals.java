@@ -65,21 +65,29 @@ record Annals<T>(
           throw e;
         }
         LOG.info("Fetching a file of the history from another member: {}", e.getMessage());
-        ByteSource fetched = new ByteSource(source.fetch(series.file(number)));
-        all = all.plus(Segment.write(disk, series, number, series.decoder().apply(fetched)));
+        List<T> records = new ArrayList<>();
+        while (records.size() < perFile) {
+          records.addAll(
+              series
+                  .decoder()
+                  .apply(new ByteSource(source.fetch(series.file(number), records.size()))));
+        }
+        all = all.plus(Segment.write(disk, series, number, records));
       }
     }
     return new Annals<>(disk, series, perFile, all, TreePVector.from(after));
   }
 
-  /** What a file holds, or will hold after the next spill. */
-  byte[] contents(int number) {
-    List<T> records = after((long) number * perFile, perFile);
-    if (records.size() < perFile) {
+  /**
+   * A message's worth of what a file holds from a position on, or will hold after the next spill.
+   */
+  byte[] contents(int number, int from) {
+    long first = (long) number * perFile;
+    if (after(first + perFile - 1, 1).isEmpty()) {
       throw SqlState.UNAVAILABLE.error(
           "this member's history does not yet fill " + series.file(number));
     }
-    return series.encoder().apply(records);
+    return series.encoder().apply(oneMessageAfter(first + from, perFile - from));
   }
 
   /** Up to {@code limit} records after the first {@code count}, in order. */
@@ -97,6 +105,11 @@ record Annals<T>(
       }
     }
     return found;
+  }
+
+  /** As {@link #after}, but it may end early so as to fit a message. */
+  List<T> oneMessageAfter(long count, int limit) {
+    return series.oneMessage(limit, (taken, more) -> after(count + taken, more));
   }
 
   /** The last record whose time is not after this one. */

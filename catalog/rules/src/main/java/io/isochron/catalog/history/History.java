@@ -46,7 +46,7 @@ public final class History implements Labels {
   @FunctionalInterface
   public interface Source {
     /** As {@link History#contents} gives it. */
-    byte[] fetch(File file);
+    byte[] fetch(File file, int from);
   }
 
   /** The labels are those of the recent deltas. The index has the others. */
@@ -136,19 +136,24 @@ public final class History implements Labels {
             view.events.restored(image.eventSegments(), image.recentEvents(), source));
   }
 
-  /** What a file holds, for another member that lacks it. Needs no restored history. */
-  public static byte[] read(Disk disk, File file) {
+  /** As {@link #contents}, but needs no restored history. */
+  public static byte[] read(Disk disk, File file, int from) {
     Series<?> series = isOfEvents(file) ? Series.EVENTS : Series.DELTAS;
-    return read(disk, series, file.number());
+    return read(disk, series, file.number(), from);
   }
 
-  private static <T> byte[] read(Disk disk, Series<T> series, int number) {
-    return series.encoder().apply(Segment.verify(disk, series, number).read(0, Integer.MAX_VALUE));
+  private static <T> byte[] read(Disk disk, Series<T> series, int number, int from) {
+    Segment<T> segment = Segment.verify(disk, series, number);
+    return series
+        .encoder()
+        .apply(
+            series.oneMessage(
+                Integer.MAX_VALUE, (taken, more) -> segment.read(from + taken, more)));
   }
 
-  /** What a file holds, or will hold after the next spill. */
-  public byte[] contents(File file) {
-    return (isOfEvents(file) ? view.events : view.deltas).contents(file.number());
+  /** One message of what a file holds from a record on, or will hold after the next spill. */
+  public byte[] contents(File file, int from) {
+    return (isOfEvents(file) ? view.events : view.deltas).contents(file.number(), from);
   }
 
   private static boolean isOfEvents(File file) {
@@ -158,6 +163,11 @@ public final class History implements Labels {
   /** Up to {@code limit} deltas after one, in order. */
   public List<DeltaRecord> after(long delta, int limit) {
     return view.deltas.after(delta, limit);
+  }
+
+  /** As {@link #after}, but it may end early so as to fit a message. */
+  public List<DeltaRecord> oneMessageAfter(long delta, int limit) {
+    return view.deltas.oneMessageAfter(Math.max(0, delta), limit);
   }
 
   /** Up to {@code limit} events after one, in order. */

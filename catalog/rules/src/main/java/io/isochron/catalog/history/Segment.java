@@ -13,12 +13,14 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** An immutable file of consecutive deltas or events. Only its first time stays in the heap. */
 final class Segment<T> {
   private static final FileKind KIND = new FileKind("HIST");
   private static final int PAGE_RECORDS = 128;
+  private static final int MESSAGE_BYTES = 4 << 20;
 
   private record Page(List<DeltaRecord> deltas) {}
 
@@ -47,6 +49,25 @@ final class Segment<T> {
             events -> Codec.of(EventPage.class).encode(new EventPage(events)),
             in -> Codec.of(EventPage.class).read(in).events(),
             EventRecord::happenedAt);
+
+    /**
+     * Reads up to {@code limit} records, and stops after the page that fills a message.
+     *
+     * @param read is given how many have been taken, and how many more are wanted
+     */
+    List<T> oneMessage(int limit, BiFunction<Integer, Integer, List<T>> read) {
+      List<T> records = new ArrayList<>();
+      for (long bytes = 0; records.size() < limit && bytes < MESSAGE_BYTES; ) {
+        int wanted = Math.min(PAGE_RECORDS, limit - records.size());
+        List<T> page = read.apply(records.size(), wanted);
+        records.addAll(page);
+        if (page.size() < wanted) {
+          break;
+        }
+        bytes += encoder.apply(page).length;
+      }
+      return records;
+    }
 
     History.File file(int number) {
       return new History.File(name, number);

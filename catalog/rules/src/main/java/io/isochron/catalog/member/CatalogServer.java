@@ -8,8 +8,8 @@ import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.wire.CatalogMethods;
-import io.isochron.catalog.wire.CatalogMethods.Deltas;
 import io.isochron.catalog.wire.CatalogMethods.Events;
+import io.isochron.catalog.wire.CatalogMethods.Found;
 import io.isochron.catalog.wire.CatalogMethods.Known;
 import io.isochron.catalog.wire.CatalogMethods.Leading;
 import io.isochron.catalog.wire.CatalogMethods.News;
@@ -125,13 +125,14 @@ public final class CatalogServer {
     return new Events(read(history -> history.eventsAfter(after, CatalogMethods.MOST_EVENTS)));
   }
 
-  private Deltas answer(Query query) {
+  private Found answer(Query query) {
+    long latest = replica.state().lastDelta();
     List<DeltaRecord> found = find(query);
     if (query instanceof Query.LastBy(Instant time)) {
       long last = found.isEmpty() ? 0 : found.getFirst().delta();
       find(new Query.After(last, 1)).forEach(next -> requireStampedInThePast(next, time));
     }
-    return new Deltas(found);
+    return new Found(found, !found.isEmpty() && found.getLast().delta() < latest);
   }
 
   /** A stamp that is yet to come does not say whether its delta had committed by a time. */
@@ -148,7 +149,8 @@ public final class CatalogServer {
         history ->
             switch (query) {
               case Query.After after ->
-                  history.after(after.delta(), Math.min(after.limit(), CatalogMethods.MOST_DELTAS));
+                  history.oneMessageAfter(
+                      after.delta(), Math.min(after.limit(), CatalogMethods.MOST_DELTAS));
               case Query.Labelled labelled -> history.labelled(labelled.label()).stream().toList();
               case Query.LastBy lastBy -> history.lastBy(lastBy.time()).stream().toList();
             });

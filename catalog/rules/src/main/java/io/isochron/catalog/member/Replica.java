@@ -119,9 +119,9 @@ public final class Replica {
     return history.needsSpill();
   }
 
-  /** What belongs in one file of the history, for a member that lacks it. */
-  public byte[] contents(History.File file) {
-    return history.contents(file);
+  /** Part of what belongs in one file of the history, for a member that lacks it. */
+  public byte[] contents(History.File file, int from) {
+    return history.contents(file, from);
   }
 
   Feed feed() {

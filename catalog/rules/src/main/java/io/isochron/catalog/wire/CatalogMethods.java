@@ -60,8 +60,8 @@ public final class CatalogMethods {
   public static final Method<Probe, Standing> PROBE =
       Method.of("catalog.probe", Lane.LOOKUP, Probe.class, Standing.class);
 
-  public static final Method<Search, Deltas> HISTORY =
-      Method.of("catalog.history", Lane.CONTROL, Search.class, Deltas.class);
+  public static final Method<Search, Found> HISTORY =
+      Method.of("catalog.history", Lane.CONTROL, Search.class, Found.class);
 
   public static final Method<EventsAfter, Events> EVENTS =
       Method.of("catalog.events", Lane.CONTROL, EventsAfter.class, Events.class);
@@ -149,6 +149,9 @@ public final class CatalogMethods {
   /** An encoded request for the node at an address. */
   public record Forward(
       String to, String method, int version, Lane lane, byte[] request, Duration timeout) {}
+
+  /** Some deltas, and whether later ones exist. */
+  public record Found(List<DeltaRecord> deltas, boolean more) {}
 
   public record Deltas(List<DeltaRecord> deltas) {}
 

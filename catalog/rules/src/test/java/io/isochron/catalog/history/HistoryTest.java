@@ -12,9 +12,12 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
+import io.isochron.core.disk.Disk;
+import io.isochron.rpc.Method;
 import io.isochron.testkit.sim.SimDisk;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -90,13 +93,36 @@ class HistoryTest {
     History restored = new History(disk.mount(), SEGMENT);
     restored.restore(
         image,
-        file -> {
+        (file, from) -> {
           fetched.add(file.toString());
-          return whole.contents(file);
+          return whole.contents(file, from);
         });
     assertThat(fetched).containsExactly("deltas-1", "events-2");
     assertAnswersEverything(restored);
     assertThat(restored.eventsAfter(0, Integer.MAX_VALUE)).isEqualTo(EVENTS);
+  }
+
+  @Test
+  void aFileOfTheLargestDeltasReachesAnotherMemberInMessagesThatFit() {
+    List<String> tables = List.of("t".repeat(Method.MAX_MESSAGE_BYTES / 2000));
+    Disk source = new SimDisk(2).mount();
+    History whole = new History(source, 2048);
+    for (long n = 1; n <= 2048; n++) {
+      whole.add(
+          new DeltaRecord(
+              n, Instant.ofEpochSecond(n), n, null, "ada", tables, 1, null, DeltaRecord.WRITE));
+    }
+    History copy = new History(disk.mount(), 2048);
+    copy.restore(
+        whole.spill(),
+        (file, from) -> {
+          byte[] message = whole.contents(file, from);
+          assertThat(message.length).isLessThan(Method.MAX_MESSAGE_BYTES / 4);
+          assertThat(Arrays.equals(message, History.read(source, file, from))).isTrue();
+          return message;
+        });
+
+    assertThat(copy.after(2040, 100)).hasSize(8).isEqualTo(whole.after(2040, 100));
   }
 
   @Test
@@ -109,7 +135,7 @@ class HistoryTest {
 
     disk.flipBit("labels-0-64");
     History restored = new History(disk.mount(), 15);
-    restored.restore(image, _ -> new byte[0]);
+    restored.restore(image, (_, _) -> new byte[0]);
     assertAnswersEverything(restored);
   }
 
