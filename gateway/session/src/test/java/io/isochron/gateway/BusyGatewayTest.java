@@ -33,7 +33,12 @@ class BusyGatewayTest extends GatewayTest {
         // Its write shows that it has begun.
         String endless =
             "BEGIN; SET LOCAL label = '#_" + clients.size() + "'; SELECT write_id();" + ENDLESS;
-        clients.add(Thread.ofPlatform().start(() -> catchThrowable(() -> report.run(endless))));
+        clients.add(
+            Thread.ofPlatform()
+                .start(
+                    () -> {
+                      var _ = catchThrowable(() -> report.run(endless));
+                    }));
       }
       while (!one.run("SELECT count(*) FROM sys.writes WHERE label LIKE '#_%'")
           .equals("" + reports.size())) {

@@ -112,7 +112,11 @@ class OutcomesTest extends GatewayTest {
             return command;
           });
 
-      Thread client = Thread.startVirtualThread(() -> catchThrowable(() -> lost.run(write)));
+      Thread client =
+          Thread.startVirtualThread(
+              () -> {
+                var _ = catchThrowable(() -> lost.run(write));
+              });
       held.join();
       lost.connection().abort(Runnable::run);
       client.join();
