@@ -34,10 +34,14 @@ public record ClusterStore(ColdStore store, UUID cluster, @Nullable String copie
     }
   }
 
-  /** Throws unless the store has some file or mark of the cluster's. */
+  /** Whether the store has some file or mark of the cluster's. */
+  public static boolean isPresent(ColdStore store, UUID cluster) {
+    return !store.list(ColdName.markPrefix(cluster)).isEmpty()
+        || !store.list(ColdName.prefix(cluster)).stream().allMatch(ColdName::isProbe);
+  }
+
   public static void requirePresent(ColdStore store, UUID cluster) {
-    if (store.list(ColdName.markPrefix(cluster)).isEmpty()
-        && store.list(ColdName.prefix(cluster)).isEmpty()) {
+    if (!isPresent(store, cluster)) {
       throw SqlState.IO_ERROR.error(
           "the cold store cannot be reached: it shows none of this cluster's files here; mount it, correct cluster.yaml, or put the files back");
     }

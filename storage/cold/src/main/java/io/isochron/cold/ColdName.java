@@ -10,7 +10,8 @@ import java.util.regex.Pattern;
 /** What a cold file's name says of it. Clusters that share a store never touch each other's. */
 public record ColdName(UUID cluster, int table, long epoch) {
   private static final Pattern FORM =
-      Pattern.compile("t(\\d{1,9})_e(\\d{1,18})_s\\d+_\\p{XDigit}{16}\\.parquet(\\.part)?");
+      Pattern.compile(
+          "t(\\d{1,9})_e(\\d{1,18})_s\\d+_\\p{XDigit}{16}\\.(?:parquet|probe)(\\.part)?");
 
   /** How the names of all a cluster's files begin. */
   public static String prefix(UUID cluster) {
@@ -41,6 +42,17 @@ public record ColdName(UUID cluster, int table, long epoch) {
         + "_"
         + HexFormat.of().toHexDigits(random.nextLong())
         + ".parquet";
+  }
+
+  /**
+   * A new name for an empty file that only shows who sees the store. It is swept as a move's are.
+   */
+  public String probe(RandomGenerator random) {
+    return next(0, random).replace(".parquet", ".probe");
+  }
+
+  public static boolean isProbe(String name) {
+    return name.contains(".probe");
   }
 
   /** How the names begin by which a cluster marks a store as its own. */

@@ -15,6 +15,7 @@ import io.isochron.host.cold.ColdHistory;
 import io.isochron.host.cold.ColdScrub;
 import io.isochron.host.cold.Exports;
 import io.isochron.host.cold.StoreOwnership;
+import io.isochron.host.cold.StoreProbe;
 import io.isochron.host.cold.Sweeper;
 import io.isochron.host.copy.ApplyRounds;
 import io.isochron.host.copy.Copies;
@@ -88,7 +89,13 @@ public final class Host {
         () -> redo.erase(table -> !catalog.state().tables().containsKey(table)));
     ColdDuty duty = ColdDuty.start(peers, network);
     StoreOwnership ownership =
-        StoreOwnership.start(catalog, scheduler, coldStore, duty, disk.identity());
+        StoreOwnership.start(
+            catalog,
+            scheduler,
+            coldStore,
+            duty,
+            new StoreProbe(peers, network, coldStore),
+            disk.identity());
     Exports exports = new Exports(catalog, scheduler, coldStore, ownership);
     HostServices context =
         new HostServices(

@@ -38,6 +38,10 @@ public final class HealthCalls {
   public static final Method<Done, Boolean> FAILS_COLD_STORE =
       Method.of("fails-cold-store", Lane.CONTROL, Done.class, Boolean.class);
 
+  /** Whether an engine node sees a file of this name in the cold store. */
+  public static final Method<String, Boolean> SEES_COLD_FILE =
+      Method.of("sees-cold-file", Lane.CONTROL, String.class, Boolean.class);
+
   /** Stops a copy that others contradict from serving until it is rebuilt. Its files are kept. */
   public static final Method<Fence, Done> FENCE =
       Method.of("fence", Lane.CONTROL, Fence.class, Done.class);

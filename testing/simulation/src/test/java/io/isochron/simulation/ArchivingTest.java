@@ -10,6 +10,7 @@ import io.isochron.core.batch.Shards;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
+import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.sim.SimProcess;
 import java.time.Duration;
 import java.util.List;
@@ -130,6 +131,24 @@ class ArchivingTest {
               new Command.Release(scene.table().id(), through), scene.clock.deadline(Scene.WAIT));
           scene.clock.sleep(Duration.ofMinutes(1));
           assertThat(scene.versions("row", true)).isEqualTo(right);
+        });
+  }
+
+  @Test
+  void aBareMountPointNeverPassesForTheStoreNotEvenAtTheFirstMove() {
+    Scene.play(
+        ENGINES,
+        scene -> {
+          String bare = scene.holder("column");
+          SimDisk mountPoint = new SimDisk(0);
+          scene.cold.bareMounts.put(bare, mountPoint);
+          scene.restart(bare, Scene.Setup.USUAL);
+
+          scene.archive(replace(scene, KEYS));
+          scene.clock.sleep(Duration.ofMinutes(2));
+
+          assertThat(coldRows(scene)).isEqualTo(KEYS.size());
+          assertThat(mountPoint.files()).isEmpty();
         });
   }
 

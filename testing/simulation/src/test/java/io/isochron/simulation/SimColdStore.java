@@ -9,6 +9,8 @@ import io.isochron.testkit.sim.SimProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /** The cluster's cold store: one disk that all nodes share, which is slow and may be away. */
@@ -20,6 +22,9 @@ final class SimColdStore {
   Predicate<String> awayFor = _ -> false;
 
   Predicate<String> hangsFor = _ -> false;
+
+  /** The nodes that each see an empty folder of their own in its place. */
+  final Map<String, SimDisk> bareMounts = new HashMap<>();
 
   /** Whether the nodes' data folders look like copies. */
   boolean foldersAreCopies;
@@ -44,10 +49,11 @@ final class SimColdStore {
               if (away || awayFor.test(node)) {
                 throw new UncheckedIOException(new IOException("the mount is away"));
               }
-              return disk.mount();
+              return bareMounts.getOrDefault(node, disk).mount();
             });
+    ClusterStore ours = new ClusterStore(store, SimDisk.CLUSTER);
     return foldersAreCopies
-        ? new ClusterStore(store, SimDisk.CLUSTER).seenFromCopy("identity")
-        : store;
+        ? ours.seenFromCopy("identity")
+        : bareMounts.containsKey(node) ? ours : store;
   }
 }

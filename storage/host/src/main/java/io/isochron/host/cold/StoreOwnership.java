@@ -42,23 +42,35 @@ public final class StoreOwnership {
   private final Scheduler scheduler;
   private final ColdStore store;
   private final ColdDuty duty;
+  private final StoreProbe probe;
   private final long place;
   private volatile Deadline nextRenewal;
 
   private StoreOwnership(
-      Catalog catalog, Scheduler scheduler, ColdStore store, ColdDuty duty, long place) {
+      Catalog catalog,
+      Scheduler scheduler,
+      ColdStore store,
+      ColdDuty duty,
+      StoreProbe probe,
+      long place) {
     this.catalog = catalog;
     this.scheduler = scheduler;
     this.store = store;
     this.duty = duty;
+    this.probe = probe;
     this.place = place;
     nextRenewal = scheduler.deadline(RENEWAL);
   }
 
   /** Starts keeping the claim fresh. {@code place} identifies this node's data folder. */
   public static StoreOwnership start(
-      Catalog catalog, Scheduler scheduler, ColdStore store, ColdDuty duty, long place) {
-    StoreOwnership ownership = new StoreOwnership(catalog, scheduler, store, duty, place);
+      Catalog catalog,
+      Scheduler scheduler,
+      ColdStore store,
+      ColdDuty duty,
+      StoreProbe probe,
+      long place) {
+    StoreOwnership ownership = new StoreOwnership(catalog, scheduler, store, duty, probe, place);
     RetryingTask.repeat(scheduler, "claiming the cold store", TICK, ownership::renewIfDue);
     return ownership;
   }
@@ -121,13 +133,7 @@ public final class StoreOwnership {
     while (true) {
       List<String> stored = storedMarks();
       if (stored.isEmpty()) {
-        if (hasFiles(catalog.state())) {
-          // A mark on an empty mount point would make it pass for the store.
-          ClusterStore.requirePresent(store, catalog.state().clusterId());
-        }
-        if (catalog.state().coldClaims() == null && store instanceof ClusterStore seen) {
-          seen.requireClaimable();
-        }
+        requireUnmarkedStore();
         return 0;
       }
       ColdClaims claims = freshClaims();
@@ -138,6 +144,19 @@ public final class StoreOwnership {
         return latestIfOurs(stored, claims).orElseThrow().index();
       }
       scheduler.sleep(TICK.dividedBy(4));
+    }
+  }
+
+  /** A mark on an empty mount point would make it pass for the store. */
+  private void requireUnmarkedStore() {
+    CatalogState state = catalog.state();
+    if (state.coldClaims() == null) {
+      store.requireClaimable();
+    }
+    if (hasFiles(state)) {
+      ClusterStore.requirePresent(store, state.clusterId());
+    } else if (!ClusterStore.isPresent(store, state.clusterId())) {
+      probe.requireShared();
     }
   }
 
