@@ -150,8 +150,8 @@ public final class StoreOwnership {
   /** A mark on an empty mount point would make it pass for the store. */
   private void requireUnmarkedStore() {
     CatalogState state = catalog.state();
-    if (state.coldClaims() == null) {
-      store.requireClaimable();
+    if (state.coldClaims() == null && store instanceof ClusterStore seen) {
+      seen.requireClaimable();
     }
     if (hasFiles(state)) {
       ClusterStore.requirePresent(store, state.clusterId());
