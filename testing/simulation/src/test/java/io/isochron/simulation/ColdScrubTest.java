@@ -65,6 +65,22 @@ class ColdScrubTest {
     assertThat(cluster.cold.disk.files()).isEmpty();
   }
 
+  @Test
+  void aStoreThatTakesNoMoreFilesCanStillBeEmptied() {
+    SimWorld world = new SimWorld(1);
+    SimCluster cluster = new SimCluster(world, Plant.NONE);
+    world.run(
+        Duration.ofMinutes(10),
+        clock -> {
+          SqlClient sql = archive(cluster, clock);
+          clock.sleep(Duration.ofSeconds(5));
+          cluster.cold.mostFiles = cluster.cold.disk.files().size();
+          sql.run("DROP TABLE t PURGE");
+          clock.sleep(Duration.ofMinutes(1));
+          assertThat(cluster.cold.disk.files()).noneMatch(name -> name.endsWith(".parquet"));
+        });
+  }
+
   private static void fork(SimCluster cluster, Scheduler clock) {
     SqlClient sql = archive(cluster, clock);
     SimDisk store = cluster.cold.disk;

@@ -3,6 +3,8 @@ package io.isochron.simulation;
 import io.isochron.cold.ClusterStore;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.cold.store.FolderStore;
+import io.isochron.core.disk.Disk;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Scheduler;
 import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.sim.SimProcess;
@@ -25,6 +27,9 @@ final class SimColdStore {
 
   /** The nodes that each see an empty folder of their own in its place. */
   final Map<String, SimDisk> bareMounts = new HashMap<>();
+
+  /** How many files it has room for, however small. */
+  int mostFiles = Integer.MAX_VALUE;
 
   /** Whether the nodes' data folders look like copies. */
   boolean foldersAreCopies;
@@ -49,11 +54,25 @@ final class SimColdStore {
               if (away || awayFor.test(node)) {
                 throw new UncheckedIOException(new IOException("the mount is away"));
               }
-              return bareMounts.getOrDefault(node, disk).mount();
+              Disk mounted = bareMounts.getOrDefault(node, disk).mount();
+              return mostFiles == Integer.MAX_VALUE ? mounted : withFewNames(mounted);
             });
     ClusterStore ours = new ClusterStore(store, SimDisk.CLUSTER);
     return foldersAreCopies
         ? ours.seenFromCopy("identity")
         : bareMounts.containsKey(node) ? ours : store;
+  }
+
+  private Disk withFewNames(Disk mounted) {
+    return Plant.intercept(
+        Disk.class,
+        mounted,
+        "create",
+        (create, _) -> {
+          if (disk.files().size() >= mostFiles) {
+            throw SqlState.DISK_FULL.error("no room for another file");
+          }
+          return create.get();
+        });
   }
 }

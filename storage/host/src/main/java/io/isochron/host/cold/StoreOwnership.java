@@ -115,16 +115,36 @@ public final class StoreOwnership {
    */
   void renew() {
     long latest = awaitRight();
-    long token = scheduler.random().nextLong();
-    Command claim = new Command.ClaimColdStore(token, latest, place);
-    long index = catalog.submit(claim, scheduler.deadline(PATIENCE)).index();
-    store.put(prefix() + ending(new Mark(index, token)), Bytes.EMPTY, 0);
+    if (latest == 0) {
+      latest = mark(0); // One to spare.
+    }
+    mark(latest);
     List<String> stored = storedMarks();
     if (!isOurs(stored, freshClaims())) {
       throw notOurs();
     }
     stored.subList(0, Math.max(0, stored.size() - MARKS_STORED)).forEach(store::delete);
     nextRenewal = scheduler.deadline(RENEWAL);
+  }
+
+  /** Records a mark and leaves it in the store. Returns its index. */
+  private long mark(long latest) {
+    long token = scheduler.random().nextLong();
+    Command claim = new Command.ClaimColdStore(token, latest, place);
+    long index = catalog.submit(claim, scheduler.deadline(PATIENCE)).index();
+    String name = prefix() + ending(new Mark(index, token));
+    try {
+      store.put(name, Bytes.EMPTY, 0);
+    } catch (IsochronException e) {
+      // Nothing can be deleted from a full store without a new mark, so the older one makes room.
+      List<String> stored = storedMarks();
+      if (stored.size() < MARKS_STORED || !isOurs(stored, freshClaims())) {
+        throw e;
+      }
+      store.delete(stored.getFirst());
+      store.put(name, Bytes.EMPTY, 0);
+    }
+    return index;
   }
 
   /** Returns the index of the store's mark. A new node waits for an old one to vouch for it. */
