@@ -16,6 +16,7 @@ import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.read.CompiledPlan;
 import io.isochron.gateway.read.Parameters;
+import io.isochron.gateway.read.Queries;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.read.Run;
 import io.isochron.gateway.read.Snapshot;
@@ -148,7 +149,9 @@ public final class Changes {
                   new LockingScans(
                       overlaid(it, overlay, () -> mayReadSysFrom(statement, plan)), transaction));
 
-      write(plan, run, writer, returned);
+      try (var _ = Queries.holdHistory(session, snapshot, plan)) {
+        write(plan, run, writer, returned);
+      }
       snapshot.requireRightsKept();
       long rows = writer.finish();
       if (commits && returned.isSureToBeSent()) {
