@@ -6,6 +6,8 @@
 
 **Fix.** An empty store and an empty mount point look alike from one machine. So a node first writes a probe and asks other machines whether they see it (`StoreProbe`).
 
+The first version also probed from the background each second, and the find then counted a file on the mount point.
+
 **Test.** `ArchivingTest.aBareMountPointNeverPassesForTheStoreNotEvenAtTheFirstMove`, which failed before.
 
 **Cost.** A few more requests before a store's first mark. If no other machine can look at all, the node still marks what it sees.

@@ -88,7 +88,14 @@ public final class StoreOwnership {
             || !isInPlace(claims)
             || hasFiles && nextRenewal.hasPassed() && duty.isOnDuty();
     if (due && (hasFiles || !claims.marks().isEmpty())) {
-      scheduler.run(Scheduler.Pool.COLD, this::renew);
+      scheduler.run(
+          Scheduler.Pool.COLD,
+          () -> {
+            // A store that shows nothing has nothing to guard, and gets its mark when it is used.
+            if (hasFiles || ClusterStore.isPresent(store, state.clusterId())) {
+              renew();
+            }
+          });
     }
   }
 

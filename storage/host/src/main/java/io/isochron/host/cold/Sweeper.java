@@ -111,8 +111,10 @@ public final class Sweeper {
     Map<ColdName, Integer> moving = new LinkedHashMap<>();
     List<String> unwanted = new ArrayList<>();
     List<String> stored = store.list(ColdName.prefix(state.clusterId()));
-    if (stored.isEmpty() && state.coldClaims() != null) {
-      ClusterStore.requirePresent(store, state.clusterId());
+    if (stored.isEmpty()
+        && state.coldClaims() != null
+        && !ClusterStore.isPresent(store, state.clusterId())) {
+      ownership.renew(); // Which fails if this is only a mount point.
     }
     for (String file : stored) {
       ColdName name = ColdName.parse(state.clusterId(), file).orElse(null);
