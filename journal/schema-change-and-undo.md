@@ -33,11 +33,12 @@ Roughly, on a machine with a load of about 70 on 32 cores and 512 MB nodes: rest
 4.7 s and 9.7 s, and reverting them with 200,000 skipped keys, which scans twice, 13.3 s. Shards are
 folded one after another; folding several at once is untried.
 
-## One thing that is warned of, not fixed
+## Definitions among other statements
 
-A definition among other statements commits at once. Making it atomic needs a schema that only its own
+A definition among other statements committed at once. Making it atomic needs a schema that only its own
 write sees, and shards placed before their table exists. Refusing it would break the common
-`CREATE TABLE ...; INSERT ...`. So a later error comes with a warning that names what stays.
+`CREATE TABLE ...; INSERT ...`. So a later error came with a warning that named what stayed. [A later fix](bugs/07-refused-drop-purges.md)
+replaced that.
 
 ## The property test runs in the simulation
 

@@ -86,6 +86,19 @@ class DefinitionsTest extends GatewayTest {
   }
 
   @Test
+  void aNewTableIsTakenAwayThoughOthersDefineOtherThingsButNotIfTheyBuildOnIt()
+      throws SQLException {
+    String failing = CREATE + "; INSERT INTO #_new VALUES (1), (1)";
+    beforeFirst(Command.Open.class, "CREATE TABLE #_other (id INT PRIMARY KEY)");
+    assertThat(one.warning(failing)).isNull();
+    one.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_new");
+
+    beforeFirst(Command.Open.class, "CREATE INDEX #_index ON #_new (id)");
+    assertThat(one.warning(failing)).contains("not undone");
+    assertThat(one.run("TABLE #_new")).isEmpty();
+  }
+
+  @Test
   void aNewTableThatAnotherHasWrittenToStaysAndTheErrorSaysSo() throws SQLException {
     beforeFirst(Command.Open.class, "INSERT INTO #_new VALUES (1)");
     assertThat(one.warning(CREATE + "; INSERT INTO #_new VALUES (1)")).contains("not undone");

@@ -6,22 +6,27 @@ import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.Premise;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Deed;
+import io.isochron.catalog.state.EventRecord;
 import io.isochron.catalog.state.Securable;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Futures;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The definitions that took effect before the end of their transaction, and how to take them back.
- * That is done only if no other connection has defined anything since, or written to their tables.
+ * That is done only if no other connection has since written to them or named them in a definition.
  * One thread at a time.
  */
 final class EarlyDefinitions {
@@ -158,24 +163,67 @@ final class EarlyDefinitions {
   }
 
   private boolean sendInverses() {
+    Deadline deadline = session.cluster().deadline(session.settings());
+    long seen = requireNonNull(lastEvent);
     try {
-      CatalogState known = session.cluster().catalog().state();
-      var _ = session.rights(known);
-      List<Command.As> parts =
-          inverses.reversed().stream()
-              .map(it -> new Command.As(session.user(), it, known.stampedAt()))
-              .toList();
-      Premise premise =
-          new Premise(requireNonNull(lastEvent), known.lastDelta(), new TreeMap<>(unchangedSince));
+      do {
+        CatalogState state = Futures.join(session.cluster().fresh(session.settings()));
+        var _ = session.rights(state);
+        while (seen < state.audit().lastEvent()) {
+          List<EventRecord> events = session.cluster().catalog().events(seen, deadline);
+          if (events.stream().map(EventRecord::deed).anyMatch(deed -> mayConcern(deed, state))) {
+            return false;
+          }
+          seen = events.getLast().number();
+        }
+        if (send(state)) {
+          return true;
+        }
+      } while (!deadline.hasPassed());
+    } catch (IsochronException e) {
+      LOG.info("the definitions of a failed query stay: {}", e.getMessage());
+    }
+    return false;
+  }
+
+  /** Returns false if yet another definition has come since this state. */
+  private boolean send(CatalogState state) {
+    List<Command.As> parts =
+        inverses.reversed().stream()
+            .map(it -> new Command.As(session.user(), it, state.stampedAt()))
+            .toList();
+    Premise premise =
+        new Premise(state.audit().lastEvent(), state.lastDelta(), new TreeMap<>(unchangedSince));
+    try {
       session
           .cluster()
           .writes()
           .run(new Command.Together(parts, List.of(), premise), session.settings().maxWait());
       return true;
     } catch (IsochronException e) {
-      LOG.info("the definitions of a failed query stay: {}", e.getMessage());
+      if (e.state() != SqlState.ROLLED_BACK || !premise.holdsIn(state)) {
+        throw e;
+      }
       return false;
     }
+  }
+
+  /** Whether another's definition names something that would be taken back. */
+  private boolean mayConcern(Deed deed, CatalogState state) {
+    return inverses.stream()
+        .flatMap(
+            inverse ->
+                switch (inverse) {
+                  case Command.DropTable it -> Stream.of(state.nameOf(Securable.table(it.table())));
+                  case Command.ChangeColumns it ->
+                      Stream.of(state.nameOf(Securable.table(it.table())));
+                  case Command.DropViews it -> it.names().stream();
+                  case Command.DropIndexes it -> it.names().stream();
+                  case Command.DropUsers it -> it.names().stream();
+                  case Command.DropTag it -> Stream.of(it.name());
+                  default -> throw new IllegalStateException(inverse + " undoes nothing");
+                })
+        .anyMatch(name -> deed.object().equals(name) || deed.detail().contains(name));
   }
 
   void forgetRehearsal() {
