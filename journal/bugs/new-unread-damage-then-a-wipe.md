@@ -7,7 +7,7 @@
   first copy, so a node that restarted daily might never reach the last.
 - The rebuild that met the damage fenced the last copy for good. If the read error passed, or the file was put back, the shard stayed lost.
 
-**Fix.** A round's pauses add up to at most ten minutes, and its order is random. A copy that was fenced only for damage, and finds no peer, reads
+**Fix.** A round's pauses add up to at most ten minutes, and its order is random, weighted by size. A copy that was fenced only for damage, and finds no peer, reads
 its own files again every 30 s or more, and serves once they are whole. One that was outvoted, or holds lost deltas, never does.
 
 **What no code can fix.** Bytes that are bad on one disk and wiped on all others are gone, and need a backup. Reading still takes only a twentieth of a

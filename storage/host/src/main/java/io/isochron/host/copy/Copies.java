@@ -15,13 +15,13 @@ import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.HealthCalls;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The copies on this node. It follows the catalog, and wakes those that an entry concerns. */
@@ -261,9 +261,7 @@ public final class Copies {
     Scheduler scheduler = context.scheduler();
     while (true) {
       scheduler.sleep(pause);
-      List<ApplyLoop> round = new ArrayList<>(followers.values());
-      // In a fixed order, a node that restarts often would never reach the last copies.
-      Collections.shuffle(round, scheduler.random());
+      List<ApplyLoop> round = inOrderOfRisk();
       Duration each =
           pause.multipliedBy(VERIFY_PAUSES).dividedBy(Math.max(VERIFY_PAUSES, round.size()));
       for (ApplyLoop follower : round) {
@@ -272,5 +270,20 @@ public final class Copies {
         scheduler.sleep(each.plusNanos((scheduler.nanoTime() - began) * VERIFY_DUTY));
       }
     }
+  }
+
+  /**
+   * Large copies tend to come first, since damage is likeliest there. In a fixed order, a node that
+   * restarts often would never reach the last.
+   */
+  private List<ApplyLoop> inOrderOfRisk() {
+    Map<CopyId, Long> sizes = sizes();
+    RandomGenerator random = context.scheduler().random();
+    List<Map.Entry<Double, ApplyLoop>> drawn = new ArrayList<>();
+    followers.forEach(
+        (id, loop) ->
+            drawn.add(
+                Map.entry(random.nextExponential() / (1 + sizes.getOrDefault(id, 0L)), loop)));
+    return drawn.stream().sorted(Map.Entry.comparingByKey()).map(Map.Entry::getValue).toList();
   }
 }
