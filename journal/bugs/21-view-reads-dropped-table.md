@@ -7,10 +7,9 @@ a filtering view read an old table of that name unfiltered.
 
 **Cause.** `Snapshot.resolve` went by name, and never looked at the ids that the view had recorded.
 
-**Fix.** Inside a view a name means what it meant to its writer: a view stays a view, and a table of another id gives 42P01. The
-same holds for a tag that is dropped and made anew at an earlier table's delta, which was found by reading.
+**Fix.** Inside a view a name means what it meant to its writer: a view stays a view, and a table of another id gives 42P01.
 
-**Test.** Three tests in `ViewsTest`, from `aViewNeverReadsAnEarlierTableOfTheSameName` on, seen to fail first.
+**Test.** Two tests in `ViewsTest`, from `aViewNeverReadsAnEarlierTableOfTheSameName` on, seen to fail first.
 `view-reads-dropped-table` exits 0.
 
-**Cost.** None. A format 1 view that names a tag is checked only once it is replaced.
+**Cost.** None.

@@ -37,18 +37,14 @@ class ViewsTest extends WithUsers {
   }
 
   @Test
-  void aTagThatIsMadeAnewCannotLeadAViewToAnotherTable() throws SQLException {
-    one.run("DROP TABLE #");
-    one.run("CREATE TABLE # (id BIGINT PRIMARY KEY, name TEXT, room INTEGER)");
-    one.run("CREATE TAG #_close FOR TABLE #");
+  void aTagCannotBeDroppedUnderAViewButItsOwnerMayDropTheView() throws SQLException {
+    one.run("CREATE TABLE #_own (id INT PRIMARY KEY)");
+    one.run("ALTER TABLE #_own OWNER TO #_bob");
+    bob.run("CREATE TAG #_close FOR TABLE #_own");
     share("#_closed", "SELECT name FROM # FOR SYSTEM_TIME AS OF TAG #_close");
-    one.run("DROP TAG #_close");
-    one.run("CREATE TAG #_close AS OF DELTA " + loaded);
-    try {
-      ann.refuses(UNDEFINED_TABLE, "TABLE #_closed");
-    } finally {
-      one.run("DROP TAG #_close");
-    }
+    bob.refuses(DEPENDED_ON, "DROP TAG #_close");
+    bob.run("DROP VIEW #_closed");
+    bob.run("DROP TAG #_close");
   }
 
   @Test

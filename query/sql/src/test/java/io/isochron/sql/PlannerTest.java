@@ -9,9 +9,12 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.plan.Plan;
+import io.isochron.sql.statement.Source;
+import io.isochron.sql.statement.Statement;
 import io.isochron.testkit.postgres.Answer;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -224,5 +227,21 @@ final class PlannerTest {
     String exists = "exists (select 1 from u where u.reference = t.id and 10 / (u.a - 20) < 0)";
     assertThat(database.run("select id from t where id = 4 or " + exists).rows())
         .containsExactlyInAnyOrder("1", "4");
+  }
+
+  @Test
+  void aViewDoesNotSeeTheColumnsThatASystemViewHasGainedSince() {
+    Tables.SystemView then = Tables.SystemView.of("sys.deltas", "delta", BIGINT);
+    Tables.SystemView now = Tables.SystemView.of("sys.deltas", "delta kind", BIGINT, DataType.TEXT);
+    Tables.View view =
+        new Tables.View(
+            "v", "table sys.deltas", then.columns(), Map.of("sys.deltas", then), false, null);
+    Planned planned =
+        Planner.plan(
+            new Statement.Query(new Source("table v", 0)),
+            List.of(),
+            database.timeZone(),
+            name -> name.view() == null ? view : now);
+    assertThat(((Planned.Select) planned).names()).containsExactly("delta");
   }
 }

@@ -69,7 +69,17 @@ class BadDiskTest {
   private static void logLargeEntries(Members members, Catalog catalog, int count) {
     View view =
         new View(
-            0, "v", "x".repeat(5000), List.of(), 0, Map.of(), Map.of(), Map.of(), List.of(), "UTC");
+            0,
+            "v",
+            "x".repeat(5000),
+            List.of(),
+            0,
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            List.of(),
+            "UTC",
+            Map.of());
     for (int i = 0; i < count; i++) {
       catalog.submit(new Command.CreateView(view, true), members.deadline());
     }

@@ -135,7 +135,8 @@ class RecoveryTest {
                         Map.of(),
                         Map.of(),
                         List.of(),
-                        "UTC");
+                        "UTC",
+                        Map.of());
                 catalog.submit(new Command.CreateView(large, false), members.deadline());
               });
       assertThat(plan.lastDelta()).isEqualTo(20);

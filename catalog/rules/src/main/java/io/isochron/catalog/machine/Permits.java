@@ -50,7 +50,7 @@ final class Permits {
             .forEach(old -> rights.require(Right.OWNER, Securable.view(old.id())));
       }
       case Command.DropViews drop ->
-          views(draft, drop.names()).forEach(view -> requireDroppable(rights, view));
+          views(draft, drop.names()).forEach(view -> requireDroppable(draft, rights, view));
       case Command.CreateUser _ -> rights.requireSuperuser("create users");
       case Command.DropUsers drop -> {
         rights.requireSuperuser("drop users");
@@ -87,9 +87,12 @@ final class Permits {
     return names.stream().filter(draft.views::containsKey).map(draft.views::get).toList();
   }
 
-  /** A view keeps its tables from being dropped, so their owners may drop it too. */
-  private static void requireDroppable(Rights rights, View view) {
-    if (view.allTables().noneMatch(id -> rights.has(Right.OWNER, Securable.table(id)))) {
+  /** A view keeps its tables and tags from being dropped, so their owners may drop it too. */
+  private static void requireDroppable(Draft draft, Rights rights, View view) {
+    if (view.allTables().noneMatch(id -> rights.has(Right.OWNER, Securable.table(id)))
+        && view.tags().keySet().stream()
+            .map(draft.before::tag)
+            .noneMatch(tag -> rights.controls(tag.user(), tag.createdAt()))) {
       rights.require(Right.OWNER, Securable.view(view.id()));
     }
   }

@@ -42,6 +42,8 @@ final class Views {
                 .anyMatch(
                     read ->
                         !beginsWith(read, create.planned().getOrDefault(read.name(), List.of())))
+            || view.tags().entrySet().stream()
+                .anyMatch(tag -> draft.before.tag(tag.getKey()).delta() != tag.getValue())
             || view.tables().values().stream()
                 .map(draft::livingTable)
                 .anyMatch(table -> table.schemas().getLast().since() > view.madeAt());
@@ -66,7 +68,8 @@ final class Views {
                 view.used(),
                 view.views(),
                 view.pastTables(),
-                view.zone()));
+                view.zone(),
+                view.tags()));
     if (draft.views.values().stream().mapToLong(Views::bytes).sum() > MAX_BYTES) {
       throw SqlState.LIMIT_EXCEEDED.error(
           "all views together can take at most %d MB; drop some first".formatted(MAX_BYTES >> 20));
@@ -78,7 +81,12 @@ final class Views {
   }
 
   private static long bytes(View view) {
-    long names = 1L + view.columns().size() + view.tables().size() + view.views().size();
+    long names =
+        1L
+            + view.columns().size()
+            + view.tables().size()
+            + view.views().size()
+            + view.tags().size();
     long ids = view.pastTables().size() + view.used().values().stream().mapToLong(List::size).sum();
     return view.query().length() + Integer.BYTES * ids + NAME_BYTES * names;
   }
@@ -109,7 +117,10 @@ final class Views {
     return found;
   }
 
-  /** Refuses a command on a table that would clash with a view or break one, or drops that view. */
+  /**
+   * Refuses a command on a table or a tag that would clash with a view or break one, or drops that
+   * view.
+   */
   static void makeWayFor(Draft draft, Command command) {
     if (command instanceof Command.CreateTable create && draft.views.containsKey(create.name())) {
       throw taken(create.name());
@@ -118,6 +129,15 @@ final class Views {
       for (View view : readers(draft, drop.table())) {
         dropDependent(
             draft, "table \"" + draft.table(drop.table()).name() + '"', view, drop.cascade());
+      }
+    }
+    if (command instanceof Command.DropTag drop) {
+      for (View view : draft.views.values()) {
+        if (view.tags().containsKey(drop.name())) {
+          throw SqlState.DEPENDED_ON.error(
+              "cannot drop tag \"%s\" because view \"%s\" depends on it; drop or replace that view first"
+                  .formatted(drop.name(), view.name()));
+        }
       }
     }
     if (command instanceof Command.ChangeColumns change

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param views those that it reads itself, each with the number of columns that it had then
  * @param pastTables the ids of those that it reads itself at a delta that it names
  * @param zone the id of its writer's time zone; null in a view of format 1, which recorded neither
- *     this nor its past tables
+ *     this nor its past tables and tags
+ * @param tags the delta of each that its query names
  */
 public record View(
     int id,
@@ -30,13 +31,14 @@ public record View(
     Map<String, List<Integer>> used,
     Map<String, Integer> views,
     @Since(2) List<Integer> pastTables,
-    @Since(2) @Nullable String zone) {
+    @Since(2) @Nullable String zone,
+    @Since(2) Map<String, Long> tags) {
   /** The ids of the tables that it reads itself, at any delta. */
   public Stream<Integer> allTables() {
     return Stream.concat(tables.values().stream(), pastTables.stream());
   }
 
   public View withMadeAt(long delta) {
-    return new View(id, name, query, columns, delta, tables, used, views, pastTables, zone);
+    return new View(id, name, query, columns, delta, tables, used, views, pastTables, zone, tags);
   }
 }

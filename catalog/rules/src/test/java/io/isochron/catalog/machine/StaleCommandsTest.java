@@ -34,7 +34,17 @@ class StaleCommandsTest {
   private static Command.Definition view(String name, Column column) {
     return new Command.CreateView(
         new View(
-            0, name, "query", List.of(column), 1, Map.of(), Map.of(), Map.of(), List.of(), "UTC"),
+            0,
+            name,
+            "query",
+            List.of(column),
+            1,
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            List.of(),
+            "UTC",
+            Map.of()),
         false);
   }
 
@@ -98,7 +108,8 @@ class StaleCommandsTest {
             Map.of(),
             Map.of("inner", 1),
             List.of(),
-            "UTC");
+            "UTC",
+            Map.of());
     Command create = new Command.CreateView(outer, false, Map.of("inner", List.of(NUMBER)));
     script.submit(view("inner", OTHER));
     assertThat(script.refusal(create).state()).isEqualTo(SqlState.ROLLED_BACK);

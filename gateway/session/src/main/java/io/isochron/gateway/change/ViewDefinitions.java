@@ -15,6 +15,7 @@ import io.isochron.pgwire.Result;
 import io.isochron.sql.Planned;
 import io.isochron.sql.Planner;
 import io.isochron.sql.Tables;
+import io.isochron.sql.statement.Operand;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
 import io.isochron.sql.statement.TableStatements;
@@ -54,6 +55,7 @@ public final class ViewDefinitions {
     }
     Map<String, Integer> tables = new TreeMap<>();
     Map<String, Integer> views = new TreeMap<>();
+    Map<String, Long> tags = new TreeMap<>();
     Set<Integer> pastTables = new TreeSet<>();
     query
         .resolved()
@@ -61,6 +63,11 @@ public final class ViewDefinitions {
             (reference, relation) -> {
               if (reference.view() != null) {
                 return;
+              }
+              for (Operand argument : reference.arguments()) {
+                if (argument instanceof Operand.Tag(String tag)) {
+                  tags.put(tag, snapshot.state().tag(tag).delta());
+                }
               }
               if (relation instanceof Tables.Stored table && reference.isLatest()) {
                 tables.put(table.name(), table.id());
@@ -82,7 +89,8 @@ public final class ViewDefinitions {
             Planner.namedColumns(statement.query(), zone, snapshot),
             views,
             List.copyOf(pastTables),
-            zone.getId());
+            zone.getId(),
+            tags);
     Map<String, List<Column>> planned = new TreeMap<>();
     views
         .keySet()

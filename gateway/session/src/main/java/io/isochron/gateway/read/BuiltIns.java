@@ -28,7 +28,22 @@ import org.jspecify.annotations.Nullable;
 final class BuiltIns {
   private static final Map<String, Tables.Relation> BY_NAME = read();
 
+  /** How many columns those had in format 1 that have gained some since. */
+  private static final Map<String, Integer> WIDTHS_IN_FORMAT_1 =
+      Map.of("sys.deltas", 8, "sys.recent_deltas", 8, "sys.tables", 12, "sys.nodes", 6);
+
   private BuiltIns() {}
+
+  /** Those relations as a view of format 1 knows them, by name. */
+  static Map<String, Tables.Relation> inFormat1() {
+    Map<String, Tables.Relation> old = new TreeMap<>();
+    WIDTHS_IN_FORMAT_1.forEach(
+        (name, width) -> {
+          Tables.SystemView now = (Tables.SystemView) requireNonNull(BY_NAME.get(name));
+          old.put(name, new Tables.SystemView(name, now.columns().subList(0, width)));
+        });
+    return old;
+  }
 
   private static Map<String, Tables.Relation> read() {
     Map<String, Tables.Relation> all = new TreeMap<>();

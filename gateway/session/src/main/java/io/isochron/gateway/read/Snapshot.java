@@ -250,7 +250,8 @@ public final class Snapshot implements Tables {
   }
 
   private Map<String, Relation> seenBy(io.isochron.catalog.state.View view) {
-    Map<String, Relation> seen = new HashMap<>();
+    Map<String, Relation> seen =
+        new HashMap<>(view.zone() == null ? BuiltIns.inFormat1() : Map.of());
     view.tables()
         .forEach(
             (name, id) ->

@@ -63,6 +63,8 @@ final class Views {
       }
     } else if (now instanceof Tables.View && then instanceof Tables.View old) {
       range.columns().stream().limit(old.columns().size()).forEach(fields::add);
+    } else if (now instanceof Tables.SystemView && then instanceof Tables.SystemView old) {
+      range.columns().stream().limit(old.columns().size()).forEach(fields::add);
     } else {
       return from;
     }
