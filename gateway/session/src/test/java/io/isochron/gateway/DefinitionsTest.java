@@ -108,14 +108,15 @@ class DefinitionsTest extends GatewayTest {
 
   @Test
   void definitionsMeanTheirOwnTablesAndDeltasThoughOthersComeBetween() throws SQLException {
-    String script =
-        "%1$s (id INT PRIMARY KEY); ALTER TABLE #_%2$s ADD x INT NOT NULL; CREATE VIEW #_%2$s_view AS TABLE #_%2$s; CREATE TAG #_%2$s FOR TABLE #_%2$s";
     int round = 0;
     for (String other :
         List.of("UPDATE # SET n = 1", "CREATE TABLE #_other (other TEXT PRIMARY KEY)")) {
       String name = "r" + round++;
       beforeFirst(Command.class, other);
-      long delta = one.commit(script.formatted("CREATE TABLE #_" + name, name));
+      long delta =
+          one.commit(
+              "%1$s (id INT PRIMARY KEY); ALTER TABLE #_%2$s ADD x INT NOT NULL; CREATE VIEW #_%2$s_view AS TABLE #_%2$s; CREATE TAG #_%2$s FOR TABLE #_%2$s"
+                  .formatted("CREATE TABLE #_" + name, name));
       assertThat(
               one.run(
                   "SELECT count(*) FROM sys.deltas WHERE delta > "

@@ -87,7 +87,7 @@ final class NodeSurvey {
     if (answer == null) {
       standing = NodeState.DOWN;
       troubles.add(cause == null ? "it does not answer this gateway" : "it is starting");
-    } else if (!node.isEngine() && answer(unfit.get(node.name())).orElse(true)) {
+    } else if (!node.isEngine() && answer(unfit.get(node.name())).orElse(cause != null)) {
       standing = NodeState.DOWN;
       troubles.add("it runs, but does not serve");
     } else if (answer instanceof HealthCalls.Report report) {
