@@ -8,7 +8,8 @@
 seemed to need one.
 
 **Fix.** `Digits` tells declared digits from computed ones. Always taking the decimal side would have been wrong for a table's
-DECIMAL(12,2). The scale can still differ for a computed decimal from a scalar subquery, and for a cast that changes nothing.
+DECIMAL(12,2). The scale can still differ for a computed decimal from a scalar subquery, and for a cast that changes nothing:
+`theMergedColumnOfUsingHasTheSameScale` is expected to fail. That cast happened to agree before this fix.
 
 **Test.** A line of `queries.sql` in `PostgresAgreementTest`, seen to fail first. `using-integer-and-numeric` passes on real
 processes.

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The planner and the executor together answer as a real PostgreSQL does. */
 final class PostgresAgreementTest {
@@ -133,6 +134,12 @@ final class PostgresAgreementTest {
   void aLaterUseTypesAParameterThatCannotBeText() {
     assertThat(oracle.ours.plan("select $1 || 'x' from t where id = $1").parameterTypes())
         .containsExactly(DataType.BIGINT);
+  }
+
+  @Test
+  @ExpectedToFail("a cast that changes nothing leaves no trace of its declared digits")
+  void theMergedColumnOfUsingHasTheSameScale() {
+    oracle.check("select k from (values (7)) a (k) join (select 7.0::decimal(2,1) k) b using (k)");
   }
 
   /** Replay with -Dseed=N; run more with -Dqueries=N. */

@@ -243,3 +243,4 @@ select id, (select 10 / (u.a - 20) from u where u.reference = t.id and u.a > 0) 
 select k from (values (7)) a (k) join (select (select value from t where id = 3) k) b using (k)
 select k from (values (7)) a (k) join (select coalesce(value, value) k from t) b using (k)
 select k from (values (7)) a (k) join (select '7'::decimal(5,1) k) b using (k)
+select id, case when b = 99 then (select percentile_cont(2) within group (order by delta) from u where u.reference = t.id) end from t

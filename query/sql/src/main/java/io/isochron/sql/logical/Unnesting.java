@@ -170,6 +170,7 @@ final class Unnesting {
       Nodes.visitExpressions(groups, computed::add);
       if (failing.mayEscape()
           || keys.stream().anyMatch(it -> FailingRows.mayFail(it.value()))
+          || guarded && calls.stream().anyMatch(it -> it.value().name().startsWith("percentile_"))
           || guarded && computed.stream().anyMatch(FailingRows::mayFailForAll)) {
         failures.add(trial(groups));
         // Nothing moves below a limit, and a condition without columns is tested before any row.
