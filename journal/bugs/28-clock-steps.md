@@ -14,6 +14,7 @@ with drifting clocks part without bound. A majority that steps by the same amoun
 
 **Tests.** `ClusterClockTest.twoClocksThatStepByDifferentAmountsAreNoMajority`, seen to fail before. The cases of one clock now step by 20 s too, both ways.
 
-**Rerun.** `record/checker` with `catalog_clock`.
+**Rerun.** `record/checker` with the same seed and 13 steps: `RETAINED` held, and so did `REAL_TIME` under steps by different amounts. It failed for one read,
+made while two of three clocks were both exactly an hour ahead. Stamps follow such a majority, and a read by time goes by the stamps; that is not fixed.
 
 **Cost.** None.

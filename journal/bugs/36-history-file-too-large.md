@@ -10,4 +10,6 @@
 
 **Test.** `HistoryTest.aFileOfTheLargestDeltasReachesAnotherMemberInMessagesThatFit`, run only with the fix.
 
+**Rerun.** `deep/history-file-too-large`: exit 0. It was not run before the fix.
+
 **Cost.** `member.segment` names a position, and a reply of `catalog.history` says whether there is more.

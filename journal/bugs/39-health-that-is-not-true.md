@@ -10,6 +10,8 @@ A gateway was ready and up while it drained and refused connections.
 **Fix.** A member is fit only if it leads, or has within 5 s confirmed to a leader all that was committed. Until it first is, it is still starting, so `cluster up`
 waits too. An unfit member or a draining gateway gives 503 and is `down` in `sys.nodes`, with the reason.
 
+**A slip on the way.** A node that did not answer the new request was at first called down, which broke a simulation whose nodes have no health to ask.
+
 **Tests.** `ReplicationTest.aMemberIsFitOnlyWhileTheCatalogCanCountOnIt`, `HealthTest`, and in `RestartsTest` the stopping gateway's state and a rolling
 restart of all three members. They were run only with the fix; the finds showed the failures.
 

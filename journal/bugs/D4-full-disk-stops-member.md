@@ -10,4 +10,6 @@ assumes that the disk has lost anything, waits for room, and writes a new folder
 **Test.** `BadDiskTest.aMemberWhoseLogFindsNoRoomStartsRaftAgain` hands the log a real ENOSPC as Ratis reports one, since a test cannot
 mount a small disk. It was seen to fail before.
 
+**Rerun.** `record/checker` with `catalog_full`: three members met a full disk in turn, each went back to its gate, and `NO_STOP` held.
+
 **Cost.** None over a restart: like one, it needs a leader or every other member.

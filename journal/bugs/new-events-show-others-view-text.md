@@ -10,4 +10,6 @@
 
 **Test.** `EventsTest.droppingAnothersViewByCascadeDoesNotShowItsQuery`, seen to fail before.
 
+**Rerun.** The tester's script: exit 0.
+
 **Cost.** None.
