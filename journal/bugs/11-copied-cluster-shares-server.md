@@ -16,3 +16,5 @@ that is only in PostgreSQL has no peer, and a cluster that was merely moved woul
 
 **Cost.** Moving a cluster to another file system needs one file deleted for each such node. A node whose data and secrets are both
 new leaves its old schema behind. Block-level snapshots keep their inodes and are not recognised.
+
+**Rerun.** Both finds exit 0, with PostgreSQL. They were not rerun with Valkey, which goes through the same code.

@@ -13,3 +13,5 @@ the sweep, the scrub, `sys.cold_files`, backup and restore would all have to pag
 
 **Tests.** `RetentionTest.aFullListOfColdFilesRefusesMovesAndStillTakesRewrites` and `ColdFilesTest.longKeysDoNotSwellAFilesRecordAndAreStillFound`; neither was
 run against the old code. `RetentionTest.theCatalogCanListSevenYearsOfKestrelsColdFiles` is expected to fail.
+
+**Rerun.** The find exits 0, with 17,472 files. That is below the cap, which only the test reaches.

@@ -11,3 +11,5 @@ A file's record keeps at most 64 bytes of its first and last key.
 `RetentionTest.aMoveInPartsTakesEffectWithItsLastAndMixesWithNoOther`. They use the new entry, so they were not run against the old code.
 
 **Cost.** Where keys share their first 64 bytes, a cold lookup reads the index of each of the shard's files. Format 2 has a new entry and a new field.
+
+**Rerun.** The find exits 0. Its shorter records now fit in one entry, so only the tests reach the parts.

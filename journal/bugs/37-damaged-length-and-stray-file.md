@@ -11,3 +11,5 @@ a catalog entry that has passed its checksum. The redo log, and the claims of a 
 **Tests.** `BlockFileTest.aDamagedLengthIsFoundOutBeforeItsBytesAreAllocated` and `RedoLogTest.aStrayFileIsLeftAlone`. Both failed before.
 
 **Cost.** Large blocks are read twice when a log is recovered or a file is checked.
+
+**Rerun.** `damaged-length-ends-node` and `stray-file-in-redo` exit 0. `damaged-length-in-data-file` found no file large enough, since rows now pack smaller; with a third more data it exits 0.

@@ -9,3 +9,5 @@
 **Test.** `LastCopyTest.aWipedCopyHealsFromItsPeersEngineWhenNoStageIsLeft`, which failed before.
 
 **Cost.** A copy that cannot fetch a stage also asks for a scan at each try.
+
+**Rerun.** The find exits 0 on real processes.

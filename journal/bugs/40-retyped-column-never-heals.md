@@ -10,3 +10,5 @@ opened again, so no list of error codes is needed.
 **Test.** A new loss in `PostgresContractTest.aCopyThatTheServerLosesAnswersNothingUntilItIsRebuilt`, which failed before.
 
 **Cost.** One more query when a copy is opened.
+
+**Rerun.** The find exits 0 on real processes.

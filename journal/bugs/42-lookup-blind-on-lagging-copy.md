@@ -10,3 +10,5 @@ to spare, so the next is quick again. Two run at once and 256 may wait; more are
 **Test.** `DrainingStageTest`, whose three cases failed before. Its first version passed on the old code, because a second memory node answered.
 
 **Cost.** While a stage fits in no cache, each lookup reads up to its shard's whole stage.
+
+**Rerun.** The find exits 0 on real processes.

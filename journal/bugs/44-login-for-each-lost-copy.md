@@ -10,3 +10,11 @@ Reads had been put right already, and the find passed. Applies had not: each one
 **Test.** `PostgresContractTest.anEmptiedServerCostsNoLoginForEachCopy`, which failed before.
 
 **Cost.** None.
+
+**Rerun.** `torture --case real-engines --seconds 0` passed three runs of three, on two cores that each also ran a busy loop, on a machine under a load of 90 to 280.
+
+| Seed | Seconds | Writes committed | Reads on postgres, valkey |
+| --- | --- | --- | --- |
+| 262412793 | 465 | 683 | 55, 71 |
+| 378427414 | 528 | 779 | 64, 53 |
+| 647361247 | 456 | 824 | 56, 83 |

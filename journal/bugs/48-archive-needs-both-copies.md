@@ -13,3 +13,5 @@ files with its own (`LateWitness`). If they differ it keeps its history, and `CH
 shows that a dead one keeps its history when it returns.
 
 **Cost.** Such a range crosses the network once more, and each copy reads its files once. Format 2 has a new field.
+
+**Rerun.** The find exits 0 on real processes.

@@ -10,3 +10,5 @@ A sweep that sees an empty mount point now fails. A file that cannot be deleted 
 **Test.** `ColdScrubTest.anotherNodeSweepsAndScrubsWhenTheFirstCannotReachTheStore`, which failed before, for a mount that is away and one that hangs.
 
 **Cost.** One small request from each engine node every 2 s.
+
+**Rerun.** The find exits 0 on real processes.

@@ -9,3 +9,5 @@
 **Test.** `ValkeyContractTest.aUserWhoLacksARightIsRefusedAtOnce`, which failed before.
 
 **Cost.** None.
+
+**Rerun.** The find exits 0 on real processes.

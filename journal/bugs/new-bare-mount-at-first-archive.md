@@ -11,3 +11,5 @@ The first version also probed from the background each second, and the find then
 **Test.** `ArchivingTest.aBareMountPointNeverPassesForTheStoreNotEvenAtTheFirstMove`, which failed before.
 
 **Cost.** A few more requests before a store's first mark. If no other machine can look at all, the node still marks what it sees.
+
+**Rerun.** The find exits 0 on real processes.

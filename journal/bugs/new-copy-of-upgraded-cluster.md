@@ -11,3 +11,5 @@ unless the store lies in the cluster's own folder. A `postgres` or `valkey` node
 **Tests.** `CopiedClusterTest.aCopyOfAFolderOfFormatOneIsKnownByItsFilesTimes` failed before. `ColdScrubTest.aCopyOfAClusterIsNeverTheFirstToClaimItsStore` was not run against the old code.
 
 **Cost.** A cluster whose data folders were all once moved that way needs one `touch`. A copy that resets times, or a file system with no time of birth, is not recognised.
+
+**Rerun.** The find exits 0 on real processes.

@@ -9,3 +9,5 @@
 **Test.** `ColdScrubTest.aStoreThatTakesNoMoreFilesCanStillBeEmptied`, which failed before.
 
 **Cost.** One more entry at the first claim. A store that refuses an empty file even then, as a bucket far over its quota may, needs room made first; deleting without a mark was not accepted.
+
+**Rerun.** The find exits 0 on real processes.

@@ -11,3 +11,5 @@ writes its own out. An apply's indexes share one sort buffer's worth.
 **Test.** `IndexTest.theEntriesThatWaitForACheckpointShareOneBudget`, which failed before.
 
 **Cost.** More small segments when memory is short. A lookup that passes the filter reads up to 16 KiB in place of searching a set.
+
+**Rerun.** The find exits 0 on real processes.

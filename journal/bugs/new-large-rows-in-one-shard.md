@@ -9,3 +9,5 @@
 **Test.** `StageMergeTest`. It uses a new entry point, and was not run against the old code.
 
 **Cost.** Such a stage is written and read once more for each pass.
+
+**Rerun.** The find exits 0 on real processes.

@@ -11,3 +11,5 @@ lookup of keys cuts its reply where the defaults pass its room, and asks for the
 **Tests.** `LargeRowsTest.aLongDefaultIsCountedBeforeItIsPutIntoManyRows` failed before. `ShardViewTest` uses a new signature, and was not run against the old code.
 
 **Cost.** A list of keys may take more round trips on a table with long defaults.
+
+**Rerun.** Both finds exit 0 on real processes.
