@@ -9,12 +9,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads PostgreSQL's hex and escape formats, and prints hex. */
 final class ByteaText implements ValueFormat {
+  private final boolean strict;
+
+  /** If strict, it refuses the escape format, in which nearly any text is a value. */
+  ByteaText(boolean strict) {
+    this.strict = strict;
+  }
+
   @Override
   public void parse(byte[] source, int from, int to, Vector out) {
     BytesVector strings = (BytesVector) out;
     boolean hex = to - from >= 2 && source[from] == '\\' && source[from + 1] == 'x';
     if (hex && parseHex(source, from + 2, to, strings)) {
       return;
+    }
+    if (strict && !hex) {
+      throw SqlState.INVALID_TEXT.error(
+          Ascii.quoted(source, from, to) + " does not begin with \\x, which STRICT asks for");
     }
     // The first pass checks and measures, so that a bad value appends nothing.
     int length = decode(hex, source, from, to, null, 0);

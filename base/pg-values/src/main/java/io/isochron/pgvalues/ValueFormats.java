@@ -15,8 +15,8 @@ public final class ValueFormats {
   }
 
   /**
-   * If strict, it reads dates and times only in ISO's spelling, drops no part of them, and refuses
-   * rounded numbers.
+   * If strict, it reads dates and times only in ISO's spelling, drops no part of them, refuses
+   * rounded numbers, and takes bytes only in hex.
    */
   static ValueFormat text(DataType type, ZoneId zone, boolean strict) {
     return switch (type.kind()) {
@@ -31,7 +31,7 @@ public final class ValueFormats {
       case TIMESTAMP -> new TimestampText(false, ZoneOffset.UTC, strict);
       case TIMESTAMPTZ -> new TimestampText(true, zone, strict);
       case UUID -> new UuidText();
-      case BYTEA -> new ByteaText();
+      case BYTEA -> new ByteaText(strict);
       case INTERVAL -> new IntervalText();
       case ARRAY -> new ArrayText(type, text(type.element(), zone));
     };

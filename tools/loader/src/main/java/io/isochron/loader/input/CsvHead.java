@@ -17,11 +17,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Works out a CSV file's layout from its first records, by what fits the table. */
 final class CsvHead {
-  private static final String DELIMITERS = ",;\t|";
+  static final String DELIMITERS = ",;\t|";
   private static final int MOST_TITLE_RECORDS = 50;
   private static final int SAMPLE_ROWS = 5;
   private static final String VALUE =
@@ -65,7 +66,52 @@ final class CsvHead {
     if (best.fit == 0 && best.failure != null) {
       throw best.failure;
     }
+    if (best.fit > 0 && !namesInFile && width() > 1) {
+      best = onlyOneThatFits(best, delimiters.substring(delimiters.indexOf(best.delimiter) + 1));
+    }
     return best.records.isEmpty() ? null : layout(best);
+  }
+
+  /** Without names to go by, the first line may have the right width under several delimiters. */
+  private Reading onlyOneThatFits(Reading first, String others) {
+    List<Reading> fitting = new ArrayList<>(List.of(first));
+    for (char delimiter : others.toCharArray()) {
+      if (String.join("", first.records.getFirst().values()).indexOf(delimiter) >= 0) {
+        Reading other = read(delimiter);
+        if (other.fit > 0) {
+          fitting.add(other);
+        }
+      }
+    }
+    if (fitting.size() == 1) {
+      return first;
+    }
+    DelimiterTrial trial =
+        new DelimiterTrial(
+            dialect.columns().isEmpty()
+                ? new ArrayList<>(table.fields())
+                : namedFields(first.records.getFirst()));
+    List<Reading> passing = fitting.stream().filter(it -> trial.passes(rows(it))).toList();
+    if (passing.size() != 1) {
+      throw error(
+          first.records.getFirst(),
+          "",
+          "its cells may end at %s; say which with --delimiter"
+              .formatted(
+                  fitting.stream()
+                      .map(it -> it.delimiter == '\t' ? "a tab" : "'" + it.delimiter + "'")
+                      .collect(Collectors.joining(" or "))));
+    }
+    return passing.getFirst();
+  }
+
+  private List<Cells> rows(Reading reading) {
+    return reading.records.subList(
+        reading.start + (dialect.header() ? 1 : 0), reading.records.size());
+  }
+
+  private List<@Nullable Field> namedFields(Cells first) {
+    return table.resolve(dialect.columns(), (name, problem) -> error(first, name, problem));
   }
 
   private boolean isPerfect(Reading reading) {
@@ -141,8 +187,7 @@ final class CsvHead {
   private CsvLayout layout(Reading reading) {
     Cells first = reading.records.get(reading.start);
     List<@Nullable Field> fields = fields(reading, first);
-    List<Cells> rows =
-        reading.records.subList(reading.start + (dialect.header() ? 1 : 0), reading.records.size());
+    List<Cells> rows = rows(reading);
     boolean padded = false;
     boolean quotesAll = !rows.isEmpty();
     boolean anyTyped = false;
@@ -198,8 +243,7 @@ final class CsvHead {
           "this is a header; leave out --no-header, or pass over it with --skip " + first.line());
     }
     if (!dialect.columns().isEmpty()) {
-      List<@Nullable Field> named =
-          table.resolve(dialect.columns(), (name, problem) -> error(first, name, problem));
+      List<@Nullable Field> named = namedFields(first);
       if (dialect.header() && !isHeader(first, named)) {
         throw error(
             first,

@@ -1,5 +1,7 @@
 package io.isochron.loader.input;
 
+import static io.isochron.core.error.Invariants.invariant;
+
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
@@ -11,27 +13,43 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Respells dates and times for COPY, which would take every 03/04 for March, guess the century, and
- * drop a time or a zone that the column has no room for.
+ * Respells dates and times for COPY, which would take every 03/04 for March, guess the century,
+ * count UTC+2 westward, and drop a time, a zone or digits that the column has no room for.
  */
 final class Dates {
   private static final int MONTHS = 12;
   private static final int LONGEST = 100;
   private static final Pattern SHORT_FIRST =
       Pattern.compile(
-          "(?:\\p{Alpha}{3,9},? )?(\\d\\d?)([-/. ]) ?(\\d\\d?|\\p{Alpha}{3,9})\\2 ?(\\d{4}|\\d\\d)\\.?((?:[ ,T].*)?)");
-  private static final Pattern FULL_YEAR =
+          "(?:\\p{Alpha}{3,9}[\\s,]+)?(\\d\\d?)([-/. ]) ?(\\d\\d?|\\p{Alpha}{3,9})\\2 ?(\\d{4}|\\d\\d?)(?![\\d:])\\.?(.*)");
+  private static final String GAP = "(?:[-/.]|[\\s,]+)";
+
+  /** The dates that go to COPY. Those in a named group lack their century. */
+  private static final Pattern DATE =
       Pattern.compile(
-          "(?<![\\d:.])\\d{4}(?:\\d{4}|\\d)?\\d?\\d?(?!\\d)|\\d{1,2}\\.\\d{1,2}\\.\\d{4}");
-  private static final Pattern SIX_DIGITS = Pattern.compile("\\d{6}(?:[ T].*)?");
+          ("(?i)(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*[\\s,]+)?"
+                  + "(?:\\d{3,9}_(?:\\d\\d?|[a-z]+)_\\d\\d?|\\d{8}|(?:\\d\\d?_[a-z]+|[a-z]+_\\d\\d?)_\\d{3,9}"
+                  + "|(?<packed>\\d{6})|(?<dayFirst>\\d\\d?_[a-z]+_\\d\\d?)|(?<monthFirst>[a-z]+_\\d\\d?_\\d\\d?))(?![\\d:])")
+              .replace("_", GAP));
+
+  private static final Pattern DASH_BEFORE_TIME =
+      Pattern.compile("^\\s+[-\u2013\u2014]\\s+(?=\\d\\d?:\\d\\d)");
+  private static final Pattern UTC_BEFORE_OFFSET =
+      Pattern.compile("(?i)(?<![/a-z])(?:utc?|gmt)\\s*([-+])\\s*(?=\\d)");
+
+  /** COPY counts a number after any other word westward too, and takes IST for Israel's time. */
+  private static final Pattern DOUBTFUL_ZONE = Pattern.compile("(?i)ist|[a-z]+[-+]?\\d+");
+
+  private static final Pattern NANOSECONDS = Pattern.compile("\\.\\d{6}0*[1-9]");
+  private static final Pattern AFTER_DATE =
+      Pattern.compile(
+          "(?is)(?:\\s*(?:bc|ad)\\b)?"
+              + "(?:(?:[\\s,]+|\\s*t\\s*)(?<time>(?:\\d+(?::\\d\\d?){1,2}|\\d{4}(?:\\d\\d)?)(?:\\.\\d*)?(?:\\s*[ap]m\\b)?))?"
+              + "(?:\\s*(?:bc|ad)\\b)?\\s*(?<zone>.*?)\\s*(?:\\b(?:bc|ad))?");
   private static final Pattern ORDINAL =
       Pattern.compile("(?<=\\d)(?:st|nd|rd|th)\\b|(?<=\\p{Alpha}{3})\\.");
-  private static final Pattern CLOCK =
-      Pattern.compile(
-          "(?i)(?:(?<=[\\s,t])\\d\\d?:\\d\\d?(?::\\d\\d?)?|(?<=\\dt|[-/\\d]{8}\\s)\\d{4}(?:\\d\\d)?)(?:\\.\\d*)?(?:\\s*[ap]m)?");
   private static final Pattern MIDNIGHT = Pattern.compile("(?i)[0:.]+(?:\\s*am)?|12[0:.]+\\s*am");
-  private static final Pattern NO_OFFSET =
-      Pattern.compile("(?i)\\s*(?:z|utc|gmt|[-+][0:]+)?\\s*(?:bc|ad)?");
+  private static final Pattern NO_OFFSET = Pattern.compile("(?i)(?:z|utc|gmt|[-+]\\s*[0:]+)?");
 
   private Dates() {}
 
@@ -59,33 +77,78 @@ final class Dates {
       DataType.Kind kind,
       @Nullable DateOrder stated,
       Supplier<@Nullable DateOrder> settle) {
-    if (value.length() > LONGEST || isIso(value)) {
+    if (isIso(value) || value.chars().noneMatch(Character::isDigit)) {
       return value;
     }
+    if (value.length() > LONGEST) {
+      throw unreadable(value.substring(0, LONGEST) + "...");
+    }
     String text = withoutOrnaments(value);
-    Matcher date = SHORT_FIRST.matcher(text);
-    if (date.matches()) {
-      text = yearFirst(date, order(date, value, stated, settle)) + date.group(5);
-    } else if (SIX_DIGITS.matcher(text).matches()
-        ? stated != DateOrder.YMD
-        : stated == null && lacksCentury(text)) {
+    Matcher shortFirst = SHORT_FIRST.matcher(text);
+    if (shortFirst.matches()) {
+      text = yearFirst(shortFirst, order(shortFirst, value, stated, settle)) + shortFirst.group(5);
+    }
+    Matcher date = DATE.matcher(text);
+    if (!date.lookingAt()) {
+      throw unreadable(value);
+    }
+    if (date.group("packed") != null && stated != DateOrder.YMD
+        || date.group("dayFirst") != null && (stated == null || stated == DateOrder.YMD)
+        || date.group("monthFirst") != null && stated == null) {
       throw ambiguous(value);
     }
-    Matcher clock = CLOCK.matcher(text);
-    if (kind != DataType.Kind.TIMESTAMPTZ && clock.find()) {
-      if (kind == DataType.Kind.DATE && !MIDNIGHT.matcher(clock.group()).matches()) {
-        throw SqlState.INVALID_DATETIME.error(
-            "\"%s\" has a time, which a DATE would drop; remove it, or make the column a TIMESTAMP"
-                .formatted(value));
-      }
-      if (kind == DataType.Kind.TIMESTAMP
-          && !NO_OFFSET.matcher(text.substring(clock.end())).matches()) {
-        throw SqlState.INVALID_DATETIME.error(
-            "\"%s\" has a zone, which a TIMESTAMP would drop; remove it, or make the column a TIMESTAMPTZ"
-                .formatted(value));
-      }
+    String rest = DASH_BEFORE_TIME.matcher(text.substring(date.end())).replaceFirst(" ");
+    Matcher offset = UTC_BEFORE_OFFSET.matcher(rest.replace('\u2212', '-'));
+    if (offset.find()) {
+      boolean hasTime = rest.substring(0, offset.start()).chars().anyMatch(Character::isDigit);
+      rest = offset.replaceFirst(hasTime ? " $1" : " 00:00$1");
     }
-    return text;
+    requireRoomFor(rest, kind, value);
+    return date.group() + rest;
+  }
+
+  /** Refuses what follows a date if the column would drop it, or if it may be meant otherwise. */
+  private static void requireRoomFor(String rest, DataType.Kind kind, String value) {
+    Matcher parts = AFTER_DATE.matcher(rest);
+    invariant(parts.matches(), "every part after a date is optional");
+    String time = parts.group("time");
+    String zone = parts.group("zone");
+    boolean shifts = !NO_OFFSET.matcher(zone).matches();
+    if (shifts && (zone.startsWith("- ") || time == null && zone.startsWith("-"))) {
+      throw SqlState.INVALID_DATETIME.error(
+          "what follows the dash in \"%s\" may be a time or a zone; write it as 2027-01-25 10:30, or with a zone as 2027-01-25 10:30-05"
+              .formatted(value));
+    }
+    if (kind == DataType.Kind.DATE && time != null && !MIDNIGHT.matcher(time).matches()) {
+      throw SqlState.INVALID_DATETIME.error(
+          "\"%s\" has a time, which a DATE would drop; remove it, or make the column a TIMESTAMP"
+              .formatted(value));
+    }
+    if (kind == DataType.Kind.TIMESTAMP && shifts) {
+      throw SqlState.INVALID_DATETIME.error(
+          "\"%s\" has a zone, which a TIMESTAMP would drop; remove it, or make the column a TIMESTAMPTZ"
+              .formatted(value));
+    }
+    if (kind == DataType.Kind.TIMESTAMPTZ && DOUBTFUL_ZONE.matcher(zone).matches()) {
+      throw SqlState.INVALID_DATETIME.error(
+          "\"%s\" may mean more than one zone; write an offset such as +05:30, or a name such as Asia/Kolkata"
+              .formatted(value));
+    }
+    if (time != null && NANOSECONDS.matcher(time).find()) {
+      throw hasNanoseconds(value);
+    }
+  }
+
+  static IsochronException hasNanoseconds(String value) {
+    return SqlState.INVALID_DATETIME.error(
+        "\"%s\" has nanoseconds, which the column would drop; write the file in microseconds, or make the column TEXT"
+            .formatted(value));
+  }
+
+  /** Whether a value begins as a date does. */
+  static boolean looksLikeOne(String value) {
+    String text = value.length() > LONGEST ? "" : withoutOrnaments(value);
+    return SHORT_FIRST.matcher(text).matches() || DATE.matcher(text).lookingAt();
   }
 
   /** A date, or one with whole seconds. COPY checks the digits. */
@@ -94,10 +157,6 @@ final class Dates {
         && value.charAt(4) == '-'
         && value.charAt(7) == '-'
         && isNumber(value);
-  }
-
-  private static boolean lacksCentury(String text) {
-    return text.chars().anyMatch(Character::isDigit) && !FULL_YEAR.matcher(text).find();
   }
 
   private static DateOrder order(
@@ -145,6 +204,12 @@ final class Dates {
   private static IsochronException ambiguous(String value) {
     return SqlState.INVALID_DATETIME.error(
         "\"%s\" can be read as more than one date; name the order with --date-order dmy, mdy or ymd"
+            .formatted(value));
+  }
+
+  private static IsochronException unreadable(String value) {
+    return SqlState.INVALID_DATETIME.error(
+        "\"%s\" is not a date in any spelling that is known here; write it as 2027-01-25"
             .formatted(value));
   }
 }

@@ -105,13 +105,17 @@ final class Notation {
     return SqlState.BAD_COPY_FORMAT.error(place.get() + ": " + problem);
   }
 
-  /** The mark for digits such as 1,234 or 1.234, or null if nothing settles it. */
-  @Nullable DecimalMark markFor(Field column, String digits) {
+  /**
+   * The mark for digits such as 1,234 or 1.234, or null if nothing settles it.
+   *
+   * @param usual false if the value itself gives reason to doubt that a point is the mark
+   */
+  @Nullable DecimalMark markFor(Field column, String digits, boolean usual) {
     Tally tally = tally(column);
     Witness witness = mark.get();
     DecimalMark shown = witness == null ? null : (DecimalMark) witness.shown;
     boolean hasPoint = digits.indexOf('.') >= 0;
-    if (hasPoint && pointIsUsual && shown != DecimalMark.COMMA) {
+    if (hasPoint && usual && pointIsUsual && shown != DecimalMark.COMMA) {
       return DecimalMark.POINT;
     }
     boolean inThousands = hasPoint == (shown == DecimalMark.COMMA);

@@ -63,6 +63,11 @@ final class Numbers {
     return AROUND.matcher(NO_CENTS.matcher(value).replaceFirst("00"));
   }
 
+  /** Whether a value has the form of a number, under either mark. */
+  static boolean looksLikeOne(String value) {
+    return value.length() <= LONGEST && value.indexOf('\t') < 0 && around(value).matches();
+  }
+
   /** The mark, if the number can be read under only one. */
   static @Nullable DecimalMark markShown(String value) {
     int at = value.indexOf('.');
@@ -105,7 +110,7 @@ final class Numbers {
     if (point <= 0 || !number.substring(point + 1).chars().allMatch(digit -> digit == '0')) {
       return number;
     }
-    if (stated == null && value.endsWith(".000") && markShown(value) == null) {
+    if (stated == null && value.contains(".000") && markShown(value) == null) {
       throw ambiguous(value);
     }
     return number.substring(0, point);
@@ -120,7 +125,7 @@ final class Numbers {
     }
     List<String> signs = Stream.of(1, 2, 4, 8).map(around::group).filter(Objects::nonNull).toList();
     boolean dangling = around.group(8) != null && around.group(5).matches(".*[.,]\\h*");
-    String number = signs.size() > 1 || dangling ? null : respell(around.group(5), value, column);
+    String number = signs.size() > 1 || dangling ? null : respell(around, value, column);
     if (number == null) {
       return value;
     }
@@ -149,7 +154,8 @@ final class Numbers {
     return true;
   }
 
-  private @Nullable String respell(String digits, String value, Field column) {
+  private @Nullable String respell(Matcher around, String value, Field column) {
+    String digits = around.group(5);
     String point = read(digits, DecimalMark.POINT);
     String comma = read(digits, DecimalMark.COMMA);
     if (stated != null) {
@@ -164,7 +170,8 @@ final class Numbers {
     if (point == null || comma == null || point.equals(comma)) {
       return point == null ? comma : point;
     }
-    DecimalMark mark = notation.markFor(column, digits);
+    // Most of those who put the currency last also put a point between thousands.
+    DecimalMark mark = notation.markFor(column, digits, around.group(7) == null);
     if (mark == null) {
       throw ambiguous(value);
     }

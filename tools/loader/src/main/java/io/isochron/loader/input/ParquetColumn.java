@@ -153,9 +153,7 @@ final class ParquetColumn {
   private String ofTime(LocalDateTime time, String offset) {
     String text = moment(time, offset);
     if (isMoment() && !time.equals(time.truncatedTo(ChronoUnit.MICROS))) {
-      throw SqlState.INVALID_DATETIME.error(
-          "\"%s\" has nanoseconds, which the column would drop; write the file in microseconds, or make the column TEXT"
-              .formatted(text));
+      throw Dates.hasNanoseconds(text);
     }
     return kind == DataType.Kind.DATE ? tidyMoment(text) : text;
   }

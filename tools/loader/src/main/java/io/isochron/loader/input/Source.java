@@ -21,8 +21,10 @@ public record Source(String name, Path path, Kind kind, long size) {
   private static final byte[] GZIP = {0x1f, (byte) 0x8b};
   private static final byte[] ZSTD = {0x28, (byte) 0xb5, 0x2f, (byte) 0xfd};
 
-  /** A frame that holds no content, with which pzstd begins. */
-  private static final byte[] ZSTD_INDEX = {0x50, 0x2a, 0x4d, 0x18};
+  /**
+   * A frame that holds no content, as at the start of pzstd's files. Its low four bits are free.
+   */
+  private static final byte[] ZSTD_SKIPPABLE = {0x50, 0x2a, 0x4d, 0x18};
 
   private static final byte[] ZIP = {'P', 'K', 3, 4};
   private static final byte[] PARQUET = {'P', 'A', 'R', '1'};
@@ -66,7 +68,9 @@ public record Source(String name, Path path, Kind kind, long size) {
     // A Parquet file goes on with a Thrift field, which is a control character; a CSV would not.
     boolean parquet =
         begins(start, PARQUET) && start.length > PARQUET.length && start[PARQUET.length] == 0x15;
-    boolean zstd = begins(start, ZSTD) || begins(start, ZSTD_INDEX);
+    byte[] masked = Arrays.copyOf(start, ZSTD_SKIPPABLE.length);
+    masked[0] &= (byte) 0xf0;
+    boolean zstd = begins(start, ZSTD) || begins(masked, ZSTD_SKIPPABLE);
     Kind kind =
         parquet ? Kind.PARQUET : begins(start, GZIP) ? Kind.GZIP : zstd ? Kind.ZSTD : Kind.PLAIN;
     return new Source(name, path, kind, Files.size(path));

@@ -1,5 +1,6 @@
 package io.isochron.loader.input;
 
+import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import java.io.EOFException;
@@ -51,7 +52,11 @@ final class WholeZstd implements ReadableByteChannel {
     try {
       betweenFrames = frames.decompressDirectByteBufferStream(content.clear(), stored);
     } catch (ZstdException e) {
-      throw new IOException("it is damaged, or goes on with what is not zstd data", e);
+      throw new IOException(
+          Math.abs(e.getErrorCode()) == Zstd.errFrameParameterWindowTooLarge()
+              ? "it was packed with a window of over 128 MB; pipe it through `zstd -dc --long=31`"
+              : "it is damaged, or goes on with what is not zstd data",
+          e);
     }
     if (!content.flip().hasRemaining() && ended && !betweenFrames) {
       throw new EOFException("it ends in the middle of a zstd frame");

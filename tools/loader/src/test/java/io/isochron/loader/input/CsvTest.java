@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import io.airlift.compress.v3.zstd.ZstdOutputStream;
 import io.isochron.core.error.IsochronException;
 import io.isochron.loader.input.Dialect.DateOrder;
@@ -213,6 +214,24 @@ class CsvTest {
       try (OutputStream out = gzip ? new GZIPOutputStream(file) : new ZstdOutputStream(file)) {
         out.write(part.getBytes(UTF_8));
       }
+    }
+    return path;
+  }
+
+  @Test
+  void zstdFilesMayHaveLongWindowsAndFramesWithoutContent() throws Exception {
+    byte[] skippable = {0x5e, 0x2a, 0x4d, 0x18, 1, 0, 0, 0, 7};
+    assertThat(Reading.of(zstd(new byte[0], 27), USUAL).rows()).isEqualTo(TABLE);
+    assertThat(Reading.of(zstd(skippable, 20), USUAL).rows()).isEqualTo(TABLE);
+    assertThatThrownBy(() -> Reading.of(zstd(new byte[0], 28), USUAL))
+        .hasMessageContaining("zstd -dc --long=31");
+  }
+
+  private Path zstd(byte[] before, int windowLog) throws IOException {
+    Path path = Files.write(folder.resolve("f.zst"), before);
+    OutputStream file = Files.newOutputStream(path, StandardOpenOption.APPEND);
+    try (OutputStream out = new ZstdOutputStreamNoFinalizer(file).setWindowLog(windowLog)) {
+      out.write(CLEAN.getBytes(UTF_8));
     }
     return path;
   }

@@ -1,0 +1,131 @@
+package io.isochron.loader.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isochron.client.wire.WireConnection.Field;
+import io.isochron.core.schema.DataType;
+import io.isochron.loader.input.Dialect.DateOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Files without a header, in which a tilde ends a line and a caret is a tab. */
+class CellReadingsTest {
+  private static final TableColumns TABLE =
+      new TableColumns(
+          "t",
+          List.of(
+              new Field("id", DataType.INTEGER),
+              new Field("code", DataType.TEXT),
+              new Field("name", DataType.TEXT),
+              new Field("whole", DataType.INTEGER),
+              new Field("rate", DataType.decimal(9, 2)),
+              new Field("day", DataType.DATE),
+              new Field("seen", DataType.TIMESTAMP),
+              new Field("sent", DataType.TIMESTAMPTZ),
+              new Field("blob", DataType.BYTEA)));
+
+  @TempDir Path folder;
+
+  private String load(String columns, @Nullable DateOrder order, String text) throws Exception {
+    Path file =
+        Files.writeString(folder.resolve("f.csv"), text.replace('~', '\n').replace('^', '\t'));
+    List<String> names = List.of(columns.split(","));
+    Dialect dialect =
+        new Dialect(
+            false, names, 0, UTF_8, null, null, null, null, null, order, ZoneOffset.UTC, false);
+    return Reading.of(TABLE, List.of(file), dialect)
+        .rows()
+        .strip()
+        .replace('\t', '^')
+        .replace('\n', '~');
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      code,rate !     ! OSL-BGO;1250,50~OSL-TRD;980~A;7 ! OSL-BGO^1250.50~OSL-TRD^980.00~A^7.00
+      id,rate   !     ! 1;1250,50~2;980,00              ! 1^1250.50~2^980.00
+      id,name   !     ! 1^Hansen, Kari                  ! 1^Hansen, Kari
+      id,name   !     ! 1,red;blue~2,red;green          ! 1^red;blue~2^red;green
+      code,name !     ! A,red;blue~B,red~C,green        ! A^red;blue~B^red~C^green
+      code      !     ! A;B~C                           ! A;B~C
+      id,whole  !     ! 1^25.0 \u20ac~2^(1,000.00)      ! 1^25~2^-1000
+      id,rate   !     ! 1^1.250 \u20ac~2^0.50 \u20ac    ! 1^1.25~2^0.50
+      id,seen   !     ! 1^25/01/2027 - 10:30            ! 1^2027-01-25 10:30:00
+      id,seen   !     ! 1^Jan 25, 2027 - 10:30 PM       ! 1^2027-01-25 22:30:00
+      id,sent   !     ! 1^2027-01-25 - 10:30            ! 1^2027-01-25 10:30:00+00
+      id,sent   !     ! 1^2027-01-25 10:30 -0500        ! 1^2027-01-25 15:30:00+00
+      id,sent   !     ! 1^2027-01-25 10:30 GMT+02:00    ! 1^2027-01-25 08:30:00+00
+      id,sent   !     ! 1^2027-01-25 10:30:00 UTC+2     ! 1^2027-01-25 08:30:00+00
+      id,sent   !     ! 1^Jan 25, 2027 10:30AM gmt-0530 ! 1^2027-01-25 16:00:00+00
+      id,sent   !     ! 1^25/01/2027 UTC-5              ! 1^2027-01-25 05:00:00+00
+      id,sent   !     ! 1^2027-01-25 10:30 Etc/GMT+2    ! 1^2027-01-25 12:30:00+00
+      id,seen   !     ! 1^2027-01-25 10:30 GMT+00:00    ! 1^2027-01-25 10:30:00
+      id,seen   !     ! 1^2027-01-25 10:30:00.123456000 ! 1^2027-01-25 10:30:00.123456
+      id,day    ! DMY ! 1^Sat,03/04/2027                ! 1^2027-04-03
+      id,day    ! DMY ! 1^Sat,  03/04/2027              ! 1^2027-04-03
+      id,day    ! DMY ! 1^03/04/2027Z                   ! 1^2027-04-03
+      id,day    ! DMY ! 1^3/4/5                         ! 1^2005-04-03
+      id,day    ! DMY ! 1^Apr 3, 27                     ! 1^2027-04-03
+      id,seen   ! DMY ! 1^03/04/2027t10:30              ! 1^2027-04-03 10:30:00
+      id,day    ! YMD ! 1^12/1/5                        ! 1^2012-01-05
+      id,day    ! YMD ! 1^27 Jan 5                      ! 1^2027-01-05
+      id,day    ! YMD ! 1^270105                        ! 1^2027-01-05
+      id,blob   !     ! 1,""~2,\\x0a~3, ab              ! 1^\\N~2^\\\\x0a~3^\\\\x6162
+      id,blob   !     ! 1,\\x0a~2,""                    ! 1^\\\\x0a~2^\\N
+      """)
+  void aCellIsStoredAsItsWriterMeantIt(
+      String columns, @Nullable DateOrder order, String text, String rows) throws Exception {
+    assertThat(load(columns, order, text)).isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      code,rate !     ! OSL-BGO;1250,50~OSL-TRD;980,00  ! --delimiter
+      code,name !     ! D1^Hansen, Kari                 ! --delimiter
+      code,name !     ! a|b;c~d|e;f                     ! --delimiter
+      id,whole  !     ! 1^25.000 \u20ac~2^800 \u20ac    ! --decimal
+      id,whole  !     ! 1^2.000-                        ! --decimal
+      id,whole  !     ! 1^(2.000)                       ! --decimal
+      id,rate   !     ! 1^25.000 \u20ac~2^800 \u20ac    ! --decimal
+      id,day    !     ! 1^25/01/2027 - 10:30            ! a DATE would drop
+      id,day    !     ! 1^Jan 25 2027 1030              ! a DATE would drop
+      id,day    !     ! 1^25/01/2027 -10:30             ! a time or a zone
+      id,sent   !     ! 1^25/01/2027 -10:30             ! a time or a zone
+      id,sent   !     ! 1^25/01/2027 10:30 - 11:30      ! a time or a zone
+      id,seen   !     ! 1^2027-01-25 +01                ! a TIMESTAMP would drop
+      id,seen   !     ! 1^2027-01-25 CET                ! a TIMESTAMP would drop
+      id,seen   !     ! 1^2027-01-25 10:30 UTC+2        ! a TIMESTAMP would drop
+      id,sent   !     ! 1^2027-01-25 10:30 UTC2         ! more than one zone
+      id,sent   !     ! 1^2027-01-25 10:30 IST          ! more than one zone
+      id,seen   !     ! 1^2027-01-25 23:59:59.999999900 ! nanoseconds
+      id,sent   !     ! 1^2027-01-25T10:30:00.0000001Z  ! nanoseconds
+      id,sent   !     ! 1^20270125T103000.123456789     ! nanoseconds
+      id,day    !     ! 1^Sat,03/04/2027                ! --date-order
+      id,day    !     ! 1^Sat 270105                    ! --date-order
+      id,seen   ! DMY ! 1^050127,10:30                  ! more than one date
+      id,day    ! YMD ! 1^27-Jan 05                     ! more than one date
+      id,day    ! DMY ! 1^03/04/20271                   ! is not a date
+      id,blob   !     ! 1,\\x0a~2,NULL                  ! --null 'NULL'
+      id,blob   !     ! 1,N/A                           ! --null 'N/A'
+      """)
+  void aCellWithTwoReadingsIsRefused(
+      String columns, @Nullable DateOrder order, String text, String advice) {
+    assertThatThrownBy(() -> load(columns, order, text)).hasMessageContaining(advice);
+  }
+}
