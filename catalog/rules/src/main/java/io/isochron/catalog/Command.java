@@ -338,8 +338,17 @@ public sealed interface Command {
   /** Makes a gateway or an engine node a member. */
   record AddNode(Node node) implements Command {}
 
-  /** Asks for a node's copies to be moved away. */
-  record RetireNode(String name) implements Command {}
+  /**
+   * Asks for a node's copies to be moved away.
+   *
+   * @param unlessNeeded refuses if a table would lack a copy, or clients a gateway; false only in a
+   *     log of format 1
+   */
+  record RetireNode(String name, @Since(2) boolean unlessNeeded) implements Command {
+    public RetireNode(String name) {
+      this(name, true);
+    }
+  }
 
   /**
    * Forgets a node that holds no copy, and rolls back its writes.

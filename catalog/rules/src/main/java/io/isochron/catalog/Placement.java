@@ -29,11 +29,18 @@ public final class Placement {
 
   private final Map<String, Node> nodes;
   private final Set<String> excluded;
+  private final Set<String> shunned;
   private final Map<String, List<Node>> usable;
 
   /** A leaving or excluded node gets no copy. */
   public Placement(Map<String, Node> nodes, Set<String> excluded) {
+    this(nodes, excluded, Set.of());
+  }
+
+  /** A shunned node keeps its copies, and gets another only if that keeps a shard further apart. */
+  public Placement(Map<String, Node> nodes, Set<String> excluded, Set<String> shunned) {
     this.nodes = nodes;
+    this.shunned = shunned;
     this.excluded = excluded;
     usable =
         nodes.values().stream()
@@ -93,12 +100,14 @@ public final class Placement {
   private record Candidate(
       Node node,
       Separation separation,
+      boolean isShunned,
       boolean hasItsShare,
       boolean addsNoMachine,
       int copies,
       long bytes) {
     static final Comparator<Candidate> BEST_FIRST =
         Comparator.comparing(Candidate::separation, Comparator.reverseOrder())
+            .thenComparing(Candidate::isShunned)
             .thenComparing(Candidate::hasItsShare)
             .thenComparing(Candidate::addsNoMachine)
             .thenComparingInt(Candidate::copies)
@@ -199,6 +208,7 @@ public final class Placement {
                 return new Candidate(
                     node,
                     separation,
+                    shunned.contains(node.name()),
                     latestFirst.isEmpty() && held >= fairShare(node),
                     !node.durable() || machines.contains(node.machine()),
                     held,

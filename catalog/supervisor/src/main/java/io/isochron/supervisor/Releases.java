@@ -13,6 +13,7 @@ import io.isochron.nodeapi.HealthCalls;
 import io.isochron.nodeapi.Peers;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which stages may go: those that every copy has checkpointed past. When stages outgrow
  * their budget, absent copies and at last slow ones are passed over, and catch up from a peer's
- * changes. Two machines must have the data either way.
+ * changes. So are absent copies for a stage whose sealer is leaving. Two machines must have the
+ * data either way.
  */
 final class Releases {
   /** Whom a release waits for. */
@@ -51,6 +53,8 @@ final class Releases {
 
   List<Command> due(CatalogState state) {
     Patience patience = patience(state);
+    List<String> leaving =
+        state.nodes().values().stream().filter(Node::leaving).map(Node::name).toList();
     List<Command.Release> releases = new ArrayList<>();
     for (Table table : state.tables().values()) {
       long[] through = new long[Shards.COUNT];
@@ -60,7 +64,11 @@ final class Releases {
         long safe =
             shard.pending().isEmpty()
                 ? 0
-                : safeDelta(state, new CopyId(table.id(), number), shard, patience);
+                : safeDelta(
+                    state,
+                    new CopyId(table.id(), number),
+                    shard,
+                    patienceWith(shard, patience, leaving));
         long needed = shard.neededFor(safe);
         through[number] = needed > shard.released() ? needed : 0;
         any |= through[number] > 0;
@@ -73,6 +81,16 @@ final class Releases {
         .gather(Gatherers.windowFixed(TABLES_AN_ENTRY))
         .<Command>map(Command.ReleaseAll::new)
         .toList();
+  }
+
+  /** A node cannot leave before what it sealed is released, and an absent copy may never return. */
+  private static Patience patienceWith(Shard shard, Patience usual, List<String> leaving) {
+    return usual == Patience.EVERY_COPY
+            && !leaving.isEmpty()
+            && shard.pending().stream()
+                .anyMatch(change -> !Collections.disjoint(change.sealers(), leaving))
+        ? Patience.LIVE_COPIES
+        : usual;
   }
 
   private long safeDelta(CatalogState state, CopyId id, Shard shard, Patience patience) {

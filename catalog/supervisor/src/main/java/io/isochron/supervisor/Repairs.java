@@ -2,14 +2,17 @@ package io.isochron.supervisor;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.Placement;
+import io.isochron.catalog.Separation;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.HealthCalls;
+import io.isochron.nodeapi.Peers;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,20 +62,28 @@ final class Repairs {
     if (!premises.equals(nothingDueUnder)) {
       Map<CopyId, Handover> earlier = handovers;
       handovers = new HashMap<>();
+      Placement placement = new Placement(state.nodes(), premises.lost, down(state));
       Plan plan =
           new Plan(
               state.tables().values(),
-              new Placement(state.nodes(), premises.lost),
+              placement,
               premises.sizes,
               pace,
-              (table, shard, staying) ->
-                  canStandAlone(table, shard, staying, earlier, state.index()));
+              (table, shard, staying) -> canStandAlone(table, shard, staying, earlier, state));
       nothingDueUnder = plan.isFinal() ? premises : null;
       if (!plan.moves().isEmpty()) {
         commands.addFirst(new Command.Place(plan.moves()));
       }
     }
     return commands;
+  }
+
+  /** One that has yet to start is expected at any moment. */
+  private static Set<String> down(CatalogState state) {
+    return state.nodes().values().stream()
+        .filter(node -> !node.up() && node.boot() > 0)
+        .map(Node::name)
+        .collect(Collectors.toSet());
   }
 
   private Premises premises(CatalogState state) {
@@ -90,24 +101,45 @@ final class Repairs {
   }
 
   private boolean canStandAlone(
-      Table table, int number, List<Node> staying, Map<CopyId, Handover> earlier, long index) {
+      Table table,
+      int number,
+      List<Node> staying,
+      Map<CopyId, Handover> earlier,
+      CatalogState state) {
     Shard shard = table.shards().get(number);
     CopyId id = new CopyId(table.id(), number);
     Handover mark = earlier.get(id);
     if (mark == null || !mark.holders.equals(shard.holders())) {
-      mark = new Handover(shard.holders(), shard.lastChange(), index);
+      mark = new Handover(shard.holders(), shard.lastChange(), state.index());
     }
     handovers.put(id, mark);
+    List<Node> ready = new ArrayList<>();
     for (Node node : staying) {
       HealthCalls.Report report = watch.report(node);
       HealthCalls.CopyReport copy = watch.serving(node, id);
-      if (report == null
-          || report.index() < mark.index
-          || copy == null
-          || copy.durable() < Math.max(shard.released(), mark.lastChange)) {
+      if (report != null
+          && report.index() >= mark.index
+          && copy != null
+          && copy.durable() >= Math.max(shard.released(), mark.lastChange)) {
+        ready.add(node);
+      } else if (node.up()) {
         return false;
       }
     }
-    return true;
+    return ready.size() == staying.size()
+        || Separation.allMachines(ready) >= Placement.FEWEST_MACHINES
+            && Peers.holders(state, id).stream()
+                .filter(node -> !staying.contains(node))
+                .allMatch(node -> isReplaced(node, table, ready));
+  }
+
+  /**
+   * Whether a leaving or lost node can go though some holders that stay are down, as when a machine
+   * is lost. Its own engine must not be the worse for that.
+   */
+  private static boolean isReplaced(Node node, Table table, List<Node> ready) {
+    int wanted = Collections.frequency(table.copies(), node.role());
+    long there = ready.stream().filter(other -> other.role().equals(node.role())).count();
+    return (node.leaving() || !node.up()) && there >= (node.up() ? wanted : Math.min(1, wanted));
   }
 }

@@ -174,6 +174,15 @@ final class Scene {
     return nodes.get(name);
   }
 
+  /** Adds an engine node, and starts it. */
+  void add(String engine, int number) {
+    SimNode node = new SimNode(engine, number, number);
+    nodes.put(node.name(), node);
+    catalog.submit(new Command.AddNode(node.member), clock.deadline(WAIT));
+    start(node.name(), Setup.USUAL);
+    await(() -> catalog.state().nodes().get(node.name()).up());
+  }
+
   void kill(String name) {
     node(name).crash(SimDisk.Crash.POWER_LOSS);
   }

@@ -110,7 +110,7 @@ public final class Rules {
       case Command.Place place -> place.moves().forEach(move -> Tables.move(draft, move));
       case Command.Mark mark -> Nodes.mark(draft, mark.boot(), mark.up());
       case Command.AddNode add -> Nodes.add(draft, add.node());
-      case Command.RetireNode retire -> Nodes.retire(draft, retire.name());
+      case Command.RetireNode retire -> Retirement.begin(draft, retire);
       case Command.RemoveNode remove -> Nodes.remove(draft, remove);
     }
   }

@@ -8,6 +8,7 @@ import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.core.batch.Shards;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -122,12 +123,21 @@ final class Tables {
             && placement
                 .wanted(table.id(), table.copies(), shard.holders(), loads)
                 .contains(leaving)) {
-          throw SqlState.INVALID_PARAMETER.error(
-              "no other node could take the copies of table \"%s\" from \"%s\"; first add one, or change the table's engines"
-                  .formatted(table.name(), leaving));
+          throw nowhereToGo(table, leaving);
         }
       }
     }
+  }
+
+  static IsochronException nowhereToGo(Table table, String leaving) {
+    return SqlState.INVALID_PARAMETER.error(
+        "no other node could take the copies of table \"%s\" from \"%s\"; first add one, or %s"
+            .formatted(
+                table.name(),
+                leaving,
+                table.droppedAt() == 0
+                    ? "change the table's engines"
+                    : "purge that dropped table"));
   }
 
   static void drop(Draft draft, Command.DropTable drop) {

@@ -142,6 +142,36 @@ class TablesTest {
   }
 
   @Test
+  void aNodeCannotLeaveWithOneOfSeveralCopiesThatHasNowhereToGo() {
+    script.submit(new Command.AddNode(Script.node("memory-2")));
+    script.submit(new Command.SetEngines(orders, List.of("row", "column", "memory", "memory")));
+    assertThat(script.refusal(new Command.RetireNode("memory-2")).message())
+        .contains("no other node");
+
+    script.submit(new Command.AddNode(Script.node("memory-3")));
+    script.submit(new Command.RetireNode("memory-2"));
+    assertThat(script.refusal(new Command.RetireNode("memory-3")).message())
+        .contains("no other node");
+  }
+
+  @Test
+  void aNodeCannotLeaveIfAnEarlierLeaverNeedsItsMachine() {
+    script.submit(new Command.AddNode(Script.node("row-2")));
+    script.submit(new Command.CreateTable("pair", SCHEMA, List.of("row"), "ada", null));
+    script.submit(new Command.AddNode(Script.node("row-3")));
+    script.submit(new Command.RetireNode("row-1"));
+    assertThat(script.refusal(new Command.RetireNode("row-3")).message()).contains("\"pair\"");
+  }
+
+  @Test
+  void theLastGatewayThatIsNotLeavingStays() {
+    script.submit(new Command.RetireNode("gateway-1"));
+    assertThat(script.refusal(new Command.RetireNode("gateway-2")).message())
+        .contains("last gateway");
+    script.submit(new Command.RetireNode("gateway-1"));
+  }
+
+  @Test
   void aRemovalThatACommitHasOvertakenIsRefused() {
     script.submit(new Command.AddNode(Script.node("row-2")));
     script.start("row-2");
