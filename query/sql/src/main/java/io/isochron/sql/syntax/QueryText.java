@@ -470,12 +470,13 @@ final class QueryText {
   }
 
   void name(Token token) {
-    if (token.text().contains("\n") || token.text().contains("\r")) {
-      throw tokens
-          .lexer()
-          .error(SqlState.NOT_SUPPORTED, "a line break in a name is not supported", token.start());
+    String quoted = Statement.quoted(token.text());
+    // A token must stay on its line.
+    if (quoted.contains("\n") || quoted.contains("\r")) {
+      quoted =
+          "U&" + quoted.replace("\\", "\\005C").replace("\n", "\\000A").replace("\r", "\\000D");
     }
-    write(token, Statement.quoted(token.text()));
+    write(token, quoted);
     last = "name";
   }
 
