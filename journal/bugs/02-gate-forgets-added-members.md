@@ -15,11 +15,14 @@ recovery planned, while an answering log has voters that the chosen one never ha
 
 **Rejected.** Waiting for every address in `cluster.yaml` would wait for ever for a removed member on a machine whose file is stale.
 
-**What is left.** If no running member's `cluster.yaml` lists the newcomers, nothing can tell the first three of them, and they fork. The
-newcomers then keep their logs. The manual says to copy the file after a change of members.
+**With no `cluster.yaml` that lists the newcomers** the first three still forked, even with all five running. Now a member at its gate names its voters to the
+others. Gateways and engine nodes keep the members on their own disks, name them while they start, and refuse a catalog that never had one of
+them (`KnownMembers`). So a fork that forms before anybody has spoken serves no client, and `cluster recover` from the newcomers loses nothing.
+We did not refuse to grow while a member is down: that is how a dead one is replaced. A node that never heard of the growth, or has lost its disk, knows nothing.
 
 **Tests.** `GateTest.twoBadDisksOfFiveWaitForTheMembersThatTheirLogsDoNotName`, seen to fail before. `aLogIsNotOverwrittenByACatalogThatNeverHeardOfItsVoters` and
-`aMemberThatWasRemovedIsNotWaitedForThoughTheConfigurationListsIt` were run only with the fix.
+`aMemberThatWasRemovedIsNotWaitedForThoughTheConfigurationListsIt` were run only with the fix. For stale files: `newcomersAtTheirGatesMakeThemselvesKnown`,
+`aNodeThatStartsTellsTheFirstThreeOfTheNewcomers` and `aNodeDoesNotServeACatalogThatHasForgottenMembersUntilItIsRecovered`.
 
 **Rerun.** `deep/gate-forgets-added-members`: exit 1 before, exit 0 after.
 

@@ -5,6 +5,7 @@ import io.isochron.backup.Encoder;
 import io.isochron.backup.Receiver;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.client.CatalogClient;
+import io.isochron.catalog.client.KnownMembers;
 import io.isochron.catalog.raft.CatalogMember;
 import io.isochron.catalog.raft.MemberSettings;
 import io.isochron.catalog.state.Node;
@@ -145,9 +146,16 @@ public final class Wiring {
               this::coldStore)
           .serve(network, scheduler);
     }
-    Catalog catalog = join(members, known.orElse(null));
+    Catalog catalog =
+        known.isEmpty() || member != null
+            ? join(members, known.orElse(null))
+            : new KnownMembers(folder.disk(known.get()), scheduler)
+                .introducing(network, () -> join(members, known.get()));
     UUID cluster = catalog.state().clusterId();
     network.belongTo(cluster);
+    if (member == null) {
+      new KnownMembers(folder.disk(cluster), scheduler).follow(catalog);
+    }
     health.joined();
     Disk disk = folder.claim(cluster);
     Vitals vitals;

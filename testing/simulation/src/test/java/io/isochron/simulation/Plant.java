@@ -2,6 +2,7 @@ package io.isochron.simulation;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
+import io.isochron.catalog.member.AgreedTime;
 import io.isochron.catalog.member.ClusterClock;
 import io.isochron.catalog.member.ReplicatedLog;
 import io.isochron.catalog.state.ColdRange;
@@ -24,7 +25,6 @@ import io.isochron.nodeapi.ReadCalls;
 import io.isochron.rpc.Network;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
-import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -168,7 +168,7 @@ enum Plant {
   /** A member goes by its own clock. */
   TRUSTED_CLOCK {
     @Override
-    InstantSource in(ClusterClock agreed, Scheduler own) {
+    AgreedTime in(ClusterClock agreed, Scheduler own) {
       return own::now;
     }
   },
@@ -280,7 +280,7 @@ enum Plant {
     return disk;
   }
 
-  InstantSource in(ClusterClock agreed, Scheduler own) {
+  AgreedTime in(ClusterClock agreed, Scheduler own) {
     return agreed;
   }
 

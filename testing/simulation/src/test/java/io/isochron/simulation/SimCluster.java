@@ -3,6 +3,7 @@ package io.isochron.simulation;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.client.CatalogClient;
+import io.isochron.catalog.member.AgreedTime;
 import io.isochron.catalog.member.CatalogServer;
 import io.isochron.catalog.member.ClusterClock;
 import io.isochron.catalog.member.Replica;
@@ -31,7 +32,6 @@ import io.isochron.testkit.sim.SimNetwork;
 import io.isochron.testkit.sim.SimProcess;
 import io.isochron.testkit.sim.SimWorld;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -152,7 +152,7 @@ final class SimCluster {
     List<String> others = members().stream().filter(name -> !name.equals(node.name())).toList();
     ClusterClock agreed = new ClusterClock(endpoint, process, () -> Optional.of(others));
     agreed.start();
-    InstantSource clock = plant.in(agreed, process);
+    AgreedTime clock = plant.in(agreed, process);
     new CatalogServer(node.name(), replica, plant.in(member, node.name()), clock, process)
         .serve(endpoint);
     Supervisor.start(

@@ -33,6 +33,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -82,6 +83,9 @@ public final class CatalogMember implements AutoCloseable {
   /** Held to change the phase or the disk. */
   private final ReentrantLock lock = new ReentrantLock();
 
+  /** Those of its configuration, and those that others have introduced. */
+  private final Map<String, String> listed;
+
   private @Nullable RestoredHistory heir;
   private volatile Phase phase;
   private volatile String waitingFor = FIRST_LOOK;
@@ -93,6 +97,7 @@ public final class CatalogMember implements AutoCloseable {
     peers = new Peers(network, scheduler);
     folder = new RaftFolder(settings.folder(), settings.name());
     exports = new Offers(scheduler);
+    listed = new ConcurrentSkipListMap<>(settings.listed());
     phase = Waiting.with(folder.read());
     clock = new ClusterClock(network, scheduler, this::otherVoters);
   }
@@ -106,6 +111,7 @@ public final class CatalogMember implements AutoCloseable {
     member.serve(MemberMethods.PIECE, member.exports::piece);
     member.serve(MemberMethods.SEGMENT, member::segment);
     member.serve(MemberMethods.PREVIEW, _ -> member.preview());
+    member.obey(CatalogMethods.INTRODUCE, member::meet);
     member.obey(MemberMethods.FORM, member::form);
     member.obey(MemberMethods.INHERIT, member::inherit);
     member.obey(MemberMethods.RESTORE, member::formFrom);
@@ -198,7 +204,14 @@ public final class CatalogMember implements AutoCloseable {
         waiting.log(),
         false,
         waitingFor,
-        settings.listed());
+        new TreeMap<>(listed));
+  }
+
+  private void meet(CatalogMethods.Introduction introduction) {
+    if (phase instanceof Waiting waiting
+        && introduction.clusterId().equals(waiting.stored().clusterId())) {
+      introduction.members().forEach(listed::putIfAbsent);
+    }
   }
 
   RatisLog running() {
@@ -299,7 +312,7 @@ public final class CatalogMember implements AutoCloseable {
   private byte[] fetchSegment(RaftImage image, History.File file, int from) {
     Voters voters =
         phase instanceof Running(RatisLog log) ? log.voters() : image.describe().voters();
-    Set<String> addresses = new TreeSet<>(settings.listed().values());
+    Set<String> addresses = new TreeSet<>(listed.values());
     addresses.addAll(voters.all().values());
     return peers.segment(addresses, settings.name(), new SegmentOf(image.clusterId(), file, from));
   }
@@ -404,6 +417,7 @@ public final class CatalogMember implements AutoCloseable {
           state.lastDelta(),
           List.copyOf(state.nodes().values()),
           salvage.helper(),
+          salvage.guide() == null ? null : salvage.guide().node(),
           salvage.seenLater(),
           salvage.tablesAtRisk());
     } finally {
@@ -423,8 +437,9 @@ public final class CatalogMember implements AutoCloseable {
             stopRaft(log, Duration.ZERO);
             requireUnchanged(force);
           }
-          Replica kept = salvage(image()).replica();
-          if (kept.state().index() != force.keptIndex()) {
+          Salvage kept = salvage(image());
+          if (kept.replica().state().index() != force.keptIndex()
+              || force.guided() != (kept.guide() != null)) {
             throw movedOn();
           }
           LOG.warn(

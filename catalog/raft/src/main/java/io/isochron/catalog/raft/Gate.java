@@ -1,5 +1,6 @@
 package io.isochron.catalog.raft;
 
+import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.util.Collection;
@@ -43,6 +44,7 @@ final class Gate {
   RaftImage pass(MemberStatus own, @Nullable RaftImage stored) {
     Map<String, MemberStatus> others = peers.survey(own.acquaintances().values());
     others.values().removeIf(status -> status.name().equals(self));
+    introduce(own, others);
 
     for (Map.Entry<String, MemberStatus> other : others.entrySet()) {
       if (other.getValue().leads() && mayCommit(other.getValue(), others.values())) {
@@ -50,6 +52,21 @@ final class Gate {
       }
     }
     return withEveryVoter(own, stored, others);
+  }
+
+  /** The others would never ask a member that joined after their disks were copied. */
+  private void introduce(MemberStatus own, Map<String, MemberStatus> others) {
+    if (own.clusterId() == null || own.log() == null) {
+      return;
+    }
+    var voters = new CatalogMethods.Introduction(own.clusterId(), own.log().voters().all());
+    others.forEach(
+        (address, other) -> {
+          if (other.waitingFor() != null
+              && !other.acquaintances().keySet().containsAll(voters.members().keySet())) {
+            peers.tell(address, CatalogMethods.INTRODUCE, voters);
+          }
+        });
   }
 
   /** A leader that is kept busy never steps down, even with its majority waiting at their gates. */

@@ -47,15 +47,19 @@ final class InitialRaftStates {
         new Position(1, state.index()), members(List.copyOf(state.nodes().values())), replica);
   }
 
-  /** The state after a recovery, from a replica that has replayed the log that it keeps. */
-  static RaftImage recovered(Replica replica, Force force) {
+  /** The state after a recovery, from what it keeps. */
+  static RaftImage recovered(Salvage kept, Force force) {
+    Replica replica = kept.replica();
     Position position =
         new Position(
             force.highestTerm() + RECOVERY_GAP,
             Math.max(force.expected().index(), force.keptIndex()) + RECOVERY_GAP);
     Request recover =
         new Request.Recover(
-            List.copyOf(force.voters().keySet()), force.givenUp(), force.configured());
+            List.copyOf(force.voters().keySet()),
+            force.givenUp(),
+            force.configured(),
+            kept.moved());
     replica.apply(position.index(), Entry.untimed(recover).encode()).accepted();
     return seed(position, force.voters(), replica);
   }

@@ -7,7 +7,6 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.ProtoUtils;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Hands Ratis the pieces of a snapshot that this member is sent.
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Installs {
   private final RatisMachine machine;
-  private volatile @Nullable Voters beforePiece;
+  private final SteadyVoters steady = new SteadyVoters();
 
   Installs(RatisMachine machine) {
     this.machine = machine;
@@ -60,7 +59,7 @@ final class Installs {
       if (!follows(division, piece)) {
         throw new IOException("no longer following in that term");
       }
-      beforePiece = voters(division);
+      steady.beginChange(voters(division));
       try {
         return raft.installSnapshot(piece);
       } catch (IOException | RuntimeException e) {
@@ -69,16 +68,13 @@ final class Installs {
         }
         throw e;
       } finally {
-        beforePiece = null;
+        steady.endChange();
       }
     }
   }
 
   /** The voters, never as they are halfway through a piece. Does not block. */
   Voters voters(RaftServer.Division division) {
-    Voters earlier = beforePiece;
-    Voters now = Voters.of(division.getRaftConf());
-    Voters later = beforePiece;
-    return later != null ? later : earlier != null ? earlier : now;
+    return steady.read(() -> Voters.of(division.getRaftConf()));
   }
 }

@@ -76,6 +76,7 @@ final class MemberMethods {
       long lastDelta,
       List<Node> nodes,
       @Nullable String helper,
+      @Nullable String guide,
       Map<String, Long> seenLater,
       List<String> tablesAtRisk) {}
 
@@ -84,6 +85,7 @@ final class MemberMethods {
    *
    * @param expected where its log ended when the operator was told what could be lost
    * @param keptIndex that of the state which it could then reach
+   * @param guided whether a node could then say where lost entries had moved history
    * @param highestTerm of all the members that answered
    * @param givenUp every other member that any of them knows of
    * @param configured the nodes that the operator has listed
@@ -92,6 +94,7 @@ final class MemberMethods {
       UUID clusterId,
       Position expected,
       long keptIndex,
+      boolean guided,
       long highestTerm,
       Map<String, String> voters,
       List<String> givenUp,

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId null if its folder is empty
  * @param log null if its folder is empty or damaged beyond use
  * @param waitingFor why its Raft has not started; null once it has
- * @param listed as in its {@link MemberSettings}
+ * @param listed as in its {@link MemberSettings}, and at its gate those that others have introduced
  */
 public record MemberStatus(
     String name,

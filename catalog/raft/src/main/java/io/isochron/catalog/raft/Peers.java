@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Asking other members. Every call here blocks. */
+/** Asking other members. Every call here but {@link #tell} blocks. */
 record Peers(Network network, Scheduler scheduler) {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
   private static final Duration QUESTION = Duration.ofSeconds(1);
@@ -68,6 +68,10 @@ record Peers(Network network, Scheduler scheduler) {
 
   <Q, R> R call(String address, Method<Q, R> method, Q request) {
     return Futures.join(network.call(address, method, request, TRANSFER));
+  }
+
+  <Q> void tell(String address, Method<Q, Done> method, Q news) {
+    Futures.bestEffort(network.call(address, method, news, QUESTION), method.name());
   }
 
   RaftImage copy(String address, boolean afterBarrier) {

@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param unheard the voters that did not answer, or that have lost their data
  * @param keptIndex the last entry that is kept
  * @param helper the node that supplies entries which that log lacks, if any
+ * @param guide the node that knows where lost entries moved history, if any
  * @param lastDelta the last delta that is kept
  * @param seenLater nodes that have heard of a later delta, with its number; those will be lost
- * @param tablesAtRisk those that lost entries are known to have archived, truncated or purged
+ * @param tablesAtRisk those whose data lost entries are known to have put out of reach
  * @param couldHaveCommitted whether the unheard voters were enough to commit on their own
  */
 public record Recovery(
@@ -29,6 +30,7 @@ public record Recovery(
     Set<String> unheard,
     long keptIndex,
     @Nullable String helper,
+    @Nullable String guide,
     long lastDelta,
     Map<String, Long> seenLater,
     List<String> tablesAtRisk,
@@ -45,6 +47,11 @@ public record Recovery(
                 lastDelta));
     if (helper != null) {
       lines.add("Keep %s running until this is done.".formatted(helper));
+    }
+    if (guide != null) {
+      lines.add(
+          "Keep %s running until this is done: it knows where lost entries archived history, and what they truncated."
+              .formatted(guide));
     }
     if (!seenLater.isEmpty()) {
       lines.add(
@@ -64,7 +71,7 @@ public record Recovery(
               .formatted(tablesAtRisk));
     } else if (couldHaveCommitted || !seenLater.isEmpty()) {
       lines.add(
-          "If lost entries archived, truncated or purged a table, what they removed will be unreadable, even at the deltas that are kept.");
+          "If lost entries archived, truncated or purged a table unseen by the nodes that answered, what they removed will be unreadable, even at the deltas that are kept.");
     }
     if (couldHaveCommitted || !seenLater.isEmpty()) {
       lines.add("Rights, views, tags and policies go back to how that log has them.");

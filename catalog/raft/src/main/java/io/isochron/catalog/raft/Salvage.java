@@ -3,13 +3,17 @@ package io.isochron.catalog.raft;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.member.Replica;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.MovedHistory;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.CatalogMethods.Event;
 import io.isochron.catalog.wire.CatalogMethods.Known;
 import io.isochron.catalog.wire.Seen;
+import io.isochron.core.bytes.Codec;
 import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.Done;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -29,9 +33,13 @@ import org.slf4j.LoggerFactory;
  *
  * @param helper the node that supplied the last entries, if the log lacked any
  * @param ahead by name, the nodes that have seen entries which are lost all the same
+ * @param guide the one of those that has said where those entries moved history, if any
  */
-record Salvage(Replica replica, @Nullable String helper, Map<String, Seen> ahead) {
+record Salvage(
+    Replica replica, @Nullable String helper, Map<String, Seen> ahead, @Nullable Guide guide) {
   private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
+
+  record Guide(String node, MovedHistory moved) {}
 
   /**
    * Blocks.
@@ -73,10 +81,36 @@ record Salvage(Replica replica, @Nullable String helper, Map<String, Seen> ahead
       replay(replica, image, seen.keptAfter().index());
       if (follow(replica, node, seen, peers) && replica.state().nodes().containsKey(self)) {
         ahead.values().removeIf(it -> it.latest().index() <= replica.state().index());
-        return new Salvage(replica, node.name(), ahead);
+        return new Salvage(
+            replica, node.name(), ahead, guide(replica, furthestFirst, ahead, peers));
       }
     }
-    return new Salvage(own, null, ahead);
+    return new Salvage(own, null, ahead, guide(own, furthestFirst, ahead, peers));
+  }
+
+  /** Only a node that no other is ahead of knows where the history is now. */
+  private static @Nullable Guide guide(
+      Replica kept, List<Node> nodes, Map<String, Seen> ahead, Peers peers) {
+    long furthest = ahead.values().stream().mapToLong(it -> it.latest().index()).max().orElse(0);
+    for (Node node : nodes) {
+      Seen seen = ahead.get(node.name());
+      if (seen == null || seen.latest().index() < furthest) {
+        continue;
+      }
+      try {
+        CatalogState later =
+            Codec.of(CatalogState.class)
+                .read(
+                    peers
+                        .call(node.address(), CatalogMethods.LAST_STATE, Done.DONE)
+                        .withTheRest(
+                            it -> peers.call(node.address(), CatalogMethods.LAST_STATE_PIECE, it)));
+        return new Guide(node.name(), MovedHistory.between(kept.state(), later));
+      } catch (IsochronException e) {
+        LOG.warn("{} did not supply its state: {}", node.name(), e.getMessage());
+      }
+    }
+    return null;
   }
 
   /**
@@ -129,9 +163,14 @@ record Salvage(Replica replica, @Nullable String helper, Map<String, Seen> ahead
     return later;
   }
 
-  /** The tables that lost entries are known to have archived, truncated or purged. */
+  MovedHistory moved() {
+    return guide == null ? MovedHistory.UNKNOWN : guide.moved();
+  }
+
+  /** The tables whose data lost entries are known to have put out of reach. */
   List<String> tablesAtRisk() {
     return replica.state().tables().values().stream()
+        .filter(table -> !moved().tables().containsKey(table.id()))
         .filter(table -> ahead.values().stream().anyMatch(seen -> seen.mayHaveLetGo(table)))
         .map(Table::name)
         .toList();

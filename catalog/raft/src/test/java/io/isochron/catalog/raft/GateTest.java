@@ -15,7 +15,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -160,6 +162,10 @@ class GateTest {
       members.admin().addMember(members.node(name), members.deadline());
     }
     long deltas = members.commit(catalog, 5);
+    members.joinWithDisk("gateway-2", catalog.state().clusterId()).join();
+    members.await(
+        "it has noted them", () -> Files.exists(members.folder("gateway-2").resolve("members")));
+    members.stop("gateway-2");
     members.stop("gateway-1");
     members.stopAll(FIVE);
     members.copyFolder("backup", "catalog-1");
@@ -181,6 +187,60 @@ class GateTest {
       members.startBeside("catalog-5", FIVE);
       FIVE.forEach(members::awaitRunning);
       members.assertHolds(members.join("gateway-1"), deltas);
+    }
+  }
+
+  @Test
+  void newcomersAtTheirGatesMakeThemselvesKnown() throws IOException {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      long deltas = growAndSpoilTwoDisks(members);
+      members.startBeside("catalog-4", FIVE);
+      members.start("catalog-1");
+      members.awaitWaitingFor("catalog-1", "catalog-5");
+      members.start("catalog-2");
+      members.start("catalog-3");
+      members.startBeside("catalog-5", FIVE);
+      FIVE.forEach(members::awaitRunning);
+
+      members.assertHolds(members.join("gateway-1"), deltas);
+    }
+  }
+
+  @Test
+  void aNodeThatStartsTellsTheFirstThreeOfTheNewcomers() throws IOException {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      UUID cluster = members.member("catalog-1").clusterId().join();
+      long deltas = growAndSpoilTwoDisks(members);
+      CompletableFuture<Catalog> gateway = members.joinWithDisk("gateway-2", cluster);
+      members.start("catalog-1");
+      members.awaitWaitingFor("catalog-1", "catalog-5");
+      members.start("catalog-2");
+      members.start("catalog-3");
+      THREE.forEach(name -> members.awaitWaitingFor(name, "[catalog-4, catalog-5] to answer"));
+
+      members.startBeside("catalog-4", FIVE);
+      members.startBeside("catalog-5", FIVE);
+      members.assertHolds(gateway.join(), deltas);
+    }
+  }
+
+  @Test
+  void aNodeDoesNotServeACatalogThatHasForgottenMembersUntilItIsRecovered() throws IOException {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      UUID cluster = members.member("catalog-1").clusterId().join();
+      long deltas = growAndSpoilTwoDisks(members);
+      THREE.forEach(members::start);
+      members.leaderAmong(THREE);
+      assertThatThrownBy(members.joinWithDisk("gateway-2", cluster)::join)
+          .hasMessageContaining("never had the members [catalog-4, catalog-5]");
+
+      members.stop("gateway-2");
+      members.stopAll(THREE);
+      THREE.forEach(members::wipe);
+      FIVE.forEach(name -> members.startBeside(name, FIVE));
+      FIVE.forEach(name -> members.awaitWaitingFor(name, "have lost their data"));
+      members.admin().recover(members.admin().planRecovery(), members.nodes(), members.deadline());
+      members.assertHolds(members.joinWithDisk("gateway-2", cluster).join(), deltas);
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.client.CatalogClient;
+import io.isochron.catalog.client.KnownMembers;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods;
@@ -223,6 +224,28 @@ final class Members implements AutoCloseable {
     CatalogClient client = CatalogClient.join(run, run.scheduler, seeds(), claimed, null);
     run.program = client;
     return client;
+  }
+
+  /** Starts a node that has a data folder, as {@code Wiring} does. Does not block. */
+  CompletableFuture<Catalog> joinWithDisk(String name, UUID cluster) {
+    stop(name);
+    Run run = new Run(name);
+    runs.put(name, run);
+    KnownMembers known = new KnownMembers(new LocalDisk(folder(name), cluster), run.scheduler);
+    return run.scheduler.spawn(
+        () -> {
+          Catalog catalog =
+              known.introducing(
+                  run,
+                  () -> {
+                    CatalogClient client =
+                        CatalogClient.join(run, run.scheduler, seeds(), node(name), cluster);
+                    run.program = client;
+                    return client;
+                  });
+          known.follow(catalog);
+          return catalog;
+        });
   }
 
   /** The network goes first, so the others see a crash. */

@@ -8,17 +8,34 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.ColdClaims;
+import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.View;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Schema;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class RecoveryTest {
+  private static final ColdFile FILE =
+      new ColdFile(
+          "f", 0, 1, 1, 0, new ColdFile.Extent(0, 0, 0), new byte[0], new byte[0], 1, false);
+
   @TempDir Path root;
 
   @Test
@@ -112,6 +129,108 @@ class RecoveryTest {
     }
   }
 
+  private static void outgrowWhatNodesKeep(Members members, Catalog catalog) {
+    View large =
+        new View(
+            0,
+            "v",
+            "x".repeat(2 << 20),
+            List.of(),
+            0,
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            List.of(),
+            "UTC",
+            Map.of());
+    catalog.submit(new Command.CreateView(large, false), members.deadline());
+  }
+
+  /** Delta 1 creates a table and 21 is the last that is kept. Lost entries do the rest. */
+  private static Recovery loseAMove(Members members, long horizon, boolean changesTheTable) {
+    Catalog catalog = members.join("gateway-1");
+    for (String name : List.of("row-1", "row-2")) {
+      catalog.submit(new Command.AddNode(members.node(name)), members.deadline());
+    }
+    Column key = new Column(ColumnIds.of(0, false), "id", DataType.BIGINT, true, null);
+    Schema schema = new Schema(List.of(key), List.of(key.id()));
+    catalog.submit(
+        new Command.CreateTable("t", schema, List.of("row"), "ada", null), members.deadline());
+    int table = catalog.state().table("t", 1).orElseThrow().id();
+    return loseTheMajority(
+        members,
+        catalog,
+        () -> {
+          if (changesTheTable) {
+            catalog.submit(
+                new Command.DropTable(table, false, false, "ada", null), members.deadline());
+          }
+          members.commit(catalog, 3);
+          Stream.of(
+                  new Command.ClaimColdStore(7, 0, 7),
+                  new Command.Archive(table, 0, new ColdRange(0, horizon, List.of(FILE))),
+                  new Command.RaiseFloor(table, 5, null))
+              .forEach(command -> catalog.submit(command, members.deadline()));
+          outgrowWhatNodesKeep(members, catalog);
+        });
+  }
+
+  private static CatalogState recover(Members members, Recovery plan) {
+    members.admin().recover(plan, members.nodes(), members.deadline());
+    return members.join("gateway-2").state();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, true, 10", "21, true, 21", "23, false, 21"})
+  void historyThatLostEntriesArchivedIsStillFound(long horizon, boolean changed, long through) {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      Recovery plan = loseAMove(members, horizon, changed);
+      CatalogState state = recover(members, plan);
+      members.awaitHalt("gateway-1");
+
+      TableHistory history = state.table("t", 21).orElseThrow().history();
+      assertThat(history.files().map(ColdFile::name)).containsExactly(FILE.name());
+      assertThat(history.cold().getFirst().through()).isEqualTo(through);
+      assertThat(history.horizon()).isEqualTo(through);
+      assertThat(history.floor()).isEqualTo(5);
+      assertThat(history.epoch()).isEqualTo(1);
+      assertThat(state.coldClaims().marks()).extracting(ColdClaims.Mark::token).containsExactly(7L);
+      assertThat(state.lastDelta()).isEqualTo(21);
+      assertThat(plan.tablesAtRisk()).isEmpty();
+    }
+  }
+
+  @Test
+  void aPlanIsRefusedOnceTheNodeThatKnewWhereHistoryWentHasStopped() {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      Recovery plan = loseAMove(members, 10, true);
+      members.stop("gateway-1");
+
+      assertThatThrownBy(() -> recover(members, plan)).hasMessageContaining("look at it again");
+    }
+  }
+
+  @Test
+  void filesThatMixKeptAndLostDeltasAreNeitherReadNorDeleted() {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      Recovery plan = loseAMove(members, 23, true);
+      CatalogState state = recover(members, plan);
+      members.awaitHalt("gateway-1");
+
+      assertThat(plan.tablesAtRisk()).containsExactly("t");
+      assertThat(state.table("t", 21).orElseThrow().history().cold()).isEmpty();
+      assertThat(state.coldClaims()).isNull();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("its files mix versions of kept and of lost deltas")
+  void aTableThatLostEntriesArchivedPastTheLastKeptDeltaStaysReadable() {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      assertThat(loseAMove(members, 23, true).tablesAtRisk()).isEmpty();
+    }
+  }
+
   @Test
   void aLostMajorityIsLeftToTheOperatorWhoIsToldWhatIsLost() {
     try (Members members = new Members(root, THREE, 20).form()) {
@@ -123,21 +242,7 @@ class RecoveryTest {
               catalog,
               () -> {
                 members.commit(catalog, 3);
-                // More than a node keeps of the latest entries.
-                View large =
-                    new View(
-                        0,
-                        "v",
-                        "x".repeat(2 << 20),
-                        List.of(),
-                        0,
-                        Map.of(),
-                        Map.of(),
-                        Map.of(),
-                        List.of(),
-                        "UTC",
-                        Map.of());
-                catalog.submit(new Command.CreateView(large, false), members.deadline());
+                outgrowWhatNodesKeep(members, catalog);
               });
       assertThat(plan.lastDelta()).isEqualTo(20);
       assertThat(plan.seenLater()).isEqualTo(Map.of("gateway-1", 23L));

@@ -58,6 +58,7 @@ final class Nodes {
       }
     }
     recover.configured().forEach(node -> readmit(draft, node));
+    Retention.adopt(draft, recover.moved());
   }
 
   /** A node that only lost entries had added may hold the only copies of some shards. */

@@ -2,6 +2,7 @@ package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.MovedHistory;
 import io.isochron.catalog.state.Node;
 import io.isochron.core.bytes.Since;
 import java.util.List;
@@ -49,8 +50,12 @@ public sealed interface Request {
    * @param givenUp members that count as having left, though only the lost entries may have listed
    *     them
    * @param configured nodes that are let in, unless they are catalog members or have left
+   * @param moved what the lost entries are known to have done with old versions
    */
   record Recover(
-      List<String> members, @Since(2) List<String> givenUp, @Since(2) List<Node> configured)
+      List<String> members,
+      @Since(2) List<String> givenUp,
+      @Since(2) List<Node> configured,
+      @Since(2) MovedHistory moved)
       implements Request {}
 }

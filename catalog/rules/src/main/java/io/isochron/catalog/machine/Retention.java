@@ -1,5 +1,6 @@
 package io.isochron.catalog.machine;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.catalog.Command;
@@ -8,6 +9,7 @@ import io.isochron.catalog.state.ColdClaims;
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.ColdRoom;
+import io.isochron.catalog.state.MovedHistory;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.core.error.SqlState;
@@ -133,6 +135,16 @@ final class Retention {
     draft.coldClaims =
         requireNonNullElse(draft.coldClaims, ColdClaims.NONE)
             .with(mark, claim.stored(), sender.node(), claim.place());
+  }
+
+  static void adopt(Draft draft, MovedHistory moved) {
+    moved
+        .tables()
+        .forEach(
+            (id, history) -> draft.put(requireNonNull(draft.tables.get(id)).withHistory(history)));
+    if (moved.claims() != null) {
+      draft.coldClaims = moved.claims();
+    }
   }
 
   private static ColdRange marked(ColdRange range, Command.MarkColdFile mark) {

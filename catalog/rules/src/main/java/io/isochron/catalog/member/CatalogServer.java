@@ -22,12 +22,12 @@ import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Network;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers {@link CatalogMethods} from a replica and its log. */
@@ -38,13 +38,13 @@ public final class CatalogServer {
   private final String name;
   private final Replica replica;
   private final ReplicatedLog log;
-  private final InstantSource clock;
+  private final AgreedTime clock;
   private final Scheduler scheduler;
   private final Source source;
 
   /** The replica must be that of the log, and of a cluster that has been formed. */
   public CatalogServer(
-      String name, Replica replica, ReplicatedLog log, InstantSource clock, Scheduler scheduler) {
+      String name, Replica replica, ReplicatedLog log, AgreedTime clock, Scheduler scheduler) {
     this.name = name;
     this.replica = replica;
     this.log = log;
@@ -54,6 +54,7 @@ public final class CatalogServer {
   }
 
   public void serve(Network network) {
+    clock.watch(() -> replica.state().stampedAt());
     network.serve(CatalogMethods.LEADER, _ -> leading());
     network.serve(
         CatalogMethods.MEMBERS,
@@ -130,7 +131,12 @@ public final class CatalogServer {
     List<DeltaRecord> found = find(query);
     if (query instanceof Query.LastBy(Instant time)) {
       long last = found.isEmpty() ? 0 : found.getFirst().delta();
-      find(new Query.After(last, 1)).forEach(next -> requireStampedInThePast(next, time));
+      List<DeltaRecord> next = find(new Query.After(last, 1));
+      next.forEach(it -> requireStampedInThePast(it, time));
+      // A delta's own stamp names that delta, whatever the time was.
+      if (found.stream().noneMatch(it -> it.committedAt().equals(time))) {
+        Stream.concat(found.stream(), next.stream()).forEach(it -> requireUndisputed(it, time));
+      }
     }
     return new Found(found, !found.isEmpty() && found.getLast().delta() < latest);
   }
@@ -141,6 +147,14 @@ public final class CatalogServer {
       throw SqlState.UNAVAILABLE.error(
           "cannot tell which delta was the latest at %s: delta %d is stamped %s, since the clocks of most catalog members were ahead; name a delta instead"
               .formatted(time, delta.delta(), delta.committedAt()));
+    }
+  }
+
+  private void requireUndisputed(DeltaRecord delta, Instant time) {
+    if (clock.doubtAbout(time).filter(doubt -> doubt.covers(delta.committedAt())).isPresent()) {
+      throw SqlState.UNAVAILABLE.error(
+          "cannot tell which delta was the latest at %s: delta %d was stamped after the clocks of most catalog members, but not all, had stepped; name a delta instead, and see that their clocks agree"
+              .formatted(time, delta.delta()));
     }
   }
 

@@ -10,7 +10,6 @@ import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Network;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -32,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * clock, and moves only as far as a majority says it must: at once if they agree or no clock
  * confirms it, and else by a little each round.
  */
-public final class ClusterClock implements InstantSource {
+public final class ClusterClock implements AgreedTime {
   /** Clocks agree if they are this close, give or take the time that comparing them took. */
   public static final Duration TOLERANCE = Duration.ofMillis(250);
 
@@ -64,7 +63,9 @@ public final class ClusterClock implements InstantSource {
   private final Scheduler scheduler;
 
   private final RetryingTask comparing;
+  private final DisputedSteps steps = new DisputedSteps();
   private volatile @Nullable Agreement agreement;
+  private volatile Supplier<Instant> latestStamp = () -> Instant.EPOCH;
 
   /** Is given the other voters' addresses, or nothing while this member does not run Raft. */
   public ClusterClock(
@@ -100,6 +101,16 @@ public final class ClusterClock implements InstantSource {
     return agreed;
   }
 
+  @Override
+  public void watch(Supplier<Instant> stamp) {
+    latestStamp = stamp;
+  }
+
+  @Override
+  public Optional<Doubt> doubtAbout(Instant time) {
+    return steps.about(time, scheduler.nanoTime());
+  }
+
   /** How far this member's own clock is ahead of the agreed time; zero if it is confirmed. */
   public Duration error() {
     Agreement last = agreement;
@@ -121,6 +132,8 @@ public final class ClusterClock implements InstantSource {
     Agreement last = agreement;
     Agreement next = round.agreement(last);
     if (next != null) {
+      steps.observe(
+          next.agreed, round.isUnanimous(next.agreed), latestStamp.get(), scheduler.nanoTime());
       agreement = next;
       if (next.error().minus(last == null ? Duration.ZERO : last.error()).abs().toSeconds() > 0) {
         LOG.warn(
@@ -136,6 +149,8 @@ public final class ClusterClock implements InstantSource {
     private final Instant own = scheduler.now().minusNanos(scheduler.nanoTime());
     private final List<Origin> clocks = new ArrayList<>(List.of(new Origin(own, own)));
     private final int majority;
+    private final int voters;
+    private final boolean hearsAll = steps.isOpen();
     private int unanswered;
 
     /** The agreed time as another member has it. */
@@ -143,6 +158,7 @@ public final class ClusterClock implements InstantSource {
 
     Round(int others) {
       majority = (others + 1) / 2 + 1;
+      voters = others + 1;
       unanswered = others;
       if (others == 0) {
         decided.complete(Done.DONE);
@@ -164,13 +180,17 @@ public final class ClusterClock implements InstantSource {
         clocks.add(new Origin(time.own().minusNanos(received), time.own().minusNanos(sent)));
         hearsay = time.agreed() == null ? hearsay : time.agreed().minusNanos(received);
       }
-      if (--unanswered == 0 || isConfirmed()) {
+      if (--unanswered == 0 || !hearsAll && isConfirmed()) {
         decided.complete(Done.DONE);
       }
     }
 
     private boolean isConfirmed() {
       return confirmations(own) >= majority;
+    }
+
+    synchronized boolean isUnanimous(Instant origin) {
+      return confirmations(origin) == voters;
     }
 
     private long confirmations(Instant origin) {

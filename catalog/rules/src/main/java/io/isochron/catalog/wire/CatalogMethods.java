@@ -70,6 +70,13 @@ public final class CatalogMethods {
   public static final Method<Done, Seen> LAST_SEEN =
       Method.of("catalog.last-seen", Lane.CONTROL, Done.class, Seen.class);
 
+  /** The same nodes set their whole state aside for the caller, and give its first piece. */
+  public static final Method<Done, Piece> LAST_STATE =
+      Method.of("catalog.last-state", Lane.BULK, Done.class, Piece.class);
+
+  public static final Method<Piece.Wanted, Piece> LAST_STATE_PIECE =
+      Method.of("catalog.last-state-piece", Lane.BULK, Piece.Wanted.class, Piece.class);
+
   /** Answered by every member. */
   public static final Method<Done, Time> CLOCK =
       Method.of("catalog.clock", Lane.CONTROL, Done.class, Time.class);
@@ -85,6 +92,10 @@ public final class CatalogMethods {
   /** The voters as a member last heard of them, even at its start gate. */
   public static final Method<Done, Standing.Electorate> VOTERS =
       Method.of("catalog.voters", Lane.CONTROL, Done.class, Standing.Electorate.class);
+
+  /** Answered by every member, which from then on waits for those named too at its start gate. */
+  public static final Method<Introduction, Done> INTRODUCE =
+      Method.of("catalog.introduce", Lane.CONTROL, Introduction.class, Done.class);
 
   /** What any node waits for while it starts, or has wrong with it; empty if there is nothing. */
   public static final Method<Done, String> TROUBLE =
@@ -108,6 +119,9 @@ public final class CatalogMethods {
 
   /** A member's own clock, and the time that the members agree on if it knows that. */
   public record Time(Instant own, @Nullable Instant agreed) {}
+
+  /** The addresses, by name, of members that the sender has known the catalog to have. */
+  public record Introduction(UUID clusterId, Map<String, String> members) {}
 
   /** Where the catalog's members answer. */
   public record Members(List<String> addresses) {

@@ -1,0 +1,60 @@
+package io.isochron.catalog.state;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where lost entries left the old versions of a recovered state's tables. The engines and the cold
+ * store have acted on those entries, so the recovered state has to look there too.
+ *
+ * @param tables by id, those that can still be read at the last delta that is kept
+ * @param claims null while the store has files of any other table, which owning it would delete
+ */
+public record MovedHistory(Map<Integer, TableHistory> tables, @Nullable ColdClaims claims) {
+  public static final MovedHistory UNKNOWN = new MovedHistory(Map.of(), null);
+
+  /** From the state that is kept, and a later one whose entries are lost. */
+  public static MovedHistory between(CatalogState kept, CatalogState later) {
+    long last = kept.lastDelta();
+    Map<Integer, TableHistory> tables = new TreeMap<>();
+    boolean leavesFiles = false;
+    for (Table old : kept.tables().values()) {
+      Table now = later.tables().get(old.id());
+      if (now == null || now.createdAt() != old.createdAt()) {
+        continue;
+      }
+      // Otherwise the engines may have dropped versions that only a lost delta ended.
+      if (Math.min(now.history().keptHot(), now.lastDelta()) <= last) {
+        tables.put(old.id(), upTo(last, old.history(), now.history()));
+      } else {
+        leavesFiles = true;
+      }
+    }
+    return new MovedHistory(tables, leavesFiles ? null : later.coldClaims());
+  }
+
+  /** The policies stay, and the floor rises only over what may have been deleted. */
+  private static TableHistory upTo(long last, TableHistory old, TableHistory now) {
+    List<ColdRange> ranges =
+        now.cold().stream()
+            .filter(it -> it.after() < last)
+            .map(
+                it ->
+                    new ColdRange(
+                        it.after(), Math.min(it.through(), last), it.files(), it.unwitnessed()))
+            .toList();
+    long gone = Math.min(now.kept(), last);
+    return new TableHistory(
+            Math.min(now.horizon(), last),
+            old.floor(),
+            now.epoch(),
+            ranges,
+            old.hotFor(),
+            old.retainFor(),
+            old.lingering(),
+            Map.of())
+        .raisedTo(gone, gone);
+  }
+}
