@@ -15,6 +15,10 @@ that is only in PostgreSQL has no peer, and a cluster that was merely moved woul
 **Test.** `CopiedClusterTest`. It uses the new entry point, so it did not run against the old code; `leads/copied-cluster-shares-server` did, and failed.
 
 **Cost.** Moving a cluster to another file system needs one file deleted for each such node. A node whose data and secrets are both
-new leaves its old schema behind. Block-level snapshots keep their inodes and are not recognised.
+new leaves its old schema behind.
+
+**What is left.** A block-level snapshot keeps its inodes, and is bit for bit the original with an older disk, which must heal unaided. A token in the server for
+each start would only give the server to whichever started first, and would refuse every old disk. The machine's id is in the snapshot too, and device numbers
+change between boots. `CopiedClusterTest.aSnapshotOfWholeDisksLeavesTheOriginalsRowsAlone` is expected to fail.
 
 **Rerun.** Both finds exit 0, with PostgreSQL. They were not rerun with Valkey, which goes through the same code.

@@ -21,6 +21,9 @@ public final class RangeCalls {
   public static final Method<IndexesOf, Integer> UNBUILT =
       Method.of("unbuilt-indexes", Lane.CONTROL, IndexesOf.class, Integer.class);
 
+  /** How long the sender waits, beyond any wait for an apply. */
+  public static final Duration TIMEOUT = Duration.ofSeconds(2);
+
   /** How long a lookup by index waits for a large write to be applied. */
   public static final Duration APPLY_PATIENCE = Duration.ofSeconds(5);
 

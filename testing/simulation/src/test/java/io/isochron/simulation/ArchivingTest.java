@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.ColdFile;
+import io.isochron.cold.ColdName;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.run.Deadline;
@@ -178,6 +179,58 @@ class ArchivingTest {
           assertThat(scene.table().history().epoch()).isEqualTo(1);
           assertThat(scene.warnings).anyMatch(it -> it.contains("the mount is away"));
         });
+  }
+
+  @Test
+  void aRewriteThatMeetsADamagedFileDoesNotKeepRestartingALongMove() {
+    Scene.play(
+        TWO,
+        scene -> {
+          scene.supervised = false;
+          for (int move = 0; move < 8; move++) {
+            scene.archive(replace(scene, KEYS));
+          }
+          scene.clock.sleep(Duration.ofSeconds(10));
+          scene
+              .cold
+              .disk
+              .mount()
+              .delete(scene.table().history().files().findFirst().orElseThrow().name());
+          scene.supervised = true;
+          long delta = replace(scene, OF_ALL_SHARDS);
+          scene.clock.sleep(Duration.ofSeconds(30));
+          assertThat(scene.table().history().epoch()).as("one rewrite has failed").isEqualTo(9);
+
+          scene.cold.latency = Duration.ofSeconds(2);
+          scene.archive(delta);
+          assertThat(scene.table().history().epoch()).isEqualTo(10);
+        });
+  }
+
+  @Test
+  void aFileThatCannotBeDeletedKeepsNeitherOthersNorThoseOfADeadMove() {
+    Scene.play(
+        TWO,
+        scene -> {
+          long delta = replace(scene, OF_ALL_SHARDS);
+          scene.archive(delta);
+          String stuck = scene.table().history().files().findFirst().orElseThrow().name();
+          scene.cold.undeletable = stuck::equals;
+          int table = scene.table().id();
+          scene.catalog.submit(
+              new Command.RaiseFloor(table, delta), scene.clock.deadline(Scene.WAIT));
+          String abandoned = new ColdName(SimDisk.CLUSTER, table, 1).next(0, scene.clock.random());
+          scene.cold.seenBy(scene.clock).put(abandoned, new byte[1], 1);
+
+          scene.clock.sleep(Duration.ofMinutes(1));
+          assertThat(parquetFiles(scene)).containsOnly(stuck, abandoned);
+          scene.clock.sleep(Duration.ofMinutes(32));
+          assertThat(parquetFiles(scene)).containsOnly(stuck);
+        });
+  }
+
+  private static Stream<String> parquetFiles(Scene scene) {
+    return scene.cold.disk.files().stream().filter(name -> name.endsWith(".parquet"));
   }
 
   @Test

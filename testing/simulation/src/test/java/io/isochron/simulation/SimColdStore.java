@@ -34,6 +34,8 @@ final class SimColdStore {
   /** Whether the nodes' data folders look like copies. */
   boolean foldersAreCopies;
 
+  Predicate<String> undeletable = _ -> false;
+
   /** What each call takes at least. */
   Duration latency = Duration.ZERO;
 
@@ -54,13 +56,26 @@ final class SimColdStore {
               if (away || awayFor.test(node)) {
                 throw new UncheckedIOException(new IOException("the mount is away"));
               }
-              Disk mounted = bareMounts.getOrDefault(node, disk).mount();
+              Disk mounted = guarded(bareMounts.getOrDefault(node, disk).mount());
               return mostFiles == Integer.MAX_VALUE ? mounted : withFewNames(mounted);
             });
     ClusterStore ours = new ClusterStore(store, SimDisk.CLUSTER);
     return foldersAreCopies
         ? ours.seenFromCopy("identity")
         : bareMounts.containsKey(node) ? ours : store;
+  }
+
+  private Disk guarded(Disk mounted) {
+    return Plant.intercept(
+        Disk.class,
+        mounted,
+        "delete",
+        (delete, arguments) -> {
+          if (undeletable.test((String) arguments[0])) {
+            throw new UncheckedIOException(new IOException("not permitted"));
+          }
+          return delete.get();
+        });
   }
 
   private Disk withFewNames(Disk mounted) {

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy of a cluster's folders has the original's URL, and must leave its server alone. */
 class CopiedClusterTest {
@@ -64,6 +65,21 @@ class CopiedClusterTest {
       assertThatThrownBy(() -> addRows(copy, 20)).hasMessageContaining("belongs to the original");
       copy.drop(ID);
       assertThatThrownBy(copy::sweep).hasMessageContaining("belongs to the original");
+    }
+    assertThat(rows("original", SECRETS)).isEqualTo(10);
+  }
+
+  /** A snapshot of whole disks keeps the identity of each folder, which the test stands in for. */
+  @Test
+  @ExpectedToFail("it is, bit for bit, the original with an older disk, which must heal unaided")
+  void aSnapshotOfWholeDisksLeavesTheOriginalsRowsAlone() throws IOException {
+    Disk snapshot = disk("copy");
+    snapshot.list().stream().filter(name -> name.startsWith("home.")).forEach(snapshot::delete);
+    Files.createFile(
+        folder.resolve("copy").resolve("home.%x.%x".formatted(snapshot.identity(), SECRETS)));
+
+    try (ServerEngine copy = open("copy", SECRETS)) {
+      assertThatThrownBy(() -> addRows(copy, 20)).hasMessageContaining("belongs to the original");
     }
     assertThat(rows("original", SECRETS)).isEqualTo(10);
   }

@@ -7,6 +7,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.Tag;
 import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Backoff;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.RetryingTask;
@@ -34,6 +35,9 @@ public final class Policies {
   /** A move waits until it would take one part in this many of what stays hot. */
   private static final int LEAST_SHARE = 4;
 
+  /** A rewrite that fails ends the epoch, and so restarts any other move of its table. */
+  private static final Duration AFTER_DAMAGE = Duration.ofDays(1);
+
   private final Scheduler scheduler;
   private final Catalog catalog;
   private final ElapsedTime elapsed;
@@ -42,6 +46,9 @@ public final class Policies {
 
   /** The tables whose last move failed, so that they hold up neither each other nor the cluster. */
   private final Map<Integer, Rest> resting = new HashMap<>();
+
+  /** The tables whose last rewrite met a damaged file, which the scrub may take days to mark. */
+  private final Map<Integer, Deadline> unrewritable = new HashMap<>();
 
   private record Rest(Backoff backoff, Deadline until) {}
 
@@ -101,8 +108,7 @@ public final class Policies {
     }
     try {
       archive(table);
-      Table archived = archiver.table(table.id());
-      Rewrites.due(archived.history()).ifPresent(step -> archiver.move(archived, step, pace()));
+      rewrite(archiver.table(table.id()));
       resting.remove(table.id());
     } catch (IsochronException e) {
       Backoff backoff = rest != null ? rest.backoff : new Backoff(TICK, Duration.ofMinutes(10));
@@ -121,6 +127,23 @@ public final class Policies {
     long overdue = horizon - Math.max(table.history().oldestHot(), table.createdAt());
     if (overdue > 0 && overdue >= (table.lastDelta() - horizon) / LEAST_SHARE) {
       archiver.archive(table.id(), horizon, pace());
+    }
+  }
+
+  private void rewrite(Table table) {
+    unrewritable.values().removeIf(Deadline::hasPassed);
+    if (unrewritable.containsKey(table.id())) {
+      return;
+    }
+    try {
+      Rewrites.due(table.history()).ifPresent(step -> archiver.move(table, step, pace()));
+    } catch (IsochronException e) {
+      if (e.state() != SqlState.DAMAGED) {
+        throw e;
+      }
+      unrewritable.put(table.id(), scheduler.deadline(AFTER_DAMAGE));
+      LOG.warn(
+          "the cold files of table {} are not rewritten for a day: {}", table.id(), e.getMessage());
     }
   }
 

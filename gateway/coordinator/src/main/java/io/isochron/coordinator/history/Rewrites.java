@@ -20,7 +20,7 @@ final class Rewrites {
 
   static Optional<Step> due(TableHistory history) {
     List<ColdRange> ranges = history.cold();
-    if (!ranges.isEmpty()) {
+    if (!ranges.isEmpty() && isWhole(ranges.getFirst())) {
       ColdRange oldest = ranges.getFirst();
       if (history.kept() - oldest.after() >= oldest.through() - history.kept()) {
         return Optional.of(joining(List.of(oldest), history.kept()));
@@ -30,11 +30,17 @@ final class Rewrites {
       List<ColdRange> some = ranges.subList(first, first + WIDTH);
       long bytes = some.stream().mapToLong(ColdRange::bytes).sum();
       // Each rewrite at least doubles the range that a version is in, so it has few of them.
-      if (bytes <= FULL_BYTES && some.stream().allMatch(range -> 2 * range.bytes() <= bytes)) {
+      if (bytes <= FULL_BYTES
+          && some.stream().allMatch(Rewrites::isWhole)
+          && some.stream().allMatch(range -> 2 * range.bytes() <= bytes)) {
         return Optional.of(joining(some, history.kept()));
       }
     }
     return Optional.empty();
+  }
+
+  private static boolean isWhole(ColdRange range) {
+    return range.files().stream().noneMatch(ColdFile::damaged);
   }
 
   private static Step joining(List<ColdRange> ranges, long floor) {

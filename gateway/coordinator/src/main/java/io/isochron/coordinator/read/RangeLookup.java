@@ -9,7 +9,6 @@ import io.isochron.engine.Scan;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.RangeCalls;
 import io.isochron.nodeapi.Refusals;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -28,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * many or a shard runs out of copies.
  */
 final class RangeLookup {
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /** One shard's part. Guarded by the lookup. */
   private static final class Shard {
@@ -124,7 +122,9 @@ final class RangeLookup {
             node,
             RangeCalls.LOOKUP,
             new RangeCalls.Lookup(table.id(), scan, index, numbers, needed),
-            index == null ? TIMEOUT : TIMEOUT.plus(RangeCalls.APPLY_PATIENCE));
+            index == null
+                ? RangeCalls.TIMEOUT
+                : RangeCalls.TIMEOUT.plus(RangeCalls.APPLY_PATIENCE));
     hedges.ifSlow(
         reply,
         numbers.length,

@@ -32,6 +32,18 @@ class RewritesTest {
   }
 
   @Test
+  void rangesAreJoinedAroundOneThatHasADamagedFile() {
+    List<ColdRange> ranges = new ArrayList<>();
+    for (int move = 10; move < 19; move++) {
+      ranges.add(range(move, move + 1, 1));
+    }
+    ColdRange first = ranges.getFirst();
+    ranges.set(0, first.withFiles(List.of(first.files().getFirst().marked(true))));
+    assertThat(due(0, ranges)).contains(new Step(11, 19, 8));
+    assertThat(due(11, ranges.subList(0, 1))).isEmpty();
+  }
+
+  @Test
   void tenThousandSmallMovesLeaveFewRangesAndAreRewrittenFewTimes() {
     List<ColdRange> ranges = new ArrayList<>();
     long rewritten = 0;

@@ -9,7 +9,9 @@ import io.isochron.cold.ClusterStore;
 import io.isochron.cold.ColdName;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.Backoff;
 import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Futures;
 import io.isochron.core.run.RetryingTask;
 import io.isochron.core.run.Scheduler;
 import java.time.Duration;
@@ -20,6 +22,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the cold files that no table lists or ever will: those truncated, rewritten or purged,
@@ -27,6 +32,7 @@ import java.util.stream.Collectors;
  * clock. Every engine node runs one, which acts while the node is on {@link ColdDuty}.
  */
 public final class Sweeper {
+  private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
   private static final Duration TICK = Duration.ofSeconds(2);
 
   /**
@@ -40,6 +46,15 @@ public final class Sweeper {
   /** What changes when a table lets go of files. */
   private record Mark(int table, long epoch, int ranges) {}
 
+  /**
+   * What the store holds that no table lists.
+   *
+   * @param moving how many files each move has that may yet be recorded
+   */
+  private record Unlisted(List<String> unwanted, Map<ColdName, Integer> moving) {}
+
+  private record Retry(Backoff pauses, Deadline due) {}
+
   private final Catalog catalog;
   private final Scheduler scheduler;
   private final ColdStore store;
@@ -48,6 +63,9 @@ public final class Sweeper {
   private List<Mark> swept = List.of();
   private int createdWhenSwept;
   private Deadline nextRound;
+
+  /** Null unless some files could not be deleted. */
+  private @Nullable Retry retry;
 
   /** The files of each unfinished move, as of the last round. */
   private Map<ColdName, Integer> unfinished = Map.of();
@@ -89,18 +107,23 @@ public final class Sweeper {
             .toList();
     // A table may have come, been archived and been purged since the last look.
     int created = state.tableIds().values().stream().mapToInt(List::size).sum();
-    if (!marks.equals(swept) || created != createdWhenSwept || nextRound.hasPassed()) {
-      Map<ColdName, Integer> moving = duty.attempt("sweep", () -> sweep(state));
+    if (!marks.equals(swept)
+        || created != createdWhenSwept
+        || nextRound.hasPassed()
+        || retry != null && retry.due.hasPassed()) {
+      Unlisted unlisted = duty.attempt("sweep", () -> look(state));
+      if (!unlisted.unwanted.isEmpty() || retry != null) {
+        delete(unlisted.unwanted);
+      }
       swept = marks;
       createdWhenSwept = created;
       if (nextRound.hasPassed()) {
-        giveUpOnStalled(moving);
+        giveUpOnStalled(unlisted.moving);
       }
     }
   }
 
-  /** Returns how many files each move has that may yet be recorded. */
-  private Map<ColdName, Integer> sweep(CatalogState state) {
+  private Unlisted look(CatalogState state) {
     Set<String> listed =
         state.tables().values().stream()
             .flatMap(table -> table.history().files())
@@ -130,9 +153,20 @@ public final class Sweeper {
     }
     if (!unwanted.isEmpty()) {
       ownership.renew();
-      deleteAll(unwanted);
     }
-    return moving;
+    return new Unlisted(unwanted, moving);
+  }
+
+  /** Each try lists the store and claims it, so a file that stays is tried ever less often. */
+  private void delete(List<String> files) {
+    try {
+      duty.attempt("delete", Futures.asSupplier(() -> deleteAll(files)));
+      retry = null;
+    } catch (IsochronException e) {
+      LOG.warn("some cold files could not be deleted: {}", e.getMessage());
+      Backoff pauses = retry != null ? retry.pauses : new Backoff(TICK, ROUND);
+      retry = new Retry(pauses, scheduler.deadline(pauses.next()));
+    }
   }
 
   /** A file that cannot be deleted does not keep the others, unless many in a row cannot. */

@@ -11,6 +11,7 @@ import io.isochron.core.disk.FileKind;
 import io.isochron.core.disk.SmallFile;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Backoff;
 import io.isochron.core.run.Scheduler;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
@@ -101,13 +102,25 @@ public final class LostDeltas {
   }
 
   private void undoAfter(long kept, CopyId id) {
-    try {
-      if (!context.scheduler().call(Scheduler.Pool.WRITE, () -> rewind(id, kept))) {
-        context.rebuilds().fence(id);
-      }
-    } catch (IsochronException e) {
-      LOG.error("copy {} is fenced: {}", id, e.getMessage());
+    if (!rewindPatiently(id, kept)) {
       context.rebuilds().fence(id);
+    }
+  }
+
+  /** A server that is away, or a full disk, says nothing of a copy, which may be the only one. */
+  private boolean rewindPatiently(CopyId id, long kept) {
+    Backoff pauses = new Backoff(PATIENCE.dividedBy(100), PATIENCE);
+    while (true) {
+      try {
+        return context.scheduler().call(Scheduler.Pool.WRITE, () -> rewind(id, kept));
+      } catch (IsochronException e) {
+        if (e.state() != SqlState.NODE_UNREACHABLE && e.state() != SqlState.DISK_FULL) {
+          LOG.error("copy {} is fenced: {}", id, e.getMessage());
+          return false;
+        }
+        LOG.warn("waiting to check copy {} against a recovery: {}", id, e.getMessage());
+        context.scheduler().sleep(pauses.next());
+      }
     }
   }
 

@@ -2,8 +2,6 @@ package io.isochron.host.read;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.core.batch.StoredRow;
-import io.isochron.core.error.SqlState;
-import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Scheduler;
 import io.isochron.host.cold.ColdHistory;
 import io.isochron.host.copy.Copies;
@@ -63,16 +61,7 @@ public final class LookupServer {
         }
       }
     }
-    Deadline awaited = scheduler.deadline(request.timeout());
-    return scheduler.compute(
-        pool,
-        () -> {
-          // Lookups that nobody awaits would otherwise pile up for ever, ahead of all other work.
-          if (awaited.hasPassed()) {
-            throw SqlState.UNAVAILABLE.error("it has more lookups than it can answer");
-          }
-          return answer(request);
-        });
+    return views.unlessAbandoned(pool, request.timeout(), () -> answer(request));
   }
 
   private ReadCalls.Rows answer(ReadCalls.Lookup request) {

@@ -65,7 +65,8 @@ final class RangeServer {
   }
 
   private CompletableFuture<RangeCalls.Found> compute(RangeCalls.Lookup request) {
-    return scheduler.compute(Scheduler.Pool.LOOKUP, () -> answer(request, false));
+    return views.unlessAbandoned(
+        Scheduler.Pool.LOOKUP, RangeCalls.TIMEOUT, () -> answer(request, false));
   }
 
   /** A scan would have to wait for the apply, so stages that are not in memory are read back. */

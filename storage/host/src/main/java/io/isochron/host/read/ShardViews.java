@@ -121,6 +121,20 @@ final class ShardViews {
     return new ShardView(applied, layers);
   }
 
+  /** Lookups that nobody awaits would otherwise pile up for ever, ahead of all other work. */
+  <T> CompletableFuture<T> unlessAbandoned(
+      Scheduler.Pool pool, Duration awaitedFor, Supplier<T> read) {
+    Deadline awaited = scheduler.deadline(awaitedFor);
+    return scheduler.compute(
+        pool,
+        () -> {
+          if (awaited.hasPassed()) {
+            throw SqlState.UNAVAILABLE.error("it has more lookups than it can answer");
+          }
+          return read.get();
+        });
+  }
+
   /** Runs a read of views that are not all in memory, unless its sender has given up by then. */
   <T> CompletableFuture<T> fromDisk(Duration awaitedFor, Supplier<T> read) {
     if (!diskQueue.tryAcquire()) {
