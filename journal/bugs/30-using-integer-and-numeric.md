@@ -8,10 +8,9 @@
 seemed to need one.
 
 **Fix.** `Digits` tells declared digits from computed ones. Always taking the decimal side would have been wrong for a table's
-DECIMAL(12,2). The scale can still differ for a computed decimal from a scalar subquery, and for a cast that changes nothing:
-`theMergedColumnOfUsingHasTheSameScale` is expected to fail. That cast happened to agree before this fix.
+DECIMAL(12,2). A cast to declared digits stays in the plan even if it changes nothing, and a scalar subquery has the digits of what it selects.
 
-**Test.** A line of `queries.sql` in `PostgresAgreementTest`, seen to fail first. `using-integer-and-numeric` passes on real
+**Test.** A line of `queries.sql` and `theMergedColumnOfUsingHasTheSameScale` in `PostgresAgreementTest`, seen to fail first. `using-integer-and-numeric` passes on real
 processes.
 
-**Cost.** None.
+**Cost.** A key that is cast to its own DECIMAL type is no longer looked up.

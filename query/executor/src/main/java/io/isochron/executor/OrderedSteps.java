@@ -36,6 +36,17 @@ final class OrderedSteps {
 
   private OrderedSteps() {}
 
+  /** A limit with neither offset nor count is a view's barrier. */
+  static Step of(Plan.Limit limit) {
+    Step step = of(limit.input(), limit);
+    return limit.offset() != null || limit.count() != null
+        ? step
+        : new Step(
+            step.label(),
+            step.inputs(),
+            run -> discreet(Cursors.lazy(() -> step.start().apply(run))));
+  }
+
   /** The rows of a plan, which may be a sort, under a limit if there is one. */
   static Step of(Plan plan, Plan.@Nullable Limit limit) {
 
@@ -120,12 +131,6 @@ final class OrderedSteps {
       return new Step(label, List.of(input), run -> first.open(run, Work.ALL));
     }
     String limitedLabel = label.equals("Limit") ? label : label + " with limit";
-    if (limit.offset() == null && limit.count() == null) {
-      return new Step(
-          limitedLabel,
-          List.of(input),
-          run -> discreet(Cursors.lazy(() -> first.open(run, Work.ALL))));
-    }
     return new Step(
         limitedLabel,
         List.of(input),

@@ -74,7 +74,7 @@ final class Steps {
       }
       case Plan.Aggregate aggregate -> aggregate(aggregate);
       case Plan.Sort sort -> OrderedSteps.of(sort, null);
-      case Plan.Limit limit -> OrderedSteps.of(limit.input(), limit);
+      case Plan.Limit limit -> OrderedSteps.of(limit);
       case Plan.Join join -> JoinSteps.of(join);
       case Plan.SetOperation operation -> setOperation(operation);
       case Plan.Window window -> {

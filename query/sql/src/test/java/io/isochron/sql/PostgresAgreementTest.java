@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The planner and the executor together answer as a real PostgreSQL does. */
 final class PostgresAgreementTest {
@@ -137,9 +136,17 @@ final class PostgresAgreementTest {
   }
 
   @Test
-  @ExpectedToFail("a cast that changes nothing leaves no trace of its declared digits")
   void theMergedColumnOfUsingHasTheSameScale() {
     oracle.check("select k from (values (7)) a (k) join (select 7.0::decimal(2,1) k) b using (k)");
+    for (String key :
+        List.of(
+            "'7.0'::decimal(2,1)",
+            "(select 7.0)",
+            "(select 3.5 * 2)",
+            "(select 7::decimal(5,1))",
+            "(select 7.0::decimal(2,1))")) {
+      oracle.check("select k from (values (7)) a (k) join (select " + key + " k) b using (k)");
+    }
   }
 
   /** Replay with -Dseed=N; run more with -Dqueries=N. */

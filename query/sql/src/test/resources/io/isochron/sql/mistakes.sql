@@ -113,3 +113,5 @@ select id, case when id = 2 then (select count(*) from u where 10 / (u.id - 1) =
 select id, id <> 4 or exists (select 1 from u where u.reference = t.id and 10 / (u.a - 20) < 0) from t
 delete from t where id > 5 returning information_schema._pg_expandarray(array[id])
 select sum(id) over (w order by id) from t window w as (rows 1 following)
+select label from t group by rollup (id)
+select label from t group by grouping sets ((id, a), (a))

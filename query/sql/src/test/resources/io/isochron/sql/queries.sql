@@ -244,3 +244,7 @@ select k from (values (7)) a (k) join (select (select value from t where id = 3)
 select k from (values (7)) a (k) join (select coalesce(value, value) k from t) b using (k)
 select k from (values (7)) a (k) join (select '7'::decimal(5,1) k) b using (k)
 select id, case when b = 99 then (select percentile_cont(2) within group (order by delta) from u where u.reference = t.id) end from t
+select id, label, b, count(*) from t group by id, rollup (b)
+select id, label, a, b from t group by grouping sets ((id, a), (b, id)) having label > ''
+select exists (select 1 from u where u.reference = t.id)::int, not exists (select 1)::int::boolean from t
+select exists (select 1), exists (select 1 where false) = false, exists (select 1) is null, cast(exists (select 1) as text)

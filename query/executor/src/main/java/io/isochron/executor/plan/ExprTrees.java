@@ -17,7 +17,7 @@ public final class ExprTrees {
   public static Expr mapOperands(Expr expr, UnaryOperator<Expr> f) {
     return switch (expr) {
       case Expr.Input _, Expr.Literal _, Expr.Parameter _, Expr.Outer _, Expr.Raise _ -> expr;
-      case Expr.Untyped e -> new Expr.Untyped(f.apply(e.text()), e.zone());
+      case Expr.Untyped e -> new Expr.Untyped(f.apply(e.text()), e.zone(), e.zoneInDoubt());
       case Expr.Cast e -> new Expr.Cast(f.apply(e.operand()), e.type(), e.explicit());
       case Expr.Call e -> new Expr.Call(e.name(), map(e.arguments(), f), e.type());
       case Expr.Compare e ->

@@ -8,6 +8,7 @@ import io.isochron.core.schema.DataType.Kind;
 import io.isochron.pgvalues.ValueFormats;
 import java.math.BigDecimal;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BinaryOperator;
@@ -25,8 +26,8 @@ public final class Exprs {
   }
 
   /** A quoted string that, if it is taken for an instant, means one in its writer's zone. */
-  public static Expr untyped(String text, ZoneId zone) {
-    return new Expr.Untyped(Expr.Literal.text(text), zone.getId());
+  public static Expr untyped(String text, ZoneId zone, boolean zoneInDoubt) {
+    return new Expr.Untyped(Expr.Literal.text(text), zone.getId(), zoneInDoubt);
   }
 
   /** CAST, or {@code ::}. */
@@ -56,15 +57,18 @@ public final class Exprs {
   }
 
   private static Expr convert(Expr operand, DataType type, boolean explicit) {
-    if (operand instanceof Expr.Untyped(Expr.Literal(_, byte[] text), String zone)
+    if (operand instanceof Expr.Untyped(Expr.Literal(_, byte[] text), String zone, boolean inDoubt)
         && text != null
         && zone != null
         && (type.isArray() ? type.element() : type).kind() == Kind.TIMESTAMPTZ) {
-      Vector parsed = type.newVector(1);
-      ValueFormats.text(type, ZoneId.of(zone)).parse(text, 0, text.length, parsed);
-      return Expr.Literal.of(type, parsed, 0);
+      Expr.Literal instant = instant(text, type, ZoneId.of(zone));
+      if (inDoubt && !instant.equals(instant(text, type, ZoneOffset.UTC))) {
+        throw SqlState.NOT_PERMITTED.error(
+            "a view that an earlier release made has a time without an offset, and does not know its zone; read it with TimeZone set to UTC, or have its owner run CREATE OR REPLACE VIEW");
+      }
+      return instant;
     }
-    if (operand instanceof Expr.Untyped(Expr text, _)) {
+    if (operand instanceof Expr.Untyped(Expr text, _, _)) {
       Expr typed =
           text instanceof Expr.Parameter parameter
               ? new Expr.Parameter(parameter.index(), type.unlimited())
@@ -72,6 +76,12 @@ public final class Exprs {
       return convert(typed, type, explicit);
     }
     return operand.type().equals(type) ? operand : new Expr.Cast(operand, type, explicit);
+  }
+
+  private static Expr.Literal instant(byte[] text, DataType type, ZoneId zone) {
+    Vector parsed = type.newVector(1);
+    ValueFormats.text(type, zone).parse(text, 0, text.length, parsed);
+    return Expr.Literal.of(type, parsed, 0);
   }
 
   /** An integer as the narrowest DECIMAL that holds it; anything else as it is. */
@@ -209,7 +219,7 @@ public final class Exprs {
         values.stream()
             .anyMatch(
                 it ->
-                    it instanceof Expr.Untyped(Expr text, _)
+                    it instanceof Expr.Untyped(Expr text, _, _)
                         && !(text instanceof Expr.Literal literal && literal.value() == null));
     DataType type = open ? known.unlimited() : known;
     return values.stream().map(it -> coerce(it, type)).toList();

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Plan;
 import io.isochron.sql.Tables;
 import io.isochron.sql.logical.Nodes;
@@ -33,6 +35,7 @@ public final class Binding {
   private int depth;
   private @Nullable String view;
   private ZoneId zone;
+  private boolean zoneInDoubt;
 
   public Binding(Tables tables, ParameterTypes parameters, ZoneId zone) {
     this.tables = tables;
@@ -44,9 +47,9 @@ public final class Binding {
     return parameters;
   }
 
-  /** The time zone of whoever wrote the text that is being bound. */
-  ZoneId zone() {
-    return zone;
+  /** A quoted string, in the time zone of whoever wrote the text that is being bound. */
+  Expr string(String text) {
+    return Exprs.untyped(text, zone, zoneInDoubt);
   }
 
   Workspace workspace() {
@@ -92,13 +95,16 @@ public final class Binding {
   <T> T inView(Tables.View inner, Supplier<T> binder) {
     String outer = view;
     ZoneId outerZone = zone;
+    boolean outerDoubt = zoneInDoubt;
     view = inner.name();
+    zoneInDoubt = inner.zone() == null && inner.barrier();
     zone = requireNonNullElse(inner.zone(), zone);
     try {
       return binder.get();
     } finally {
       view = outer;
       zone = outerZone;
+      zoneInDoubt = outerDoubt;
     }
   }
 

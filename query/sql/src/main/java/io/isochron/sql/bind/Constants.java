@@ -28,7 +28,7 @@ final class Constants {
   static Expr of(Token token, Binding binding) {
     return switch (token.kind()) {
       case NUMBER -> number(token.text());
-      case STRING -> Exprs.untyped(token.text(), binding.zone());
+      case STRING -> binding.string(token.text());
       case PARAMETER -> binding.parameters().use(token.parameterIndex());
       default ->
           switch (token.text()) {

@@ -11,6 +11,7 @@ import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Types;
 import io.isochron.sql.lex.Token;
+import io.isochron.sql.logical.Digits;
 import io.isochron.sql.logical.Relation;
 import io.isochron.sql.logical.Workspace;
 import io.isochron.sql.syntax.Syntax;
@@ -194,9 +195,11 @@ final class ExprBinder {
     if (objectId != null) {
       return ObjectIds.cast(operand, objectId);
     }
-    return Exprs.cast(
-        Types.isText(type.kind()) ? ObjectIds.shown(operand, call.operand(0), syntax) : operand,
-        type);
+    Expr cast =
+        Exprs.cast(
+            Types.isText(type.kind()) ? ObjectIds.shown(operand, call.operand(0), syntax) : operand,
+            type);
+    return type.kind() == DataType.Kind.DECIMAL ? Digits.declare(Constants.fold(cast)) : cast;
   }
 
   /** A sign is part of a number, so that the least INTEGER is one. */

@@ -234,9 +234,9 @@ final class FromBinder {
     return new From(front.node(), joined.ranges(), columns);
   }
 
-  private static boolean isPlainNumeric(Expr column, From from) {
+  private boolean isPlainNumeric(Expr column, From from) {
     return column.type().kind() == DataType.Kind.DECIMAL
-        && !Digits.areDeclared(column, from.node());
+        && !new Digits(queries.workspace).areDeclared(column, from.node());
   }
 
   private Expr shared(From from, String name, String side) {

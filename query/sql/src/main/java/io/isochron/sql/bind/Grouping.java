@@ -34,6 +34,9 @@ final class Grouping {
 
   private final Map<AggregateCall, Expr.Input> calls = new LinkedHashMap<>();
 
+  /** The columns that a primary key in every set determines, and so are keys of every set. */
+  private final List<Expr> dependents = new ArrayList<>();
+
   /** None if the keys are not known yet, and the result is not going to be used. */
   private final List<List<Expr>> sets;
 
@@ -108,13 +111,16 @@ final class Grouping {
     keys.values().forEach(key -> used.clear(key.index()));
     for (Scope.Range range : from.ranges()) {
       boolean determined =
-          sets.size() == 1 && !range.key().isEmpty() && keys.keySet().containsAll(range.key());
+          !sets.isEmpty()
+              && !range.key().isEmpty()
+              && sets.stream().allMatch(set -> set.containsAll(range.key()));
       for (Scope.Field field : range.all().filter(it -> used.get(it.column().index())).toList()) {
         if (!determined) {
           throw ungrouped(
               range.name().isEmpty() ? field.name() : range.name() + "." + field.name());
         }
         keys.put(field.column(), field.column());
+        dependents.add(field.column());
         used.clear(field.column().index());
       }
     }
@@ -135,7 +141,7 @@ final class Grouping {
             .flatMap(Collection::stream)
             .toList();
     return sets.stream()
-        .map(set -> groupsOf(set, input))
+        .map(set -> groupsOf(Stream.concat(set.stream(), dependents.stream()).toList(), input))
         .reduce(
             (left, right) ->
                 new Relation(

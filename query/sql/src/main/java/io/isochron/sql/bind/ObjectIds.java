@@ -27,7 +27,7 @@ final class ObjectIds {
       return Functions.call("replace", operand, Exprs.untyped("pg_catalog."), Exprs.untyped(""));
     }
     boolean isNumber =
-        operand instanceof Expr.Untyped(Expr.Literal literal, _) && literal.value() != null
+        operand instanceof Expr.Untyped(Expr.Literal literal, _, _) && literal.value() != null
             ? new String(literal.value(), UTF_8).matches("\\d+")
             : !Types.isText(operand.type().kind());
     return isNumber

@@ -55,7 +55,7 @@ public final class ParameterTypes {
 
   /** An expression as it would be bound now, if it is a parameter without a type. */
   Expr again(Expr expr) {
-    return expr instanceof Expr.Untyped(Expr.Parameter parameter, _)
+    return expr instanceof Expr.Untyped(Expr.Parameter parameter, _, _)
         ? use(parameter.index())
         : expr;
   }

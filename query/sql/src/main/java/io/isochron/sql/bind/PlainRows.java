@@ -89,7 +89,7 @@ final class PlainRows {
   private @Nullable Expr value() {
     if (TypeNames.atTypedLiteral(tokens) && !tokens.at("interval")) {
       DataType type = TypeNames.read(tokens);
-      return Constants.fold(Exprs.cast(Exprs.untyped(tokens.string(), binding.zone()), type));
+      return Constants.fold(Exprs.cast(binding.string(tokens.string()), type));
     }
     Token token = tokens.next();
     if (token.is("-") && tokens.peek().kind() == Token.Kind.NUMBER) {

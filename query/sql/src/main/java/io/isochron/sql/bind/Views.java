@@ -32,10 +32,12 @@ final class Views {
           "view \"%s\" needs columns that its tables did not have at this delta"
               .formatted(view.name()));
     }
+    // What it selects may fail on a value that it hides, so that belongs under the barrier too.
+    Relation shown = view.barrier() ? binding.workspace().materialize(query) : query;
     return new Relation(
-        view.barrier() ? Barrier.over(query.node()) : query.node(),
+        view.barrier() ? Barrier.over(shown.node()) : shown.node(),
         view.columns().stream().map(Column::name).toList(),
-        query.values());
+        shown.values());
   }
 
   /**

@@ -11,14 +11,16 @@ import io.isochron.executor.plan.ExprTrees;
 public final class Barrier {
   private Barrier() {}
 
-  /** A node with the same rows. One that leaves none out needs no barrier. */
+  /** A node with the same rows. One that leaves none out and cannot fail needs no barrier. */
   public static Node over(Node node) {
-    return keepsEveryRow(node) ? node : new Node.Limit(node, null, null);
+    return hidesNothing(node) ? node : new Node.Limit(node, null, null);
   }
 
-  private static boolean keepsEveryRow(Node node) {
+  private static boolean hidesNothing(Node node) {
     return node instanceof Node.Leaf
-        || node instanceof Node.Extend extend && keepsEveryRow(extend.input());
+        || node instanceof Node.Extend extend
+            && extend.definitions().stream().map(Definition::value).allMatch(Barrier::lets)
+            && hidesNothing(extend.input());
   }
 
   static boolean is(Node.Limit limit) {

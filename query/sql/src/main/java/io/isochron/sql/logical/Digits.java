@@ -11,11 +11,16 @@ import java.util.stream.Stream;
  * Tells the decimals whose digits a table or a cast has declared from those whose digits the
  * planner has worked out. To PostgreSQL the latter are plain NUMERIC.
  */
-public final class Digits {
-  private Digits() {}
+public record Digits(Workspace workspace) {
+  /** A decimal that a cast has given, with a trace of that cast even if it changes nothing. */
+  public static Expr declare(Expr value) {
+    return value.type().precision() == 0 || value instanceof Expr.Cast cast && cast.explicit()
+        ? value
+        : new Expr.Cast(value, value.type(), true);
+  }
 
   /** For a value over the columns of a node. */
-  public static boolean areDeclared(Expr value, Node node) {
+  public boolean areDeclared(Expr value, Node node) {
     return value.type().precision() != 0
         && switch (value) {
           case Expr.Cast cast -> cast.explicit();
@@ -25,16 +30,22 @@ public final class Digits {
           case Expr.Case choice ->
               Stream.concat(choice.results().stream(), Stream.of(choice.otherwise()))
                   .allMatch(it -> areDeclared(it, node));
-          // A number has just the digits that it needs, unless it is a cast that has been folded.
+          // A number has just the digits that it needs, unless it has been given a type.
           case Expr.Literal literal ->
               literal.value() == null
                   || !literal.equals(
                       Expr.Literal.decimal(Decimals.get(literal.type(), literal.toVector(), 0)));
-          default -> value instanceof Expr.Subquery;
+          case Expr.Subquery subquery -> {
+            Workspace.Nested source = workspace.source(subquery);
+            yield source == null
+                || source.value() == null
+                || areDeclared(source.value(), source.node());
+          }
+          default -> false;
         };
   }
 
-  private static boolean inColumn(Expr.Input column, Node node) {
+  private boolean inColumn(Expr.Input column, Node node) {
     return switch (node) {
       case Node.Leaf(Plan.Values values, List<Expr.Input> columns) when columns.contains(column) ->
           values.rows().stream().allMatch(it -> areDeclared(it.get(columns.indexOf(column)), node));

@@ -49,7 +49,7 @@ final class Lowering {
               ? new Expr.Outer(outer.indexOf(column), column.type())
               : new Expr.Input(position, column.type());
         }
-        case Expr.Untyped(Expr text, _) -> text;
+        case Expr.Untyped(Expr text, _, _) -> text;
         default -> ExprTrees.mapOperands(expr, this::read);
       };
     }

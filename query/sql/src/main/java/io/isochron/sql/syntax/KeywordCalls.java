@@ -44,6 +44,12 @@ final class KeywordCalls {
       out.open(QueryText.DOUBLED);
       return true;
     }
+    if (tokens.at("exists", "(")) {
+      // To Calcite it is an operator, which would take in a cast that follows.
+      out.write(tokens.next(), "( exists");
+      out.open(QueryText.DOUBLED);
+      return true;
+    }
     if (tokens.at("array", "[")) {
       out.name(tokens.next());
       out.openBracket();

@@ -9,6 +9,7 @@ import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Token.Kind;
 import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.lex.TypeNames;
+import io.isochron.sql.statement.Operand;
 import io.isochron.sql.statement.Statement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -303,7 +304,7 @@ final class QueryText {
     return switch (word.text()) {
       case "by" -> Set.of("group", "order", "partition").contains(last);
       case "partition" -> next.is("by");
-      case "exists", "values" -> next.is("(");
+      case "values" -> next.is("(");
       case "filter" -> last.equals(")") && next.is("(");
       case "over" -> last.equals(")");
       case "escape" ->
@@ -420,12 +421,21 @@ final class QueryText {
     } else if (tokens.accept("as", "of", "tag")) {
       write(token, "for system_time as of delta");
       Token tag = tokens.peek();
-      value(
+      Token name =
           new Token(
               Kind.STRING,
               tag.kind() == Kind.STRING ? tokens.string() : tokens.name(),
               tag.start(),
-              tag.end()));
+              tag.end());
+      if (!(Operand.delta(name) instanceof Operand.Tag)) {
+        throw tokens
+            .lexer()
+            .error(
+                SqlState.UNDEFINED_OBJECT,
+                "no tag's name is a number; write AS OF DELTA for a delta",
+                tag.start());
+      }
+      value(name);
     } else if (tokens.accept("as", "of")) {
       write(
           token, tokens.accept("delta") ? "for system_time as of delta" : "for system_time as of");
