@@ -10,18 +10,26 @@ own, sent at once.
 
 **Fix.** `PendingDefinitions` rehearses a query's definitions with the catalog's own rules and sends them at the end as one
 `Together`. The entry carries a `Premise`: no other definition since the rehearsal, so its ids are the real ones; if that fails,
-the statements are rehearsed again. Rows can be staged only for tables that the catalog has, so a later statement that uses tables
-makes harmless definitions take effect early, and `EarlyDefinitions` takes them back if the query fails. After a destructive one
-it is refused.
+the statements are rehearsed again. Later statements run on a `Prospect`: the real state with the rehearsal laid over it. A new table is empty and has no
+holders, and an altered one is read at a real delta under its new columns. Nodes stage rows without knowing their table, so the
+write's `Open` only sets ids aside, and its commit rides in the `Together`. The few statements that need real deltas make harmless
+definitions take effect early, and `EarlyDefinitions` takes those back if the query fails.
+
+**The first fix was a regression.** It made every statement that uses tables take that early way, and so refused `DROP TABLE IF
+EXISTS t; CREATE TABLE t ...; INSERT ...` with 25001, which the last release ran. It also left definitions behind after a label, a
+`BEGIN` or a `GRANT`. And the model tester of the core found that a second rehearsal could turn a skipped `DROP TABLE IF EXISTS`
+into a real one, after the check that nothing is destroyed. The check now comes before every try (`aDropThatFindsItsTable...`, seen
+to fail first).
 
 **Tried and dropped.** Taking definitions back only if nobody had defined anything since left 23 of 32 tables behind in a busy
 cluster; now only definitions that name them count. Undoing a `DROP` afterwards would change what the deltas in between answer.
-Staging rows for tables that only one session sees would touch every read path, and was not built.
 
-**Test.** `DefinitionsTest`: eight of its ten tests were seen to fail first; the other two guard the new undo and rehearsal. The
-find passes on real processes, as do four clients that send such scripts through two gateways beside a stream of writes.
 
-**Cost.** `DROP TABLE t; CREATE TABLE t ...; INSERT ...` in one query now gets 25001 if `t` exists, and needs a `COMMIT` before
-the `INSERT`. Definitions that took effect early are visible to others, and stay, with a warning, in the cases that
-`docs/writes.md` lists; none of those destroys anything. Format 2 has the command `Together`, and an entry may make several
+**Test.** `DefinitionsTest`: eight of its first ten tests were seen to fail first, and six more on the first fix; the others guard
+the undo, the rehearsal and the rights. The find passes on real processes, as do clients that send such scripts through two gateways
+beside a stream of writes.
+
+**Cost.** The statements that `docs/writes.md` lists get 25001 after a destructive definition. After harmless ones they can leave
+those behind, with a warning; nothing is destroyed. A new table's stage goes to any three nodes, so its holders may have to fetch
+it. Format 2 has the command `Together`, and an entry may make several
 deltas.

@@ -13,5 +13,5 @@ and their owners may drop it.
 **Test.** `ViewsTest.aTableCannotBeDroppedUnderAViewOfItsPast` and `aDroppedTableIsPurgedOnlyWithTheViewsOfItsPast`, seen to fail
 first. `purge-under-view-of-past` passes on real processes.
 
-**Cost.** A new component in format 2. A view made under format 1 has no such record, and the catalog cannot parse its text, so it
-gains the protection only when it is replaced.
+**Cost.** A new component in format 2. A view made under format 1 has no such record, so before a PURGE the gateway plans each of those (`OldViews`;
+`aViewOfFormat1KeepsATable...`, seen to fail first). A plain DROP is let through, since the past stays readable.

@@ -16,6 +16,12 @@ write that misses a table or column asks for its label before it reports that.
 `DefinitionsTest.aRepeatHears...` and `aLabelledDefinitionInDoubt...`, each seen to fail first. `late-label-commits-after-absent`
 and `drop-retry-hides-its-commit` pass on real processes.
 
-**Cost.** One more entry for a labelled definition, and one turn of the event loop for a labelled commit. No look can be final
-while the network holds a request and not yet the close after it, since nothing in the cluster knows of that request. For that
-case the manual gives two ways that always settle it: repeat the write, or commit an empty one under its label.
+**Cost.** One more entry for a labelled definition, and one turn of the event loop for a labelled commit.
+
+**Still open.** No look can be final while the network holds a request and not yet the close after it, since nothing in the cluster
+knows of that request. Three ways were weighed. A look that bars the label would refuse the retry that follows it. Holding the
+label from `SET` on misses a `SET` in the same packet, and lets an idle connection block others. A round trip to the client before
+the commit is not in the protocol, and a pooler would answer one in TCP.
+`OutcomesTest.aLabelThatWasAbsentWhileTheNetworkHeld...` is expected to fail. The manual had called a look final once the gateway saw
+the close, which a client cannot know. It now names only what a client can know, and for the rest the two ways that always settle
+it (`aWriteThatWasGivenUpStaysSo...`): repeat the write, or commit an empty one under its label.

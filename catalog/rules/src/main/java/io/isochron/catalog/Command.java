@@ -45,8 +45,11 @@ public sealed interface Command {
    *
    * @param holds the writes that {@link HoldLabel} opened for their labels, which end here
    * @param premise what they were worked out from, unless each was from the catalog's own state
+   * @param commit that of the premise's write, which follows them
    */
-  record Together(List<As> parts, List<Long> holds, @Nullable Premise premise) implements Command {}
+  record Together(
+      List<As> parts, List<Long> holds, @Nullable Premise premise, @Nullable Command commit)
+      implements Command {}
 
   /**
    * Opens a write of no table, by which a definition's label shows among the open writes for as
@@ -75,8 +78,18 @@ public sealed interface Command {
   record Claim(
       List<Integer> tables, @Nullable Long readDelta, @Nullable String label, boolean shared) {}
 
-  /** Opens a write for the sender. Its id, and that of its first stream, is this entry's index. */
-  record Open(String user, Claim claim, @Since(2) boolean brief) implements Command {
+  /**
+   * Opens a write for the sender. Its id, and that of its first stream, is this entry's index.
+   *
+   * @param newTables how many ids to set aside for tables that a {@link Together} creates with its
+   *     commit
+   */
+  record Open(String user, Claim claim, @Since(2) boolean brief, @Since(2) int newTables)
+      implements Command {
+    public Open(String user, Claim claim, boolean brief) {
+      this(user, claim, brief, 0);
+    }
+
     public Open(String user, Claim claim) {
       this(user, claim, false);
     }

@@ -3,6 +3,7 @@ package io.isochron.catalog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The state that some definitions were rehearsed on. Writes may have committed since, but no other
@@ -11,10 +12,24 @@ import java.util.Map;
  * @param lastEvent every definition raises it
  * @param lastDelta a later delta that a definition names is one that those before it make
  * @param unchangedSince for some tables, the last delta that may have changed them
+ * @param write the open write that commits with them, or 0
+ * @param nextTable the id that their first new table gets
  */
-public record Premise(long lastEvent, long lastDelta, Map<Integer, Long> unchangedSince) {
+public record Premise(
+    long lastEvent, long lastDelta, Map<Integer, Long> unchangedSince, long write, int nextTable) {
+  /** That of definitions which were rehearsed on a state. */
+  public static Premise of(CatalogState state, Map<Integer, Long> unchangedSince, long write) {
+    return new Premise(
+        state.audit().lastEvent(),
+        state.lastDelta(),
+        new TreeMap<>(unchangedSince),
+        write,
+        state.nextTableId(write));
+  }
+
   public boolean holdsIn(CatalogState state) {
     return state.audit().lastEvent() == lastEvent
+        && state.nextTableId(write) == nextTable
         && unchangedSince.entrySet().stream()
             .allMatch(
                 it -> {

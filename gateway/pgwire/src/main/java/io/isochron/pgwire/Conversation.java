@@ -159,7 +159,16 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
 
   @Override
   public boolean syncsNext() {
-    return queries.isMidway() || inbox.peekFirst() instanceof Message next && next.type() == 'S';
+    // Some drivers send Flush after every message.
+    return queries.isMidway()
+        || inbox.stream()
+            .dropWhile(next -> isOfType(next, 'H'))
+            .limit(1)
+            .anyMatch(next -> isOfType(next, 'S'));
+  }
+
+  private static boolean isOfType(Object received, char type) {
+    return received instanceof Message message && message.type() == type;
   }
 
   @Override

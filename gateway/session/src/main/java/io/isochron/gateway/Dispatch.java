@@ -73,9 +73,14 @@ final class Dispatch {
    * Starts a statement.
    *
    * @param amongOthers whether it shares a simple query, and so a transaction, with others
+   * @param endsQuery whether it is the last of a simple query
    */
   CompletableFuture<Result> run(
-      Statement statement, boolean amongOthers, Parameters parameters, Planning planning) {
+      Statement statement,
+      boolean amongOthers,
+      boolean endsQuery,
+      Parameters parameters,
+      Planning planning) {
     requireUsable(statement);
     session.startStatement();
     boolean inBlock = amongOthers || session.transaction().isExplicit();
@@ -83,7 +88,16 @@ final class Dispatch {
     Snapshot snapshot = new Snapshot(session, parameters);
     Queries queries = new Queries(session, snapshot, parameters);
     return switch (statement) {
-      case Statement.Query query -> blocking(() -> queries.select(planning.plan(query, snapshot)));
+      case Statement.Query query ->
+          blocking(
+              () -> {
+                CompiledPlan plan = planning.plan(query, snapshot);
+                if ((last || endsQuery && !session.transaction().isExplicit())
+                    && plan.onlyAsksForDeltas()) {
+                  snapshot.settleAheadOfEnd();
+                }
+                return queries.select(plan);
+              });
       case Statement.Explain explain ->
           blocking(
               () ->
@@ -94,31 +108,36 @@ final class Dispatch {
                   queries.copyOut(
                       planning.plan(copy.query(), snapshot), CopyOptions.of(copy.options())));
       case Statement.CheckTable check -> blocking(() -> queries.check(check));
-      case Statement.Change change when last && !session.definitions().needEnding() ->
-          writing(
-              () ->
-                  new LoneChange(session, change, parameters, it -> planning.plan(change, it))
-                      .run());
+      case Statement.Change change when !inBlock && !session.definitions().needEnding() -> {
+        LoneChange lone =
+            new LoneChange(session, change, parameters, it -> planning.plan(change, it));
+        yield writing(last ? lone::run : lone::runAheadOfSync);
+      }
       case Statement.Change change ->
-          writing(() -> Changes.run(session, change, parameters, it -> planning.plan(change, it)));
+          changing(() -> Changes.run(session, change, parameters, it -> planning.plan(change, it)));
       case Statement.Truncate truncate ->
-          writing(() -> Changes.truncate(session, truncate.tables()));
-      case Statement.CopyIn copy -> writing(() -> CopyLoad.start(session, copy));
+          changing(() -> Changes.truncate(session, truncate.tables()));
+      case Statement.CopyIn copy -> changing(() -> CopyLoad.start(session, copy));
       case Statement.LockTables lock ->
-          writing(() -> Changes.lock(session, lock.tables(), inBlock));
+          changing(() -> Changes.lock(session, lock.tables(), inBlock));
       case Statement.CreateTable create -> define(last, () -> Definitions.create(session, create));
       case Statement.DropTable drop -> define(last, () -> Definitions.drop(session, drop));
       case Statement.AlterTable alter -> define(last, () -> Alterations.run(session, alter));
       case Statement.CreateView create ->
           define(last, () -> ViewDefinitions.create(session, create));
       case Statement.DropView drop -> define(last, () -> ViewDefinitions.drop(session, drop));
-      case Statement.CreateTag create -> define(last, () -> Tags.create(session, create));
+      case Statement.CreateTag create ->
+          blocking(
+              () -> {
+                var _ = session.definitions().catchUp(); // Its delta is the latest.
+                return session.definitions().run(() -> Tags.create(session, create), last);
+              });
       case Statement.CreateIndex create ->
           define(last, () -> IndexDefinitions.create(session, create));
       case Statement.DropIndexes drop -> define(last, () -> IndexDefinitions.drop(session, drop));
       case Statement.DropTag drop -> define(last, () -> Tags.drop(session, drop));
-      case Statement.Restore restore -> writing(() -> Undo.restore(session, restore));
-      case Statement.Revert revert -> writing(() -> Undo.revert(session, revert));
+      case Statement.Restore restore -> changing(() -> Undo.restore(session, restore));
+      case Statement.Revert revert -> changing(() -> Undo.revert(session, revert));
       case Statement.Savepoint set -> done(control.savepoint(set));
       case Statement.Release release -> done(control.release(release));
       case Statement.RollbackTo back -> blocking(() -> control.rollBackTo(back));
@@ -133,12 +152,6 @@ final class Dispatch {
       case Statement.Close close -> blocking(() -> control.close(close));
       case Statement.Commit _ -> control.end(true);
       case Statement.Rollback _ -> control.end(false);
-      case Statement.Begin begin when session.definitions().needEnding() ->
-          blocking(
-              () -> {
-                session.definitions().applyAheadOfBlock();
-                return control.begin(begin);
-              });
       case Statement.Begin begin -> done(control.begin(begin));
       case Statement.SetTransaction set -> done(control.setTransaction(set, inBlock));
       case Statement.SetSetting set when SessionControl.namesTag(set) ->
@@ -163,6 +176,14 @@ final class Dispatch {
     return blocking(() -> session.definitions().run(statement, last));
   }
 
+  private CompletableFuture<Result> changing(Supplier<Result> statement) {
+    return writing(
+        () -> {
+          session.definitions().beforeChange();
+          return statement.get();
+        });
+  }
+
   /**
    * Runs a part of a write. One that is repeated under its label must hear that it has committed,
    * even if what it names has gone since.
@@ -184,7 +205,10 @@ final class Dispatch {
   private void requireFreeLabel(IsochronException otherwise) {
     Settings settings = session.settings();
     String label = settings.ifSet(Setting.LABEL);
-    if (label != null && settings.write() == null && !session.transaction().holdsWrite()) {
+    if (label != null
+        && settings.write() == null
+        && !session.transaction().holdsWrite()
+        && !session.definitions().arePending()) {
       Writes writes = session.cluster().writes();
       try {
         writes.letGo(writes.holdLabel(session.user(), label, settings.maxWait()));

@@ -208,7 +208,7 @@ final class PreparedSql implements Prepared {
     Statement toRun = statement;
     Parameters parameters = new Parameters(parameterTypes, values);
     Supplier<CompletableFuture<Result>> general =
-        () -> dispatch.run(toRun, false, parameters, this::currentPlan);
+        () -> dispatch.run(toRun, false, false, parameters, this::currentPlan);
     if (!(toRun instanceof Statement.Query)) {
       return general.get();
     }

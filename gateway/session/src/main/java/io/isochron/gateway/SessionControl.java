@@ -1,8 +1,12 @@
 package io.isochron.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.gateway.read.Cells;
+import io.isochron.gateway.read.Parameters;
+import io.isochron.gateway.read.Snapshot;
 import io.isochron.gateway.session.Cursors;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.session.Transaction;
@@ -107,7 +111,8 @@ record SessionControl(SessionState session) {
   }
 
   Result setToTag(Statement.SetSetting set, boolean inBlock) {
-    var _ = session.fresh(); // The tag may have just been made through another gateway.
+    // The tag may have just been made, here or through another gateway.
+    var _ = new Snapshot(session, Parameters.NONE).taggedDelta(requireNonNull(set.value()));
     return set(set, inBlock);
   }
 

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One client's session, as the protocol drives it. Nothing here blocks. */
@@ -61,13 +62,23 @@ public final class SqlSession implements Session {
     return parse(sql)
         .thenApply(
             statements ->
-                statements.stream().<Step>map(it -> () -> run(it, statements.size() > 1)).toList());
+                IntStream.range(0, statements.size())
+                    .<Step>mapToObj(
+                        i ->
+                            () ->
+                                run(
+                                    statements.get(i),
+                                    statements.size() > 1,
+                                    i == statements.size() - 1))
+                    .toList());
   }
 
-  private CompletableFuture<Result> run(Statement statement, boolean amongOthers) {
+  private CompletableFuture<Result> run(
+      Statement statement, boolean amongOthers, boolean endsQuery) {
     return dispatch.run(
         statement,
         amongOthers,
+        endsQuery,
         Parameters.NONE,
         (plannable, tables) -> {
           CompiledPlan plan = plans.plan(plannable, List.of(), session.settings().zone(), tables);

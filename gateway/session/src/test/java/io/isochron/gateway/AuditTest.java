@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.isochron.core.error.SqlState;
 import java.io.StringWriter;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class AuditTest extends GatewayTest {
@@ -26,6 +27,22 @@ class AuditTest extends GatewayTest {
     one.run("CREATE TAG #_close AS OF DELTA " + later + " FOR TABLE #");
     assertThat(two.run(read)).isEqualTo("11");
     one.run("DROP TAG #_close");
+  }
+
+  @Test
+  void aTableIsNotRestoredToTheTagOfAnother() throws SQLException {
+    one.run("CREATE TABLE #_other (id INT PRIMARY KEY); CREATE TAG #_other FOR TABLE #_other");
+    one.run("UPDATE # SET n = 0");
+    one.refuses(SqlState.INVALID_PARAMETER, "RESTORE TABLE # TO TAG #_other");
+    assertThat(one.rows()).isEqualTo("1,a,0;2,b,0");
+  }
+
+  @Test
+  void aNumberIsNoTag() throws SQLException {
+    for (String tag : List.of("\"" + loaded + '"', "'" + loaded + "'")) {
+      one.refuses(SqlState.UNDEFINED_OBJECT, "SELECT * FROM # FOR SYSTEM_TIME AS OF TAG " + tag);
+      one.refuses(SqlState.UNDEFINED_OBJECT, "RESTORE TABLE # TO TAG " + tag);
+    }
   }
 
   @Test

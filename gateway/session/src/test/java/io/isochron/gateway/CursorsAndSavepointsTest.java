@@ -29,6 +29,17 @@ class CursorsAndSavepointsTest extends GatewayTest {
   }
 
   @Test
+  void aCursorOverAnOldDeltaLeavesTheTransactionAtTheLatest() throws SQLException {
+    one.run("UPDATE # SET n = n + 1");
+    one.run(
+        "BEGIN; SET LOCAL delta = "
+            + loaded
+            + "; DECLARE c CURSOR FOR SELECT sum(n), read_delta() FROM #");
+    assertThat(one.run("SET LOCAL delta = 'latest'; FETCH c")).isEqualTo("30," + loaded);
+    assertThat(one.run("SELECT sum(n) FROM #")).isEqualTo("32");
+  }
+
+  @Test
   void goingBackToASavepointUndoesTheWriteTheSettingsAndTheFailure() throws SQLException {
     one.run("BEGIN; SET LOCAL engine = 'row'; SAVEPOINT s; SET engine = 'column'; DELETE FROM #");
     one.refuses(SqlState.NOT_SUPPORTED, "SAVEPOINT later");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -56,17 +57,145 @@ class DefinitionsTest extends GatewayTest {
   }
 
   @Test
-  void whatCannotBeUndoneIsRefusedAheadOfAStatementThatNeedsIt() throws SQLException {
+  void aScriptDropsCreatesAndFillsATableInOneQuery() throws SQLException {
     for (Sql sql : List.of(one, two)) {
-      for (String next :
-          List.of("UPSERT INTO # VALUES (3, 'c')", "SELECT name FROM # WHERE id = 1", "BEGIN")) {
-        sql.run("SELECT name FROM # WHERE id = 1");
-        sql.refuses(SqlState.ACTIVE_TRANSACTION, "ALTER TABLE # DROP n; " + next);
+      for (String drop : List.of("DROP TABLE IF EXISTS #", "DROP TABLE # PURGE")) {
+        String anew =
+            drop
+                + "; CREATE TABLE # (id TEXT PRIMARY KEY, v INT DEFAULT 5, w INT); CREATE INDEX #_v ON # (v);";
+        assertThat(sql.run(anew + "SELECT count(*), max(v) FROM #")).isEqualTo("0,null");
+        assertThat(sql.run(anew + "SELECT * FROM # WHERE id = 'a'")).isEmpty();
+        long delta =
+            sql.commit(
+                anew
+                    + "INSERT INTO # (id) VALUES ('a'), ('b'); UPDATE # SET v = v + 1 WHERE id > 'a'");
+        assertThat(one.rows()).isEqualTo("a,5,null;b,6,null");
+        assertThat(two.run("SELECT count(*) FROM # FOR SYSTEM_TIME AS OF DELTA " + (delta - 1)))
+            .isEqualTo("0");
+        sql.run(
+            anew
+                + "BEGIN; UPSERT INTO # (id, w) SELECT g::text, g FROM generate_series(1, 50000) g; UPSERT INTO # (id, v) VALUES ('1', 6); COMMIT");
+        assertThat(two.run("SELECT count(*), sum(v), count(w) FROM #"))
+            .isEqualTo("50000,250001,50000");
+        assertThat(two.run("CHECK TABLE #")).contains(",t").doesNotContain(",f;").endsWith(",t");
       }
-      assertThat(sql.rows()).isEqualTo(UNCHANGED);
     }
-    one.run("ALTER TABLE # DROP n; COMMIT; UPSERT INTO # VALUES (3, 'c')");
-    assertThat(two.rows()).isEqualTo("1,a;2,b;3,c");
+  }
+
+  @Test
+  void laterStatementsSeeTheColumnsAndViewsThatTheirQueryHasReplaced() throws SQLException {
+    one.run("CREATE VIEW #_view AS SELECT name FROM #");
+    String change =
+        "DROP VIEW #_view; ALTER TABLE # DROP n; ALTER TABLE # ADD n TEXT DEFAULT 'x'; CREATE VIEW #_view AS SELECT id, n FROM #;";
+    for (Sql sql : List.of(one, two)) {
+      sql.run("SELECT * FROM # WHERE id = 1");
+      assertThat(sql.run(change + "SELECT * FROM # WHERE id = 1")).isEqualTo("1,a,x");
+      assertThat(sql.run(change + "SELECT * FROM #_view ORDER BY id")).isEqualTo("1,x;2,x");
+      sql.run(
+          change
+              + "UPDATE # SET n = n || name WHERE id = 1; UPSERT INTO # (id, n) SELECT id, n::text FROM # FOR SYSTEM_TIME AS OF DELTA "
+              + loaded
+              + " WHERE id = 2");
+      assertThat(one.rows()).isEqualTo("1,a,xa;2,b,20");
+      assertThat(
+              sql.run(
+                  "DROP TABLE # CASCADE; SELECT count(*) FROM sys.tables WHERE table_name = '#'; ROLLBACK; SELECT count(*) FROM #"))
+          .isEqualTo("2");
+      sql.refuses(SqlState.UNDEFINED_TABLE, "DROP TABLE # CASCADE; TABLE #");
+    }
+    assertThat(one.run("DROP VIEW #_view; DROP TABLE #; SELECT last_commit_delta()"))
+        .isEqualTo(two.run("SELECT max(delta) FROM sys.deltas WHERE tables = '#'"));
+  }
+
+  @Test
+  void aScriptThatFailsInItsRowsLeavesNoTrace() throws SQLException {
+    String before = "SELECT (SELECT count(*) FROM sys.events), read_delta()";
+    String expected = one.run(before);
+    for (Sql sql : List.of(one, two)) {
+      for (String definition :
+          List.of(
+              "DROP TABLE # PURGE; CREATE TABLE # (id INT PRIMARY KEY);",
+              "ALTER TABLE # DROP n;",
+              "SET label = '#'; " + CREATE + ";",
+              "GRANT SELECT ON # TO PUBLIC; ALTER TABLE # SET (hot_history = '1 day');",
+              CREATE + "; BEGIN;")) {
+        assertThat(
+                sql.warning(
+                    definition + "INSERT INTO # (id) VALUES (7); INSERT INTO # (id) VALUES (7)"))
+            .isNull();
+        sql.run("ROLLBACK");
+      }
+    }
+    assertThat(one.run(before)).isEqualTo(expected);
+    assertThat(one.rows()).isEqualTo(UNCHANGED);
+  }
+
+  @Test
+  void othersSeeNothingOfAScriptUntilItCommitsAndMayDefineTheirOwnTables() throws SQLException {
+    one.run(
+        "DROP TABLE #; CREATE TABLE # (id INT PRIMARY KEY); GRANT SELECT ON # TO PUBLIC; BEGIN; SAVEPOINT s");
+    two.run("CREATE TABLE #_a (a TEXT PRIMARY KEY); INSERT INTO #_a VALUES ('a')");
+    one.refuses(SqlState.UNIQUE_VIOLATION, "INSERT INTO # VALUES (4), (4)");
+    one.run("ROLLBACK TO s; INSERT INTO # VALUES (5)");
+    two.run("CREATE TABLE #_b (b TEXT PRIMARY KEY); INSERT INTO #_b VALUES ('b')");
+    one.run("INSERT INTO # VALUES (6)");
+    assertThat(two.rows()).isEqualTo(UNCHANGED);
+    two.run("CREATE TABLE #_c (c TEXT PRIMARY KEY)");
+    one.run("COMMIT");
+    assertThat(two.run("SELECT * FROM #, #_a, #_b ORDER BY id")).isEqualTo("5,a,b;6,a,b");
+    assertThat(
+            two.run(
+                "SELECT object_name FROM sys.grants WHERE privilege = 'SELECT' AND object_name LIKE '#%'"))
+        .isEqualTo(table);
+    one.run("REVOKE SELECT ON # FROM PUBLIC");
+  }
+
+  @Test
+  void rowsAreNeverSavedIntoATableThatAnotherHasDefinedMeanwhile() throws SQLException {
+    one.run(
+        "CREATE TABLE IF NOT EXISTS #_new (id INT PRIMARY KEY); BEGIN; INSERT INTO #_new VALUES (1)");
+    two.run("CREATE TABLE #_new (name TEXT PRIMARY KEY)");
+    one.refuses(SqlState.ROLLED_BACK, "COMMIT");
+    assertThat(one.run("TABLE #_new")).isEmpty();
+  }
+
+  @Test
+  void aUserWithNoOtherTableCreatesAndFillsOne() throws SQLException {
+    one.run("CREATE USER #_ann PASSWORD 'secret'; GRANT CREATE ON SCHEMA public TO #_ann");
+    Sql ann = open(0, "user=" + table + "_ann&password=secret");
+    ann.run(
+        CREATE
+            + "; CREATE VIEW #_view AS TABLE #_new; INSERT INTO #_new VALUES (1); INSERT INTO #_new SELECT id + 1 FROM #_view");
+    assertThat(ann.run("TABLE #_view ORDER BY id")).isEqualTo("1;2");
+  }
+
+  @Test
+  void aLabelStandsForAllOfAScriptAndGoesToItsLastDelta() throws SQLException {
+    int round = 0;
+    for (String rows : List.of("", "; INSERT INTO # VALUES (1)")) {
+      String label = "'#-" + round++ + "'";
+      String script =
+          "SET LOCAL label = "
+              + label
+              + "; DROP TABLE #; CREATE TABLE # (id INT PRIMARY KEY)"
+              + rows;
+      assertThat("" + one.commit(script))
+          .isEqualTo(two.run("SELECT delta FROM sys.deltas WHERE label = " + label));
+      assertThat(one.refuses(SqlState.UNIQUE_VIOLATION, script).getConstraint()).isEqualTo("label");
+    }
+    assertThat(two.rows()).isEqualTo("1");
+  }
+
+  @Test
+  void aStatementThatNeedsTheirDeltasIsRefusedIfThatCouldNotBeUndone() throws SQLException {
+    one.refuses(
+        SqlState.ACTIVE_TRANSACTION, "ALTER TABLE # DROP n; SELECT last_commit_delta() / 0");
+    one.refuses(SqlState.ACTIVE_TRANSACTION, "ALTER TABLE # DROP n; BEGIN; SELECT write_id()");
+    one.run("ROLLBACK");
+    assertThat(two.rows()).isEqualTo(UNCHANGED);
+    String write = one.run(CREATE + "; BEGIN; SELECT write_id()");
+    two.run("SET write = '" + write + "'; UPSERT INTO #_new VALUES (1)");
+    assertThat(one.run("COMMIT; TABLE #_new")).isEqualTo("1");
   }
 
   @Test
@@ -74,7 +203,7 @@ class DefinitionsTest extends GatewayTest {
     String definitions =
         CREATE
             + "; ALTER TABLE # ADD x INT DEFAULT 5; ALTER TABLE # RENAME name TO title; CREATE INDEX #_n ON # (n);"
-            + "CREATE VIEW #_view AS TABLE #_new; CREATE TAG #_tag FOR TABLE #_new; CREATE USER #_ann; GRANT SELECT ON #_new TO #_ann;";
+            + "CREATE VIEW #_view AS TABLE #_new; CREATE TAG #_tag FOR TABLE #_new; CREATE USER #_ann; GRANT SELECT ON #_new TO #_ann; SELECT last_commit_delta();";
     for (Sql sql : List.of(one, two)) {
       sql.refuses(SqlState.UNIQUE_VIOLATION, definitions + "INSERT INTO #_new VALUES (1), (1)");
       sql.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_new");
@@ -88,7 +217,7 @@ class DefinitionsTest extends GatewayTest {
   @Test
   void aNewTableIsTakenAwayThoughOthersDefineOtherThingsButNotIfTheyBuildOnIt()
       throws SQLException {
-    String failing = CREATE + "; INSERT INTO #_new VALUES (1), (1)";
+    String failing = CREATE + "; SELECT last_commit_delta(); INSERT INTO #_new VALUES (1), (1)";
     beforeFirst(Command.Open.class, "CREATE TABLE #_other (id INT PRIMARY KEY)");
     assertThat(one.warning(failing)).isNull();
     one.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_new");
@@ -101,7 +230,8 @@ class DefinitionsTest extends GatewayTest {
   @Test
   void aNewTableThatAnotherHasWrittenToStaysAndTheErrorSaysSo() throws SQLException {
     beforeFirst(Command.Open.class, "INSERT INTO #_new VALUES (1)");
-    assertThat(one.warning(CREATE + "; INSERT INTO #_new VALUES (1)")).contains("not undone");
+    assertThat(one.warning(CREATE + "; SELECT last_commit_delta(); INSERT INTO #_new VALUES (1)"))
+        .contains("not undone");
     assertThat(one.run("TABLE #_new")).isEqualTo("1");
     assertThat(one.warning("SELECT 1 / 0")).isNull();
   }
@@ -157,7 +287,7 @@ class DefinitionsTest extends GatewayTest {
       two.run("SET label = '#" + step + "'");
       assertThat(two.refuses(SqlState.UNIQUE_VIOLATION, step).getConstraint()).isEqualTo("label");
     }
-    one.refuses(SqlState.NOT_SUPPORTED, "SET label = '#'; " + CREATE + "; DROP TABLE #_new");
+
     one.run("SET label = '#'; " + CREATE);
   }
 
@@ -183,6 +313,29 @@ class DefinitionsTest extends GatewayTest {
                     late[0], SmallCluster.SCHEDULER.deadline(Duration.ofMinutes(1))))
         .hasMessageContaining("no longer open");
     assertThat(two.rows()).isEqualTo(UNCHANGED);
+  }
+
+  @Test
+  void aDefinitionMeansWhatHasCommittedSinceAnEarlierOneOfItsQuery() throws SQLException {
+    CatalogState stale = catalogOfOne.fresh(Duration.ofMinutes(1)).join();
+    long later = two.commit("UPDATE # SET n = 1");
+    catalogOfOne.showOnce(stale);
+    one.run(CREATE + "; CREATE TAG #_tag AS OF DELTA " + later + " FOR TABLE #");
+    assertThat(two.run("SELECT tagged_delta('#_tag')")).isEqualTo("" + later);
+  }
+
+  @Test
+  void aDropThatFindsItsTableOnlyAtASecondRehearsalDoesNotTakeEffectEarly() throws SQLException {
+    for (String needing :
+        List.of("SELECT last_commit_delta() / 0", "INSERT INTO #_new VALUES (1), (1)")) {
+      beforeFirst(
+          Command.class,
+          "CREATE TABLE #_other (id INT PRIMARY KEY); INSERT INTO #_other VALUES (1)");
+      assertThat(one.warning(CREATE + "; DROP TABLE IF EXISTS #_other PURGE; " + needing)).isNull();
+      assertThat(two.run("TABLE #_other")).isEqualTo("1");
+
+      two.run("DROP TABLE #_other PURGE");
+    }
   }
 
   /** Has the second gateway run a statement just before the first sends a command of a kind. */

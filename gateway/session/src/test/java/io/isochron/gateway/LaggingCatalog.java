@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class LaggingCatalog implements Catalog {
 
   private final Catalog real;
   private volatile @Nullable Past past;
+  private final AtomicReference<@Nullable CatalogState> once = new AtomicReference<>();
   private volatile boolean cutOff;
   private volatile UnaryOperator<Command> onSubmit = UnaryOperator.identity();
 
@@ -33,6 +35,11 @@ final class LaggingCatalog implements Catalog {
 
   void show(CatalogState known, CatalogState fresh) {
     past = new Past(known, fresh);
+  }
+
+  /** The next fresh state is this one. */
+  void showOnce(CatalogState fresh) {
+    once.set(fresh);
   }
 
   void catchUp() {
@@ -68,6 +75,10 @@ final class LaggingCatalog implements Catalog {
   public CompletableFuture<CatalogState> fresh(Duration limit) {
     if (cutOff) {
       return CompletableFuture.failedFuture(SqlState.UNAVAILABLE.error("cut off"));
+    }
+    CatalogState next = once.getAndSet(null);
+    if (next != null) {
+      return CompletableFuture.completedFuture(next);
     }
     Past shown = past;
     return shown == null ? real.fresh(limit) : CompletableFuture.completedFuture(shown.fresh);

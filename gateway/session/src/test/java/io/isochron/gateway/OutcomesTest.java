@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a client is told of a write, or can learn of it, is what became of it. */
 class OutcomesTest extends GatewayTest {
@@ -126,6 +127,46 @@ class OutcomesTest extends GatewayTest {
       assertThat(ending.join()).as(write).isInstanceOf(Command.Abort.class);
       awaitNone("SELECT 1 FROM sys.writes WHERE label = '#'");
       assertThat(two.rows()).isEqualTo(UNCHANGED);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing in the cluster knows of a request that the network still holds",
+      withExceptions = AssertionError.class)
+  void aLabelThatWasAbsentWhileTheNetworkHeldItsRequestNeverCommits() throws Exception {
+    deliverLate(() -> {});
+    assertThat(two.rows()).isEqualTo(UNCHANGED);
+  }
+
+  @Test
+  void aWriteThatWasGivenUpStaysSoThoughTheNetworkDeliversIt() throws Exception {
+    deliverLate(() -> two.run("BEGIN; SET LOCAL label = '#'; SELECT write_id(); COMMIT"));
+    assertThat(two.rows()).isEqualTo(UNCHANGED);
+  }
+
+  private interface Meanwhile {
+    void run() throws SQLException;
+  }
+
+  /** A labelled statement arrives after its client has closed the connection and looked for it. */
+  private void deliverLate(Meanwhile meanwhile) throws Exception {
+    try (SlowPath path = new SlowPath(0)) {
+      Sql lost = new Sql(path.connect("preferQueryMode=simple"), table);
+      lost.run("SET label = '#'");
+      CompletableFuture<?> held = path.holdNext();
+      Thread client =
+          Thread.startVirtualThread(
+              () -> {
+                var _ = catchThrowable(() -> lost.run("DELETE FROM # WHERE id = 1"));
+              });
+      held.join();
+      lost.connection().abort(Runnable::run);
+      client.join();
+      assertThat(two.run("SELECT 1 FROM sys.writes WHERE label = '#'")).isEmpty();
+      assertThat(two.run("SELECT 1 FROM sys.deltas WHERE label = '#'")).isEmpty();
+      meanwhile.run();
+      path.deliver();
     }
   }
 }

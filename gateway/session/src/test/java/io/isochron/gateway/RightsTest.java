@@ -221,7 +221,8 @@ final class RightsTest extends WithUsers {
     one.run("CREATE TABLE #_seen (id INT PRIMARY KEY); CREATE VIEW #_unseen AS TABLE #_seen");
     one.run("GRANT SELECT ON #_seen TO #_ann; GRANT OWNER ON #_seen TO #_bob");
     one.run("SET LOCAL label = '#'; UPSERT INTO #_seen VALUES (1); DELETE FROM # WHERE id = 1");
-    one.run("CREATE TAG #_tag FOR TABLE #, #_seen; BEGIN; LOCK TABLE #");
+    one.run("CREATE TAG #_tag FOR TABLE #, #_seen");
+    one.run("BEGIN; LOCK TABLE #");
     for (String names :
         List.of(
             "table_name FROM sys.tables",

@@ -40,9 +40,9 @@ final class SmallCluster {
   /** What each gateway knows of the catalog. */
   static final List<LaggingCatalog> CATALOGS = new CopyOnWriteArrayList<>();
 
-  private static final String USER = User.ADMIN;
+  static final String USER = User.ADMIN;
   static final Scheduler SCHEDULER = new SystemScheduler(2, SmallCluster::halt);
-  private static final List<Gateway> GATEWAYS = start();
+  static final List<Gateway> GATEWAYS = start();
 
   private SmallCluster() {}
 

@@ -55,6 +55,50 @@ class SmallWritesTest extends GatewayTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"zone = 1", "kind = 'k'"})
+  void soDoesOneThatReadsByAKeysFirstColumnOrByAnIndex(String condition) throws SQLException {
+    one.run(
+        "CREATE TABLE #_rates (zone INT, id INT, kind TEXT, rate INT, PRIMARY KEY (zone, id)); CREATE INDEX ON #_rates (kind)");
+    one.run("INSERT INTO #_rates VALUES (1, 1, 'k', 0)");
+    beforeTheNextCommit("UPSERT INTO #_rates VALUES (1, 2, 'k', 5)");
+    one.run(
+        "UPDATE # SET n = (SELECT max(rate) FROM #_rates WHERE " + condition + ") WHERE id = 1");
+    assertThat(two.run("SELECT n FROM # WHERE id = 1")).isEqualTo("5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStatementThatIsAnsweredBeforeItsSyncIsRefusedWhereOneWithAFlushRunsAgain(
+      boolean answeredFirst) throws Exception {
+    one.run(
+        "CREATE TABLE #_rates (id INT PRIMARY KEY, rate INT); INSERT INTO #_rates VALUES (1, 0)");
+    String update = "UPDATE # SET n = (SELECT rate FROM #_rates WHERE id = 1) WHERE id = 1";
+    try (SlowPath path = new SlowPath(0)) {
+      Sql flushing = new Sql(path.connect(""), table);
+      path.flushBeforeSync(answeredFirst);
+      beforeTheNextCommit("UPSERT INTO #_rates VALUES (1, 5)");
+      if (answeredFirst) {
+        flushing.refuses(SqlState.TABLE_BUSY, update);
+      }
+      flushing.run(update);
+    }
+    assertThat(two.run("SELECT n FROM # WHERE id = 1")).isEqualTo("5");
+  }
+
+  private void beforeTheNextCommit(String other) {
+    AtomicInteger left = new AtomicInteger(1);
+    SmallCluster.CATALOGS
+        .getFirst()
+        .intercept(
+            command -> {
+              if (command.toString().contains("Rows[") && left.getAndDecrement() > 0) {
+                assertThat(catchThrowable(() -> two.run(other))).isNull();
+              }
+              return command;
+            });
+  }
+
   private static final int CLIENTS = 8;
   private static final int ROUNDS = 25;
 

@@ -5,8 +5,12 @@ import static io.isochron.core.error.SqlState.UNDEFINED_TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.View;
+import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A view shows the rows that its writer meant, and no others. */
@@ -124,5 +128,82 @@ class ViewsTest extends WithUsers {
     assertThatThrownBy(() -> ann.run(query))
         .hasMessageContaining("view")
         .hasMessageNotContaining("secret");
+  }
+
+  @Test
+  void norDoesAnErrorInItsSelectList() throws SQLException {
+    one.run("UPDATE # SET name = 'secret' WHERE id = 2");
+    int round = 0;
+    for (String query :
+        List.of(
+            "SELECT id, name::int % 10 AS digit FROM # WHERE id > 1",
+            "SELECT name::int AS digit FROM # ORDER BY id DESC",
+            "SELECT max(name)::int AS digit FROM #",
+            "SELECT (SELECT name::int FROM # WHERE id = 2) AS digit",
+            "SELECT (SELECT o.name FROM # o WHERE o.id = s.i)::int AS digit FROM generate_series(2, 2) s (i)")) {
+      String view = "#_v" + round++;
+      share(view, query);
+      for (String read :
+          List.of("TABLE " + view, "SELECT sum(digit) FROM " + view + " WHERE digit > 0")) {
+        assertThatThrownBy(() -> one.run(read)).hasMessageContaining("secret");
+        assertThatThrownBy(() -> ann.run(read))
+            .hasMessageContaining("view")
+            .hasMessageNotContaining("secret");
+      }
+    }
+  }
+
+  @Test
+  void aViewOfFormat1KeepsATableWhosePastItReadsFromBeingPurged() throws SQLException {
+    shareAsInFormat1("#_past", "SELECT sum(n) FROM # FOR SYSTEM_TIME AS OF DELTA " + loaded);
+    one.run("CREATE TABLE #_other (id INT PRIMARY KEY)");
+    one.run("DROP TABLE #_other PURGE");
+    one.run("ALTER TABLE # OWNER TO #_bob");
+    bob.refuses(DEPENDED_ON, "DROP TABLE # PURGE");
+    assertThat(ann.run("TABLE #_past")).isEqualTo("30");
+    one.run("DROP TABLE # CASCADE PURGE");
+    one.refuses(UNDEFINED_TABLE, "DROP VIEW #_past");
+  }
+
+  @Test
+  void aReaderCannotMoveTheTimesInAViewOfFormat1() throws SQLException {
+    String query =
+        "SELECT id FROM # WHERE TIMESTAMPTZ '2027-01-05 12:00+00' + n * INTERVAL '1 hour' < '2027-01-06 00:00%s'";
+    shareAsInFormat1("#_bare", query.formatted(""));
+    shareAsInFormat1("#_offset", query.formatted("+00"));
+    ann.run("SET TimeZone = 'UTC'");
+    assertThat(ann.run("TABLE #_bare")).isEqualTo("1");
+    ann.run("SET TimeZone = 'Pacific/Honolulu'");
+    ann.refuses(SqlState.NOT_PERMITTED, "TABLE #_bare");
+    assertThat(ann.run("TABLE #_offset")).isEqualTo("1");
+  }
+
+  private void shareAsInFormat1(String name, String query) throws SQLException {
+    LaggingCatalog catalog = SmallCluster.CATALOGS.getFirst();
+    catalog.intercept(
+        command -> {
+          if (command instanceof Command.Together together
+              && together.parts().getFirst().command() instanceof Command.CreateView create) {
+            View it = create.view();
+            View old =
+                new View(
+                    0,
+                    it.name(),
+                    it.query(),
+                    it.columns(),
+                    it.madeAt(),
+                    it.tables(),
+                    it.used(),
+                    it.views(),
+                    List.of(),
+                    null,
+                    Map.of());
+            return new Command.As(
+                together.parts().getFirst().user(), new Command.CreateView(old, false));
+          }
+          return command;
+        });
+    share(name, query);
+    catalog.behave();
   }
 }

@@ -62,6 +62,9 @@ final class Draft {
   @Nullable ColdClaims coldClaims;
   Backlog backlog;
 
+  /** The open write that commits with this entry's definitions, or 0. */
+  long committing;
+
   private final boolean audited;
   private final Labels labels;
   private long decidedAt;
@@ -96,14 +99,18 @@ final class Draft {
   Draft next() {
     DeltaRecord made = delta;
     Labels earlier = labels;
-    return new Draft(
-        state(),
-        index,
-        stamp,
-        audited,
-        made == null || made.label() == null
-            ? earlier
-            : label -> label.equals(made.label()) ? Optional.of(made) : earlier.labelled(label));
+    Draft next =
+        new Draft(
+            state(),
+            index,
+            stamp,
+            audited,
+            made == null || made.label() == null
+                ? earlier
+                : label ->
+                    label.equals(made.label()) ? Optional.of(made) : earlier.labelled(label));
+    next.committing = committing;
+    return next;
   }
 
   /** Copies only the plain maps of a state that was just decoded. */

@@ -29,8 +29,12 @@ final class Tables {
           "relation \"%s\" already exists".formatted(create.name()));
     }
     List<String> engines = engines(draft, create.engines());
-    // The ids of purged tables stay listed under their names, so none is given out twice.
-    int id = 1 + draft.tableIds.values().stream().mapToInt(List::getLast).max().orElse(0);
+    int id = draft.before.nextTableId(draft.committing);
+    if (id == 0) {
+      throw SqlState.ROLLED_BACK.error(
+          "write %d has ended, or was opened for fewer new tables; try again"
+              .formatted(draft.committing));
+    }
     long delta = draft.nextDelta();
     List<Shard> shards =
         place(

@@ -7,19 +7,34 @@ import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
+import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.Staged;
+import io.isochron.core.error.Failure;
 import io.isochron.core.error.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 
-/** Several definitions in one entry. Each gets a draft of its own, over the one before. */
+/**
+ * Several definitions in one entry, and perhaps a commit. Each gets a draft of its own, over the
+ * one before.
+ */
 public final class Together {
   private Together() {}
 
-  /** The state that a definition would make if no write were open, or its refusal. */
-  public static CatalogState rehearse(CatalogState state, Boot sender, Command.As part) {
+  /**
+   * The state that a definition would make if no write held anything, or its refusal.
+   *
+   * @param write as in a {@link Premise}
+   */
+  public static CatalogState rehearse(
+      CatalogState state, Boot sender, Command.As part, long write) {
     Draft unlocked = new Draft(state, state.index(), state.stampedAt(), true, Labels.NONE);
-    state.writes().values().forEach(write -> Writes.end(unlocked, write));
+    for (OpenWrite open : state.writes().values()) {
+      Writes.end(unlocked, open);
+      unlocked.put(open.withClaim(List.of(), null, false));
+    }
+    unlocked.committing = write;
     Draft draft = unlocked.next();
     Rules.run(draft, sender, part);
     return draft.state();
@@ -37,6 +52,7 @@ public final class Together {
         delta -> delta > known ? delta - known + first.before.lastDelta() : delta;
     List<DeltaRecord> deltas = new ArrayList<>();
     List<EventRecord> events = new ArrayList<>();
+    first.committing = premise == null ? 0 : premise.write();
     Draft draft = first;
     for (Command.As part : together.parts()) {
       draft = draft.next();
@@ -48,8 +64,34 @@ public final class Together {
       deltas.addAll(step.deltas());
       events.addAll(step.events());
     }
+    if (together.commit() != null) {
+      draft = draft.next();
+      Step step = commit(draft, sender, together.commit());
+      deltas.addAll(step.deltas());
+      events.addAll(step.events());
+    }
     Step last = draft.finish();
     return new Step(last.state(), last.outcome(), deltas, events);
+  }
+
+  private static Step commit(Draft draft, Boot sender, Command commit) {
+    OpenWrite write = draft.write(draft.committing);
+    List<Integer> changed =
+        switch (commit) {
+          case Command.Commit it -> it.own().stream().map(Staged::table).toList();
+          case Command.CommitRows it -> it.rows().stream().map(Command.Rows::table).toList();
+          default -> throw SqlState.INVALID_PARAMETER.error("only a commit can follow definitions");
+        };
+    // The write takes its new tables, and must still have the right to the others.
+    Writes.claim(
+        draft, write, new Command.Claim(changed.stream().distinct().toList(), null, null, false));
+    Rules.run(draft, sender, commit);
+    Step step = draft.finish();
+    Failure refusal = step.outcome().refusal();
+    if (refusal != null) {
+      throw refusal.toException();
+    }
+    return step;
   }
 
   private static Command.Definition renumbered(Command.Definition command, LongUnaryOperator real) {

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,10 @@ final class Writes {
   private Writes() {}
 
   static void open(Draft draft, Boot sender, Command.Open open) {
-    if (open.claim().tables().isEmpty() && !draft.before.rights(open.user()).writesAnything()) {
+    if (open.newTables() > 0) {
+      draft.before.rights(open.user()).require(Right.CREATE, Securable.SCHEMA);
+    } else if (open.claim().tables().isEmpty()
+        && !draft.before.rights(open.user()).writesAnything()) {
       throw SqlState.NOT_PERMITTED.error(
           "permission denied; user \"%s\" needs the right WRITE on some table to open a write"
               .formatted(open.user()));
@@ -66,6 +70,7 @@ final class Writes {
           MOST_OPEN_WRITES + " writes are open; end some, and retry");
     }
     showAlive(draft, sender);
+    int first = open.newTables() > 0 ? draft.before.nextTableId(0) : 0;
     claim(
         draft,
         new OpenWrite(
@@ -79,7 +84,8 @@ final class Writes {
             Map.of(),
             List.of(),
             Map.of(),
-            open.brief()),
+            open.brief(),
+            IntStream.range(first, first + open.newTables()).boxed().toList()),
         open.claim());
   }
 
@@ -123,7 +129,12 @@ final class Writes {
 
   static void claim(Draft draft, OpenWrite write, Command.Claim claim) {
     Rights rights = draft.before.rights(write.user());
-    claim.tables().forEach(id -> rights.require(Right.WRITE, draft.table(id)));
+    // Nobody else can reach a table that is yet to be created.
+    List<Integer> tables =
+        claim.tables().stream()
+            .filter(id -> draft.tables.containsKey(id) || !write.newTables().contains(id))
+            .toList();
+    tables.forEach(id -> rights.require(Right.WRITE, draft.table(id)));
     String label = write.label();
     if (claim.label() != null && !claim.label().equals(label)) {
       label = claim.label();
@@ -131,7 +142,7 @@ final class Writes {
     }
     Set<Integer> held = new LinkedHashSet<>(write.tables());
     Long readDelta = claim.readDelta();
-    for (int id : claim.tables()) {
+    for (int id : tables) {
       Table table = draft.livingTable(id);
       if (held.add(id)) {
         requireUnlocked(draft, table);
@@ -149,7 +160,7 @@ final class Writes {
   }
 
   static void requireUnlocked(Draft draft, Table table) {
-    if (table.lockedBy() != 0) {
+    if (table.lockedBy() != 0 && table.lockedBy() != draft.committing) {
       throw busy("table \"%s\"".formatted(table.name()), draft.write(table.lockedBy()))
           .with(TABLE, table.name());
     }

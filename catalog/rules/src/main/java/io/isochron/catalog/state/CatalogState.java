@@ -7,7 +7,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +81,58 @@ public record CatalogState(
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * The id of the next table that is created with the commit of an open write, or 0 if that has
+   * none left. For write 0, that of any other.
+   */
+  public int nextTableId(long write) {
+    List<Integer> used = tableIds.values().stream().flatMap(List::stream).toList();
+    if (write != 0) {
+      OpenWrite open = writes.get(write);
+      return open == null
+          ? 0
+          : open.newTables().stream().filter(id -> !used.contains(id)).findFirst().orElse(0);
+    }
+    // The ids of purged tables stay listed under their names, so none is given out twice.
+    Stream<Integer> setAside = writes.values().stream().flatMap(open -> open.newTables().stream());
+    return 1 + Stream.concat(used.stream(), setAside).max(Integer::compare).orElse(0);
+  }
+
+  /** This state with some tables in place of, or beside, its own. */
+  public CatalogState withTables(Map<Integer, Table> others) {
+    Map<Integer, Table> all = new TreeMap<>(tables);
+    all.putAll(others);
+    return withDefinitions(lastDelta, all, tags, views, this);
+  }
+
+  /** This state with other definitions, and the names of tables and the rights of another. */
+  public CatalogState withDefinitions(
+      long newLastDelta,
+      Map<Integer, Table> newTables,
+      Map<String, Tag> newTags,
+      Map<String, View> newViews,
+      CatalogState other) {
+    return new CatalogState(
+        index,
+        clusterId,
+        formatVersion,
+        newLastDelta,
+        stampedAt,
+        nodes,
+        newTables,
+        other.tableIds,
+        writes,
+        stages,
+        recoveries,
+        newTags,
+        newViews,
+        other.access,
+        decidedAt,
+        coldClaims,
+        backlog,
+        audit);
   }
 
   /** The table that has an index of this name. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param staged the sum, for each shard, of what the closed streams staged
  * @param patches the closed streams that named only some columns, by id
  * @param brief whether it is about to end, so that others wait for it and are not refused
+ * @param newTables the ids that are set aside for the tables that its commit will create
  */
 public record OpenWrite(
     long id,
@@ -29,25 +30,29 @@ public record OpenWrite(
     Map<Long, Boot> streams,
     List<Staged> staged,
     @Since(2) Map<Long, Patch> patches,
-    @Since(2) boolean brief) {
+    @Since(2) boolean brief,
+    @Since(2) List<Integer> newTables) {
 
   public OpenWrite withClaim(List<Integer> held, @Nullable String newLabel, boolean isShared) {
     return new OpenWrite(
-        id, gateway, user, newLabel, openedAt, held, isShared, streams, staged, patches, brief);
+        id, gateway, user, newLabel, openedAt, held, isShared, streams, staged, patches, brief,
+        newTables);
   }
 
   public OpenWrite withStreams(Map<Long, Boot> open, List<Staged> closed) {
     return new OpenWrite(
-        id, gateway, user, label, openedAt, tables, shared, open, closed, patches, brief);
+        id, gateway, user, label, openedAt, tables, shared, open, closed, patches, brief,
+        newTables);
   }
 
   public OpenWrite withPatches(Map<Long, Patch> all) {
     return new OpenWrite(
-        id, gateway, user, label, openedAt, tables, shared, streams, staged, all, brief);
+        id, gateway, user, label, openedAt, tables, shared, streams, staged, all, brief, newTables);
   }
 
   public OpenWrite prolonged() {
     return new OpenWrite(
-        id, gateway, user, label, openedAt, tables, shared, streams, staged, patches, false);
+        id, gateway, user, label, openedAt, tables, shared, streams, staged, patches, false,
+        newTables);
   }
 }

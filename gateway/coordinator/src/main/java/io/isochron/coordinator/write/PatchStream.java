@@ -42,7 +42,7 @@ public final class PatchStream {
   PatchStream(Writes writes, long write, long stream, int table, Duration maxWait) {
     this.table = table;
     scheduler = writes.peers().scheduler();
-    sharding = requireNonNull(writes.peers().catalog().state().tables().get(table)).sharding();
+    sharding = requireNonNull(writes.stateOf(write).tables().get(table)).sharding();
     changes = writes.stager(write, stream, FIRST_OF_CHANGES, true, maxWait);
     deletes = writes.stager(write, stream, FIRST_OF_DELETES, false, maxWait);
   }

@@ -45,6 +45,7 @@ final class Settlement {
   /** A node is given time to read a stage at this rate. */
   private static final long SLOWEST_BYTES_A_SECOND = 10 << 20;
 
+  private final Writes writes;
   private final Peers peers;
   private final Hedging hedging;
   private final long write;
@@ -64,6 +65,7 @@ final class Settlement {
     this.patches = patches;
     this.rules = rules;
     this.maxWait = maxWait;
+    this.writes = writes;
     peers = writes.peers();
     hedging = writes.hedging();
     stager = writes.stager(write, PatchCalls.LAST_STREAM, 0, false, maxWait);
@@ -85,7 +87,7 @@ final class Settlement {
   }
 
   private void settle(Command.Seal seal) {
-    CatalogState state = peers.catalog().state();
+    CatalogState state = writes.stateOf(write);
     Write.requireOpen(state, write);
     Staged staged = seal.staged();
     Table table = requireNonNull(state.tables().get(staged.table()));

@@ -40,6 +40,7 @@ final class Stager {
    */
   private static final long FIRST_REMOTE_FLUSH = 12 << 20;
 
+  private final Writes writes;
   private final Peers peers;
   private final SendBudget couriers;
   private final long write;
@@ -72,6 +73,7 @@ final class Stager {
    * @param counted false for rows that stand for changes which another stager has counted
    */
   Stager(Writes writes, long write, StagedChunk.Place first, boolean counted, Duration maxWait) {
+    this.writes = writes;
     peers = writes.peers();
     couriers = writes.couriers();
     this.write = write;
@@ -89,7 +91,7 @@ final class Stager {
           "a stream of write %d has ended, and takes no more rows; run the transaction again"
               .formatted(write));
     }
-    CatalogState state = peers.catalog().state();
+    CatalogState state = writes.stateOf(write);
     Write.requireOpen(state, write);
     Table target = requireNonNull(state.tables().get(table));
     columns.computeIfAbsent(table, _ -> Packer.ids(target));

@@ -2,6 +2,7 @@ package io.isochron.coordinator.write;
 
 import static io.isochron.core.error.Invariants.invariant;
 
+import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
@@ -56,6 +57,7 @@ public final class Write {
   private List<Staged> corrections = List.of();
 
   private UnaryOperator<Command> guard = UnaryOperator.identity();
+  private Function<Command, Accepted> sender;
   private final InlineRows inline;
   private final Brevity brevity;
 
@@ -69,6 +71,7 @@ public final class Write {
     label = claim.label();
     readDelta = claim.readDelta();
     shared = claim.shared();
+    sender = commit -> writes.run(commit, maxWait);
     own = new OwnStreams(writes, id, maxWait);
     inline = new InlineRows(writes.couriers());
     brevity = new Brevity(writes.leases(), writes.peers().scheduler(), id, open.brief());
@@ -216,7 +219,7 @@ public final class Write {
    */
   public long commit(@Nullable String fingerprint) {
     try {
-      long delta = commit(writes.peers().catalog().state(), fingerprint);
+      long delta = commit(writes.stateOf(id), fingerprint);
       end();
       return delta;
     } finally {
@@ -233,7 +236,7 @@ public final class Write {
     List<Command.Rows> few = shared ? null : inline.forCommit(state);
     if (few != null) {
       return writes.commit(
-          tables, _ -> guard.apply(new Command.CommitRows(id, few, fingerprint)), maxWait);
+          tables, _ -> guard.apply(new Command.CommitRows(id, few, fingerprint)), sender, maxWait);
     }
     List<StagedChunk> unsent = shared ? null : inline.pack(state);
     if (unsent != null) {
@@ -255,12 +258,27 @@ public final class Write {
         sealing.staged().stream().map(Staged::table).distinct().toList(),
         deadline ->
             guard.apply(new Command.Commit(id, mine, sealing.gather(deadline), fingerprint)),
+        sender,
         maxWait);
   }
 
   /** Has its commit wrapped in a command that may refuse it. */
   public void guardBy(UnaryOperator<Command> condition) {
     guard = condition;
+  }
+
+  /** Leaves it to another to get its commit to the catalog. */
+  public void commitThrough(Function<Command, Accepted> other) {
+    sender = other;
+  }
+
+  /** Takes rows for a table that will be like this only when the write commits. */
+  public void foresee(Table table) {
+    writes.foresee(id, table);
+  }
+
+  public boolean hasEnded() {
+    return ended;
   }
 
   /** Ends the write unless it has ended. If the catalog is away, the locks go when it is back. */
@@ -276,6 +294,7 @@ public final class Write {
     brevity.keep();
     own.close();
     writes.leases().drop(id);
+    writes.forgetForeseen(id);
   }
 
   private IsochronException stillRunning() {

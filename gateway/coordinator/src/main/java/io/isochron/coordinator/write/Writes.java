@@ -45,6 +45,10 @@ public final class Writes {
   private final Hedging hedging;
   private final JoinedRollbacks joinedRollbacks;
   private final Map<String, Integer> runningFills = new ConcurrentHashMap<>();
+
+  /** For some open writes, tables as the definitions that commit with them will leave them. */
+  private final Map<Long, Map<Integer, Table>> foreseen = new ConcurrentHashMap<>();
+
   private volatile Deadline inTouch;
 
   /**
@@ -176,6 +180,21 @@ public final class Writes {
     return leases.submit(command, maxWait);
   }
 
+  /** The catalog's state, with the tables as a write's rows are meant for them. */
+  CatalogState stateOf(long write) {
+    Map<Integer, Table> own = foreseen.get(write);
+    CatalogState state = peers.catalog().state();
+    return own == null ? state : state.withTables(own);
+  }
+
+  void foresee(long write, Table table) {
+    foreseen.computeIfAbsent(write, _ -> new ConcurrentHashMap<>()).put(table.id(), table);
+  }
+
+  void forgetForeseen(long write) {
+    foreseen.remove(write);
+  }
+
   Stager stager(long write, long stream, int firstSequence, boolean counted, Duration maxWait) {
     return new Stager(this, write, new StagedChunk.Place(stream, firstSequence), counted, maxWait);
   }
@@ -190,6 +209,14 @@ public final class Writes {
    * them for its backlog, and makes the command anew if a sealer has restarted since it sealed.
    */
   long commit(Collection<Integer> tables, Function<Deadline, Command> command, Duration maxWait) {
+    return commit(tables, command, it -> run(it, maxWait), maxWait);
+  }
+
+  long commit(
+      Collection<Integer> tables,
+      Function<Deadline, Command> command,
+      Function<Command, Accepted> sender,
+      Duration maxWait) {
     Catalog catalog = peers.catalog();
     Deadline deadline = peers.scheduler().deadline(maxWait);
     BooleanSupplier hasRoom = () -> tables.stream().allMatch(catalog.state().backlog()::admits);
@@ -197,7 +224,7 @@ public final class Writes {
       catalog.changed().await(hasRoom, deadline);
       Command commit = command.apply(deadline);
       try {
-        long delta = run(commit, maxWait).delta();
+        long delta = sender.apply(commit).delta();
         inTouch = peers.scheduler().deadline(IN_TOUCH);
         return delta;
       } catch (IsochronException e) {

@@ -73,8 +73,10 @@ public final class Alterations {
       case Alteration.ResetOptions(List<String> options) -> changeOptions(Map.of(), options);
       case Alteration.ArchiveHistory(long horizon) ->
           HistoryStatements.archive(session, table, horizon);
-      case Alteration.TruncateHistory(long floor) ->
-          Definitions.submit(session, new Command.RaiseFloor(table.id(), floor));
+      case Alteration.TruncateHistory(long floor) -> {
+        session.definitions().requireCommitted(floor);
+        Definitions.submit(session, new Command.RaiseFloor(table.id(), floor));
+      }
     }
   }
 

@@ -53,9 +53,18 @@ public final class Changes {
       Parameters parameters,
       Function<Tables, CompiledPlan> planner) {
     Transaction.requireWritable(session.settings());
-    CatalogState locked = take(session, statement.table());
+    return runHolding(session, statement, take(session, statement.table()), parameters, planner);
+  }
+
+  /** The same, given what {@link #take} returned. */
+  static Result runHolding(
+      SessionState session,
+      Statement.Change statement,
+      CatalogState locked,
+      Parameters parameters,
+      Function<Tables, CompiledPlan> planner) {
     Snapshot snapshot = new Snapshot(session, parameters);
-    if (session.settings().write() == null) {
+    if (session.settings().write() == null && !session.definitions().arePending()) {
       snapshot.knowing(locked); // A joined statement takes its table later, with its stream.
     }
     return run(session, statement, locked, snapshot, false, parameters, planner);
@@ -69,7 +78,7 @@ public final class Changes {
     Catalog catalog = session.cluster().catalog();
     Settings settings = session.settings();
     Transaction transaction = session.transaction();
-    session.definitions().applyEarly();
+
     if (settings.write() != null) {
       return session.fresh();
     }
@@ -85,7 +94,7 @@ public final class Changes {
       }
     }
     transaction.lock(List.of(ReadRules.latest(session.fresh(), name).id()), settings);
-    return catalog.state();
+    return session.definitions().over(catalog.state()).state();
   }
 
   /** Runs a change and commits it. Without the lock, the state may be out of date. */
@@ -147,7 +156,9 @@ public final class Changes {
               parameters,
               it ->
                   new LockingScans(
-                      overlaid(it, overlay, () -> mayReadSysFrom(statement, plan)), transaction));
+                      it.table().id(),
+                      overlaid(it, overlay, () -> mayReadSysFrom(statement, plan)),
+                      transaction));
 
       try (var _ = Queries.holdHistory(session, snapshot, plan)) {
         write(plan, run, writer, returned);

@@ -14,6 +14,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
+import io.isochron.gateway.read.OldViews;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
@@ -29,6 +30,7 @@ import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -94,15 +96,23 @@ public final class Definitions {
       last.ifPresent(table -> ids.add(table.id()));
     }
     String label = session.settings().ifSet(Setting.LABEL);
-    session
-        .definitions()
-        .submit(
-            ids.stream()
-                .map(
-                    id ->
-                        new Command.DropTable(
-                            id, statement.purge(), statement.cascade(), session.user(), label))
-                .toList());
+    List<Command.Definition> commands = new ArrayList<>();
+    List<String> oldViews =
+        statement.purge() && !ids.isEmpty() ? OldViews.reading(ids, session, state) : List.of();
+    if (!oldViews.isEmpty()) {
+      if (!statement.cascade()) {
+        throw SqlState.DEPENDED_ON.error(
+            "cannot purge the table because view \"%s\" depends on it; drop that view first, or add CASCADE"
+                .formatted(oldViews.getFirst()));
+      }
+      commands.add(new Command.DropViews(oldViews, true));
+    }
+    ids.forEach(
+        id ->
+            commands.add(
+                new Command.DropTable(
+                    id, statement.purge(), statement.cascade(), session.user(), label)));
+    session.definitions().submit(commands);
     return new Result.Completed(tag);
   }
 

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** A scan may take long, and a write without its lock would lose to every quicker one. */
-record LockingScans(OpenTable table, Transaction transaction) implements OpenTable {
+record LockingScans(int id, OpenTable table, Transaction transaction) implements OpenTable {
   @Override
   public long first() {
     return table.first();
@@ -30,13 +30,13 @@ record LockingScans(OpenTable table, Transaction transaction) implements OpenTab
 
   @Override
   public Optional<List<KeyedRow>> fewRows(FewRows wanted) {
-    transaction.beginsScan();
+    transaction.beginsFewRows(id, last(), wanted.shards());
     return table.fewRows(wanted);
   }
 
   @Override
   public PageCursor scan(int shard, Scan scan, byte[] program) {
-    transaction.beginsScan();
+    transaction.beginsScan(id, last(), shard);
     return table.scan(shard, scan, program);
   }
 }

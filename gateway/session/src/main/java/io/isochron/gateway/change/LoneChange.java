@@ -82,12 +82,29 @@ public final class LoneChange {
     return runLocked(settings);
   }
 
+  /**
+   * Runs it before the client has said whether its transaction has more. If not, the commit is
+   * refused where {@link #run} would have run again.
+   */
+  public Result runAheadOfSync() {
+    Settings settings = session.settings();
+    Transaction.requireWritable(settings);
+    if (session.transaction().isBlank(settings)) {
+      CatalogState locked = Changes.take(session, statement.table());
+      session.transaction().watchReads(ReadRules.latest(locked, statement.table()));
+      return Changes.runHolding(session, statement, locked, parameters, planner);
+    }
+    return Changes.run(session, statement, parameters, planner);
+  }
+
   /** The lock does not keep other tables from changing, so it may still have to run again. */
   private Result runLocked(Settings settings) {
     Deadline deadline = session.cluster().deadline(settings);
-    while (true) {
+    for (int tries = 0; ; tries++) {
       CatalogState locked = Changes.take(session, statement.table());
-      session.transaction().expectByKey(ReadRules.latest(locked, statement.table()));
+      session
+          .transaction()
+          .expectByKey(ReadRules.latest(locked, statement.table()), tries < 2 * MOST_TRIES);
       Snapshot snapshot = new Snapshot(session, parameters).knowing(locked);
       try {
         return Changes.runAndCommit(session, statement, locked, snapshot, parameters, planner);

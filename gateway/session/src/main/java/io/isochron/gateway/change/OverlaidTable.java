@@ -13,9 +13,7 @@ import io.isochron.core.batch.Sharding;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.engine.Scan;
-import io.isochron.engine.fragment.Fragments;
 import io.isochron.engine.fragment.PageCursor;
-import io.isochron.executor.ShardFragments;
 import io.isochron.executor.context.FewRows;
 import io.isochron.executor.context.OpenTable;
 import io.isochron.gateway.read.TableAccess;
@@ -29,7 +27,6 @@ import java.util.stream.IntStream;
 /** A table as a change sees it: the committed rows, under the write's own earlier changes. */
 record OverlaidTable(TableAccess committed, NavigableMap<byte[], StoredRow> staged)
     implements OpenTable {
-  private static final Fragments FRAGMENTS = new ShardFragments();
 
   /** Refuses if the write has changes to the table that are not at hand. */
   static OverlaidTable of(TableAccess committed, Overlay overlay) {
@@ -76,11 +73,7 @@ record OverlaidTable(TableAccess committed, NavigableMap<byte[], StoredRow> stag
                 batch ->
                     batch.with(ColumnIds.OP, LongVector.filled(ColumnIds.UPSERT, batch.rows())));
     BatchCursor merged = KeyMerge.lastOfEachKey(List.of(rows, BatchCursor.of(List.of(changes))));
-    return FRAGMENTS.run(
-        program,
-        merged.map(batch -> upserts(batch).project(scan.columns())),
-        committed.session().memory().hold("a scan of staged rows"),
-        committed.session().cancellation()::check);
+    return committed.run(program, merged.map(batch -> upserts(batch).project(scan.columns())));
   }
 
   private Batch changes(int shard, KeyRange range, int[] ids) {

@@ -25,6 +25,7 @@ import io.isochron.gateway.session.Cancellation;
 import io.isochron.gateway.session.Overlay;
 import io.isochron.gateway.session.SessionState;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -213,8 +214,8 @@ final class PatchWriter {
 
   private Batch rowsOf(int shard, Batch keys) {
     int[] columns = layout.omittedIds();
-    if (keys.rows() == 0) {
-      return StoredRow.toBatch(List.of(), columns);
+    if (keys.rows() == 0 || committed.isPending()) {
+      return StoredRow.toBatch(Collections.nCopies(keys.rows(), StoredRow.ABSENT), columns);
     }
     Batch rows = fills.read(committed.table(), shard, committed.last(), keys, columns);
     return rows != null

@@ -17,6 +17,7 @@ import io.isochron.executor.context.OpenTable;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.read.TableAccess;
 import io.isochron.gateway.session.Overlay;
+import io.isochron.gateway.session.Prospect;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.nodeapi.StageCalls.Fate;
@@ -55,15 +56,19 @@ final class TableWriter {
     overlay = session.transaction().overlay();
     // Nobody else can change the table from the delta of a state that shows the lock. A write
     // without the lock keeps to the state that its commit will be checked against.
-    CatalogState locked =
-        session.transaction().isUnlocked() ? fresh : session.cluster().catalog().state();
-    Table table = locked.tables().get(id);
-    if (table == null) {
+    Prospect locked =
+        session.transaction().isUnlocked()
+            ? Prospect.of(fresh)
+            : session.definitions().over(session.cluster().catalog().state());
+    Table table = locked.state().tables().get(id);
+    if (table == null || table.droppedAt() != 0 || !table.name().equals(name.name())) {
       stream.fail();
-      throw SqlState.ROLLED_BACK.error("the write was rolled back, and its table purged");
+      throw SqlState.ROLLED_BACK.error("the write was rolled back, and its table has gone");
     }
+    session.definitions().willWrite(table);
+    long delta = locked.real().lastDelta();
     ReadOptions anyEngine = new ReadOptions(null, settings.maxWait());
-    committed = new TableAccess(session, table, locked.lastDelta(), locked.lastDelta(), anyEngine);
+    committed = new TableAccess(session, locked.readableAt(table, delta), delta, delta, anyEngine);
     keyMemory = session.memory().hold("the keys of a statement");
     rowMemory = session.memory().hold("the rows that a statement replaces");
     keys =

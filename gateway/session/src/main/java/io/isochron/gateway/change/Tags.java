@@ -23,6 +23,9 @@ public final class Tags {
               .formatted(statement.name()));
     }
     CatalogState state = session.fresh();
+    if (statement.delta() != null) {
+      session.definitions().requireCommitted(statement.delta());
+    }
     long delta = statement.delta() == null ? state.lastDelta() : statement.delta();
     List<Integer> tables =
         statement.tables().stream()

@@ -28,6 +28,7 @@ import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.session.Transaction;
 import io.isochron.pgwire.Result;
 import io.isochron.pgwire.ResultColumn;
+import io.isochron.sql.statement.Operand;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
 import java.util.ArrayDeque;
@@ -72,8 +73,14 @@ public final class Undo {
 
   public static Result restore(SessionState session, Statement.Restore statement) {
     Undo undo = new Undo(session);
-    long delta = Parameters.delta(statement.delta(), undo.state);
+    long delta = undo.snapshot.deltaOf(statement.delta());
     Table table = undo.stillLiving(ReadRules.storedName(statement.table()), delta);
+    if (statement.delta() instanceof Operand.Tag(String tag)
+        && !undo.state.tag(tag).tables().contains(table.id())) {
+      throw SqlState.INVALID_PARAMETER.error(
+          "tag \"%s\" is not for table \"%s\"; see sys.tags, or restore TO DELTA"
+              .formatted(tag, table.name()));
+    }
     long rows = undo.stage(table, delta, Long.MAX_VALUE);
     undo.describe("restore_table", table.name(), "to delta " + delta);
     return new Result.Completed("RESTORE " + rows);
@@ -98,7 +105,7 @@ public final class Undo {
   }
 
   private List<Table> changedBy(long delta) {
-    state.requireCommitted(delta);
+    snapshot.real().requireCommitted(delta);
     if (delta == 0) {
       throw SqlState.INVALID_PARAMETER.error("delta 0 is no write; the first is 1");
     }

@@ -3,6 +3,8 @@ package io.isochron.gateway.read;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.LightQuery;
 import io.isochron.executor.Query;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.Plan;
 import io.isochron.pgwire.ResultColumn;
 import io.isochron.sql.Planned;
 import io.isochron.sql.PointRead;
@@ -64,6 +66,18 @@ public record CompiledPlan(
 
   public @Nullable PointRead pointRead() {
     return planned instanceof Planned.Select select ? select.pointRead() : null;
+  }
+
+  /** Whether it only selects the session's deltas, and so cannot fail. */
+  public boolean onlyAsksForDeltas() {
+    return planned.plan() instanceof Plan.Project(Plan input, List<Expr> selected)
+        && input.equals(Plan.Values.ONE_ROW)
+        && selected.stream()
+            .allMatch(
+                it ->
+                    it instanceof Expr.SessionCall call
+                        && (call.name().equals(SessionFunction.LAST_COMMIT_DELTA.sqlName())
+                            || call.name().equals(SessionFunction.READ_DELTA.sqlName())));
   }
 
   public boolean readsTables() {

@@ -11,7 +11,6 @@ import io.isochron.core.schema.DataType;
 import io.isochron.pgvalues.ValueFormats;
 import io.isochron.sql.statement.Operand;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.List;
 
 /** The values of a statement's parameters, each a vector of one row in its type. */
@@ -23,11 +22,6 @@ public record Parameters(List<DataType> types, Vector[] values) {
       throw SqlState.UNDEFINED_PARAMETER.error("there is no parameter $" + (index + 1));
     }
     return values[index];
-  }
-
-  /** The delta that a statement without parameters names. */
-  public static long delta(Operand operand, CatalogState state) {
-    return NONE.evaluate(operand, DataType.BIGINT, ZoneOffset.UTC, state);
   }
 
   /** A delta or an instant that a statement gives as a literal or a parameter of any type. */

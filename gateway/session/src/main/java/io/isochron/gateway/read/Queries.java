@@ -177,11 +177,12 @@ public final class Queries {
   }
 
   public Result check(Statement.CheckTable statement) {
-    long delta =
-        statement.delta() == null
-            ? snapshot.delta()
-            : Parameters.delta(statement.delta(), snapshot.state());
-    Table table = ReadRules.table(snapshot.state(), ReadRules.storedName(statement.table()), delta);
+    String name = ReadRules.storedName(statement.table());
+    if (statement.delta() == null && snapshot.readsAltered(name) || snapshot.changesEngines(name)) {
+      snapshot.settle(); // It reports on what the engines have.
+    }
+    long delta = statement.delta() == null ? snapshot.delta() : snapshot.deltaOf(statement.delta());
+    Table table = snapshot.stored(name, delta);
     snapshot.requireReadable(table);
     if (statement.delta() == null) {
       snapshot.requireUnchanged(
@@ -199,7 +200,7 @@ public final class Queries {
                     List.of(Expr.Literal.of(DataType.BIGINT, delta)))));
     TableCheck check = new TableCheck();
     Map<String, CompletableFuture<Map<Integer, TableCheck.Totals>>> sums = new LinkedHashMap<>();
-    session.noteRead(snapshot.delta());
+    snapshot.noteRead();
     for (String engine : table.engines()) {
       RowCursor shards = checksum.run(run(session.settings().with(Setting.ENGINE, engine)));
       sums.put(engine, session.cluster().scheduler().spawn(() -> TableCheck.byShard(shards)));
@@ -255,7 +256,7 @@ public final class Queries {
   private Run begin(CompiledPlan plan) {
     plan.planned().resolved().forEach(snapshot::requireUnchanged);
     if (plan.readsTables()) {
-      session.noteRead(snapshot.delta());
+      snapshot.noteRead();
     }
     return run(session.settings());
   }

@@ -72,7 +72,7 @@ public class Run implements QueryContext {
           "\"%s\" had other columns at delta %d; name that delta by a literal or a parameter"
               .formatted(reference.name(), span.last()));
     }
-    session.noteRead(snapshot.delta());
+    snapshot.noteRead();
     TableAccess table =
         new TableAccess(
             session, span.table(), span.first(), span.last(), settings.readOptions(), answerers);
@@ -88,7 +88,7 @@ public class Run implements QueryContext {
   public RowCursor systemView(String name, Map<Integer, Vector> wanted) {
     return CatalogTable.find(name)
         .map(table -> table.rows(calls::objects, settings))
-        .orElseGet(() -> SysView.find(name).orElseThrow().rows(session, snapshot.state(), wanted));
+        .orElseGet(() -> SysView.find(name).orElseThrow().rows(session, snapshot, wanted));
   }
 
   @Override

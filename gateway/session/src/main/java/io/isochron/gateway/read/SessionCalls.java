@@ -60,13 +60,24 @@ final class SessionCalls {
     Settings settings = session.settings();
     return switch (function) {
       case READ_DELTA -> {
-        session.noteRead(snapshot.delta());
+        snapshot.settleIfSafe();
+        snapshot.noteRead();
         yield snapshot.delta();
       }
       case LAST_READ_DELTA -> previousReadDelta;
-      case LAST_COMMIT_DELTA -> session.lastCommitDelta();
-      case TAGGED_DELTA -> snapshot.state().tag(requireNonNull(text(in, 0, row))).delta();
-      case WRITE_ID -> session.transaction().share(settings);
+      case LAST_COMMIT_DELTA -> {
+        if (!session.transaction().holdsWrite()) {
+          snapshot.settle();
+        }
+        yield session.lastCommitDelta();
+      }
+      case TAGGED_DELTA -> snapshot.taggedDelta(requireNonNull(text(in, 0, row)));
+      case WRITE_ID -> {
+        if (session.transaction().isExplicit()) {
+          snapshot.settle(); // Other connections must find the tables.
+        }
+        yield session.transaction().share(settings);
+      }
       case AWAIT_APPLIED -> awaitApplied(number(in, 0, row), settings);
       case CANCEL_WRITE -> cancelWrite(number(in, 0, row), settings);
       case VERSION -> "PostgreSQL " + settings.get(Setting.SERVER_VERSION) + " (Isochron)";
@@ -77,10 +88,13 @@ final class SessionCalls {
       }
       case SET_CONFIG -> {
         Setting setting = Setting.named(requireNonNull(text(in, 0, row)));
-        if (setting == Setting.DELTA) {
-          var _ = snapshot.state(); // It may name a tag that another gateway has just made.
+        String value = text(in, 1, row);
+        if (setting == Setting.DELTA && value != null && Setting.namesTag(value)) {
+          var _ =
+              snapshot.taggedDelta(
+                  value); // It may have just been made, here or through another gateway.
         }
-        session.settingScopes().set(setting, text(in, 1, row), number(in, 2, row) == 1);
+        session.settingScopes().set(setting, value, number(in, 2, row) == 1);
         yield session.settings().get(setting);
       }
       case NOW -> session.transaction().startedAt();
@@ -92,7 +106,7 @@ final class SessionCalls {
   }
 
   private boolean cancelWrite(long id, Settings settings) {
-    OpenWrite write = snapshot.state().writes().get(id);
+    OpenWrite write = snapshot.real().writes().get(id);
     if (write != null && !snapshot.rights().controls(write.user(), write.openedAt())) {
       snapshot.rights().requireSuperuser("cancel another user's write");
     }
@@ -101,7 +115,8 @@ final class SessionCalls {
 
   private long awaitApplied(long delta, Settings settings) {
     Cluster cluster = session.cluster();
-    CatalogState state = snapshot.state();
+    snapshot.settleIfSafe();
+    CatalogState state = snapshot.real();
     state.requireCommitted(delta);
     Cancellation cancellation = session.cancellation();
     Runnable wait =

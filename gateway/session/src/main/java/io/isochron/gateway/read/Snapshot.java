@@ -16,6 +16,7 @@ import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.gateway.session.Cluster;
+import io.isochron.gateway.session.Prospect;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.sql.Tables;
@@ -57,7 +58,8 @@ public final class Snapshot implements Tables {
   private final Settings settings;
   private final @Nullable Parameters parameters;
   private @Nullable Long delta;
-  private @Nullable CatalogState state;
+  private @Nullable Prospect prospect;
+  private boolean checksRights = true;
   private final Guesses guesses = new Guesses();
 
   /** The parameters are null while a statement is only being prepared. */
@@ -70,15 +72,98 @@ public final class Snapshot implements Tables {
 
   /** Spares the wait for a fresh state, where one has come since the statement began. */
   public Snapshot knowing(CatalogState fresh) {
-    state = fresh;
+    prospect = Prospect.of(fresh);
     return this;
   }
 
-  public CatalogState state() {
-    if (state == null) {
-      state = session.fresh();
+  /** For a plan that will neither run nor be shown. */
+  Snapshot ignoringRights() {
+    checksRights = false;
+    return this;
+  }
+
+  private Prospect prospect() {
+    if (prospect == null) {
+      prospect = session.prospect();
     }
-    return state;
+    return prospect;
+  }
+
+  /** With the transaction's pending definitions. */
+  public CatalogState state() {
+    return prospect().state();
+  }
+
+  /** Without them. */
+  public CatalogState real() {
+    return prospect().real();
+  }
+
+  /** Has the transaction's pending definitions take effect, or refuses. */
+  void settle() {
+    settleBy(session.definitions()::applyEarly);
+  }
+
+  void settleIfSafe() {
+    if (session.definitions().mayApplyEarly()) {
+      settle();
+    }
+  }
+
+  /** The same for a statement that ends its transaction and cannot fail. */
+  public void settleAheadOfEnd() {
+    settleBy(session.definitions()::applyAheadOfEnd);
+  }
+
+  private void settleBy(Runnable applying) {
+    if (session.definitions().arePending()) {
+      applying.run();
+      prospect = null;
+      delta = session.fixedDelta();
+    }
+  }
+
+  /** A tag's delta. That of a pending definition is known only once it has taken effect. */
+  public long taggedDelta(String tag) {
+    if (state().tag(tag).delta() > real().lastDelta()) {
+      settle();
+    }
+    return state().tag(tag).delta();
+  }
+
+  /** The committed delta that a statement without parameters names. */
+  public long deltaOf(Operand operand) {
+    long named = evaluate(operand, DataType.BIGINT);
+    real().requireCommitted(named);
+    return named;
+  }
+
+  private long evaluate(Operand operand, DataType type) {
+    return operand instanceof Operand.Tag(String tag)
+        ? taggedDelta(tag)
+        : (parameters == null ? Parameters.NONE : parameters)
+            .evaluate(operand, type, settings.zone(), state());
+  }
+
+  /**
+   * Whether the statement reads a name's latest rows, and pending definitions change that table.
+   */
+  boolean readsAltered(String name) {
+    return settings.delta() == null && prospect().alters(name);
+  }
+
+  /** Whether pending definitions give a table other engines. */
+  boolean changesEngines(String name) {
+    return !prospect().isReal()
+        && state()
+            .table(name, real().lastDelta())
+            .filter(it -> !it.copies().equals(requireNonNull(prospect().stored(it)).copies()))
+            .isPresent();
+  }
+
+  /** A statement reads at its delta. */
+  void noteRead() {
+    session.noteRead(delta(), settings);
   }
 
   Rights rights() {
@@ -87,9 +172,9 @@ public final class Snapshot implements Tables {
 
   long delta() {
     if (delta == null) {
-      delta = state().lastDelta();
+      delta = real().lastDelta();
     }
-    state().requireCommitted(delta);
+    real().requireCommitted(delta);
     return delta;
   }
 
@@ -168,7 +253,7 @@ public final class Snapshot implements Tables {
     }
     var holder = holder(reference);
     return holder == null
-        ? state().table(name, delta()).isEmpty()
+        ? state().table(name, readsAltered(name) ? state().lastDelta() : delta()).isEmpty()
         : holder.views().containsKey(name);
   }
 
@@ -211,19 +296,29 @@ public final class Snapshot implements Tables {
   private void require(Reference reference, Securable thing) {
     var view = holder(reference);
     Rights rights = view == null ? rights() : state().rights(owner(view));
-    if (parameters == null && rights.sees(thing)) {
+    if (!checksRights || parameters == null && rights.sees(thing)) {
       return; // Preparing shows only columns, which is how a writer learns them.
     }
     rights.require(reference.written() ? Right.WRITE : Right.SELECT, thing);
     if (!reference.written()) {
-      reads.add(new Read(rights.user(), thing, view == null ? null : view.name()));
+      note(new Read(rights.user(), thing, view == null ? null : view.name()));
     }
   }
 
   /** Refuses unless the user may read a table that is not resolved here, and notes that they do. */
   public void requireReadable(Table table) {
     rights().require(Right.SELECT, table);
-    reads.add(new Read(session.user(), Securable.table(table.id()), null));
+    note(new Read(session.user(), Securable.table(table.id()), null));
+  }
+
+  /**
+   * A right that only pending definitions give is in no state of the catalog, and cannot be lost.
+   */
+  private void note(Read read) {
+    if (prospect().isReal()
+        || real().rights(readerIn(real(), read)).has(Right.SELECT, read.thing)) {
+      reads.add(read);
+    }
   }
 
   /**
@@ -277,11 +372,11 @@ public final class Snapshot implements Tables {
     }
     DataType type =
         reference.period() == TableRef.Period.AS_OF_TIME ? DataType.TIMESTAMPTZ : DataType.BIGINT;
-    Parameters given = parameters == null ? Parameters.NONE : parameters;
+    if (settings.readOptions().engine() != null && changesEngines(name)) {
+      settle();
+    }
     long[] arguments =
-        reference.arguments().stream()
-            .mapToLong(operand -> given.evaluate(operand, type, settings.zone(), state()))
-            .toArray();
+        reference.arguments().stream().mapToLong(operand -> evaluate(operand, type)).toArray();
     return span(name, reference.period(), arguments);
   }
 
@@ -307,7 +402,9 @@ public final class Snapshot implements Tables {
           case AS_OF_TIME -> deltaAt(Instant.EPOCH.plus(arguments[0], ChronoUnit.MICROS));
           case CHANGES -> arguments[1];
         };
-    Table table = ReadRules.table(state(), name, last);
+    real().requireCommitted(last);
+    boolean latest = period == TableRef.Period.CURRENT || period == TableRef.Period.HISTORY;
+    Table table = latest && readsAltered(name) ? altered(name, last) : stored(name, last);
     long first =
         switch (period) {
           case CURRENT, AS_OF_DELTA, AS_OF_TIME -> last;
@@ -325,6 +422,21 @@ public final class Snapshot implements Tables {
               .formatted(name, first, table.createdAt()));
     }
     return new Span(table, first, last);
+  }
+
+  /** The table that had a name at a real delta, as the engines have it. */
+  Table stored(String name, long at) {
+    return requireNonNull(prospect().stored(ReadRules.table(state(), name, at)));
+  }
+
+  private Table altered(String name, long at) {
+    Table table =
+        state().table(name, state().lastDelta()).orElseThrow(() -> ReadRules.undefined(name));
+    Table stored = prospect().stored(table);
+    if (stored != null && !stored.existsAt(at)) {
+      throw ReadRules.undefined(name);
+    }
+    return prospect().readableAt(table, at);
   }
 
   private long deltaAt(Instant time) {
@@ -347,6 +459,6 @@ public final class Snapshot implements Tables {
     } catch (IsochronException e) {
       throw SqlState.UNAVAILABLE.error("the catalog did not answer within max_wait", e);
     }
-    state = session.cluster().catalog().state();
+    prospect = session.definitions().over(session.cluster().catalog().state());
   }
 }

@@ -169,7 +169,16 @@ enum SysView {
   }
 
   /** May leave out rows that differ from the wanted values, which are given by column. */
-  RowCursor rows(SessionState session, CatalogState state, Map<Integer, Vector> wanted) {
+  RowCursor rows(SessionState session, Snapshot snapshot, Map<Integer, Vector> wanted) {
+    CatalogState state =
+        switch (this) {
+          case TABLES, COLD_FILES, TAGS, USERS, GRANTS -> snapshot.state();
+          case WRITES, TRAFFIC, NODES -> snapshot.real();
+          case DELTAS, RECENT_DELTAS, EVENTS, SHARDS -> {
+            snapshot.settleIfSafe();
+            yield snapshot.real();
+          }
+        };
     Cluster cluster = session.cluster();
     Rights rights = session.rights(state);
     Stream<Table> tables = state.tables().values().stream().filter(rights::sees);

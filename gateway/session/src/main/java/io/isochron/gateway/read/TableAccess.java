@@ -14,13 +14,16 @@ import io.isochron.core.batch.StoredRow;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.engine.Scan;
+import io.isochron.engine.fragment.Fragments;
 import io.isochron.engine.fragment.Page;
 import io.isochron.engine.fragment.PageCursor;
+import io.isochron.executor.ShardFragments;
 import io.isochron.executor.context.FewRows;
 import io.isochron.executor.context.OpenTable;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.nodeapi.ShardScan;
 import io.isochron.nodeapi.VersionScan;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +45,7 @@ public record TableAccess(
     Answerers answerers,
     ScanTurns.Reader turn)
     implements OpenTable {
+  private static final Fragments FRAGMENTS = new ShardFragments();
 
   public TableAccess(
       SessionState session, Table table, long first, long last, ReadOptions options) {
@@ -65,8 +69,16 @@ public record TableAccess(
         session.cluster().scanTurns().new Reader());
   }
 
+  /** Whether the table is yet to be created, so that no node has it and it is empty. */
+  public boolean isPending() {
+    return table.shards().getFirst().holders().isEmpty();
+  }
+
   @Override
   public List<StoredRow> lookup(BytesVector keys) {
+    if (isPending()) {
+      return Collections.nCopies(keys.size(), StoredRow.ABSENT);
+    }
     session.noteLookup(table, last, keys);
     try (Hold memory = session.memory().hold("the rows of a list of keys")) {
       return session
@@ -87,6 +99,9 @@ public record TableAccess(
 
   @Override
   public Optional<List<KeyedRow>> fewRows(FewRows wanted) {
+    if (isPending()) {
+      return Optional.of(List.of());
+    }
     Reads reads = session.cluster().reads();
     Consumer<Node> served = node -> answerers.note(Answerers.Kind.LOOKUP, table.id(), node);
     return session
@@ -96,6 +111,9 @@ public record TableAccess(
 
   @Override
   public PageCursor scan(int shard, Scan scan, byte[] program) {
+    if (isPending()) {
+      return run(program, BatchCursor.of(List.of()));
+    }
     return cancellable(
         () ->
             session.cluster().reads().scan(table, shard, scan, program, options, session.memory()));
@@ -105,10 +123,22 @@ public record TableAccess(
    * One shard's versions, for an ordered scan with KEY; and with SYS_FROM, if of several deltas.
    */
   public BatchCursor rows(int shard, Scan scan) {
+    if (isPending()) {
+      return BatchCursor.of(List.of());
+    }
     return new VersionScan(
         cancellable(
             () ->
                 session.cluster().reads().versions(table, shard, scan, options, session.memory())));
+  }
+
+  /** Runs a scan's program here, on rows that no engine has. */
+  public PageCursor run(byte[] program, BatchCursor rows) {
+    return FRAGMENTS.run(
+        program,
+        rows,
+        session.memory().hold("a scan of staged rows"),
+        session.cancellation()::check);
   }
 
   private PageCursor cancellable(Supplier<ShardScan> starter) {

@@ -120,35 +120,22 @@ final class EarlyDefinitions {
     return !destructive;
   }
 
-  void requireHarmless() {
-    if (destructive) {
-      throw SqlState.ACTIVE_TRANSACTION
-          .error(
-              "this query drops or replaces something, which can take effect only at its end, so this statement cannot follow; nothing was dropped")
-          .with(
-              IsochronException.Field.HINT,
-              "Send the statements that use tables as a query of their own, or put COMMIT before them.");
-    }
-  }
-
-  /** The pending ones have taken effect as they were rehearsed, and made deltas up to one. */
-  void applied(CatalogState before, CatalogState after, long delta, boolean labelled) {
+  /**
+   * The pending ones have taken effect as they were rehearsed, and made deltas up to one.
+   *
+   * @param forGood nothing that the transaction has defined may be taken back from now on
+   */
+  void applied(CatalogState before, CatalogState after, long delta, boolean forGood) {
     boolean overtaken = lastEvent != null && lastEvent != before.audit().lastEvent();
     lastEvent = after.audit().lastEvent();
     stay |= irreversible;
     inverses.addAll(rehearsedInverses);
     rehearsedTables.forEach(table -> unchangedSince.putIfAbsent(table, delta));
     kept.addAll(made);
-    // A label that has committed must go on meaning that its work is done.
-    if (labelled || overtaken || destructive) {
-      keep();
+    if (forGood || overtaken) {
+      stay = true;
+      frozen = true;
     }
-  }
-
-  /** Nothing that the transaction defines will be taken back. */
-  void keep() {
-    stay |= hasAny();
-    frozen |= hasAny();
   }
 
   /** Returns a warning if any stay. */
@@ -192,13 +179,12 @@ final class EarlyDefinitions {
         inverses.reversed().stream()
             .map(it -> new Command.As(session.user(), it, state.stampedAt()))
             .toList();
-    Premise premise =
-        new Premise(state.audit().lastEvent(), state.lastDelta(), new TreeMap<>(unchangedSince));
+    Premise premise = Premise.of(state, unchangedSince, 0);
     try {
       session
           .cluster()
           .writes()
-          .run(new Command.Together(parts, List.of(), premise), session.settings().maxWait());
+          .run(new Command.Together(parts, List.of(), premise, null), session.settings().maxWait());
       return true;
     } catch (IsochronException e) {
       if (e.state() != SqlState.ROLLED_BACK || !premise.holdsIn(state)) {

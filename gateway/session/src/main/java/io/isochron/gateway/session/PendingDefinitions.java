@@ -8,6 +8,7 @@ import io.isochron.catalog.Premise;
 import io.isochron.catalog.machine.Together;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.write.Write;
 import io.isochron.coordinator.write.Writes;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.error.IsochronException;
@@ -27,12 +28,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The definitions of a session's open transaction. Each is rehearsed on a state that only the later
- * ones see, and at the end they are one entry of the catalog. One thread at a time; most calls
- * block.
+ * The definitions of a session's open transaction. Each is rehearsed on a state that only its later
+ * statements see, and at the end they are one entry of the catalog, with the commit of its rows.
+ * One thread at a time; most calls block.
  *
- * <p>Rows can be read and staged only for tables that the catalog has. So a statement of another
- * kind makes them take effect early, which {@link EarlyDefinitions} must then be able to undo.
+ * <p>A statement that needs their deltas, or that lets other connections in, makes them take effect
+ * early, which {@link EarlyDefinitions} must then be able to undo.
  */
 public final class PendingDefinitions {
   /** Every node runs an entry in one go, and the catalog takes none of over 3 MB. */
@@ -51,7 +52,15 @@ public final class PendingDefinitions {
   private final List<LongConsumer> afterwards = new ArrayList<>();
   private final Map<Integer, Long> unchangedSince = new TreeMap<>();
   private final Map<String, Long> heldLabels = new TreeMap<>();
-  private final Set<String> usedLabels = new HashSet<>();
+
+  /** The tables that the write has rows for, as those rows take them to be. */
+  private final Map<Integer, Table> written = new TreeMap<>();
+
+  private @Nullable Write write;
+
+  /** The id of the write whose new tables they were rehearsed with, or 0. */
+  private long rehearsedFor;
+
   private long bytes;
   private @Nullable CatalogState base;
   private @Nullable CatalogState rehearsed;
@@ -86,13 +95,16 @@ public final class PendingDefinitions {
    * @param last whether its transaction ends with it
    */
   public Result run(Supplier<Result> statement, boolean last) {
+    if (!session.transaction().holdsWrite() && !session.transaction().isExplicit()) {
+      session.forgetSnapshot();
+    }
     if (parts.size() >= MOST_COMMANDS || bytes >= MOST_BYTES) {
       applyEarly();
     }
     alone = last && !needEnding();
     Runnable itsSettings = session.settingScopes().savepoint();
     try {
-      Result result = asDefinition(statement);
+      Result result = runOnLatest(statement);
       if (arePending()) {
         statements.add(
             () -> {
@@ -109,6 +121,40 @@ public final class PendingDefinitions {
     }
   }
 
+  /** A refusal may be only for the age of the state that the earlier ones were rehearsed on. */
+  private Result runOnLatest(Supplier<Result> statement) {
+    boolean follows = arePending() && !session.transaction().holdsWrite();
+    try {
+      return asDefinition(statement);
+    } catch (IsochronException e) {
+      if (!follows || !catchUp()) {
+        throw e;
+      }
+      return asDefinition(statement);
+    }
+  }
+
+  /** Rehearses them again if anything has been committed or defined since, and says whether. */
+  public boolean catchUp() {
+    if (base == null) {
+      return false;
+    }
+    CatalogState fresh = session.freshFromCatalog();
+    boolean behind =
+        fresh.lastDelta() != base.lastDelta()
+            || fresh.audit().lastEvent() != base.audit().lastEvent();
+    if (behind) {
+      failingForGood(this::rehearseAgain);
+    }
+    return behind;
+  }
+
+  /** Refuses a delta's number that a definition gives, unless it is that of a real one. */
+  public void requireCommitted(long delta) {
+    var _ = rehearsal();
+    requireNonNull(base).requireCommitted(delta);
+  }
+
   private Result asDefinition(Supplier<Result> statement) {
     running = true;
     try {
@@ -119,16 +165,70 @@ public final class PendingDefinitions {
   }
 
   /** The latest state, with these definitions in it. */
-  CatalogState latest() {
-    if (!running) {
-      applyEarly();
-      return session.freshFromCatalog();
-    }
+  Prospect latest() {
+    return running ? Prospect.of(rehearsal()) : over(session.freshFromCatalog());
+  }
+
+  private CatalogState rehearsal() {
     if (rehearsed == null) {
       base = session.freshFromCatalog();
       rehearsed = base;
+      rehearsedFor = writeId();
     }
     return rehearsed;
+  }
+
+  /** A state, or a later one, with these definitions in it. */
+  public Prospect over(CatalogState real) {
+    if (running || !arePending()) {
+      return Prospect.of(real);
+    }
+    CatalogState now = real;
+    requireNoFailure();
+    if (requireNonNull(base).audit().lastEvent() != real.audit().lastEvent()
+        || rehearsedFor != writeId()) {
+      failingForGood(this::rehearseAgain);
+      now = requireNonNull(base);
+    }
+    Prospect prospect = Prospect.of(now, requireNonNull(base), requireNonNull(rehearsed));
+    if (!arePending()) {
+      forget(); // Another connection has done their work.
+    }
+    return prospect;
+  }
+
+  private long writeId() {
+    return write == null || write.hasEnded() ? 0 : write.id();
+  }
+
+  /** Opens the transaction's write, if they are to commit with it, ahead of a change or a lock. */
+  public void beforeChange() {
+    Transaction transaction = session.transaction();
+    if (!arePending() || transaction.holdsWrite()) {
+      return;
+    }
+    Transaction.requireWritable(session.settings());
+    if (session.settings().write() != null) {
+      applyEarly();
+      return;
+    }
+    // The label passes to the write, whose delta is the last.
+    Optional.ofNullable(session.settings().ifSet(Setting.LABEL))
+        .map(heldLabels::remove)
+        .ifPresent(session.cluster().writes()::letGo);
+    int newTables =
+        (int) parts.stream().filter(it -> it.command() instanceof Command.CreateTable).count();
+    written.clear();
+    write = transaction.open(newTables, session.settings());
+    write.commitThrough(this::applyWith);
+  }
+
+  /** Notes that the write takes rows for a table as it is in their prospect. */
+  public void willWrite(Table table) {
+    if (write != null && arePending()) {
+      written.put(table.id(), table);
+      write.foresee(table);
+    }
   }
 
   /** A table as the engines have it, unless it is yet to be made. It must not change meanwhile. */
@@ -144,7 +244,7 @@ public final class PendingDefinitions {
    */
   public void holdLabel() {
     String label = session.settings().ifSet(Setting.LABEL);
-    if (label != null && !heldLabels.containsKey(label)) {
+    if (label != null && !heldLabels.containsKey(label) && writeId() == 0) {
       heldLabels.put(
           label,
           session
@@ -161,24 +261,19 @@ public final class PendingDefinitions {
     CatalogState known = session.cluster().catalog().state();
     var _ = session.rights(known);
     for (Command.Definition command : commands) {
-      String label = labelOf(command);
-      if (label != null && usedLabels.contains(label)) {
-        throw SqlState.NOT_SUPPORTED.error(
-            "a label covers one delta; give each table's definition its own");
-      }
       Command.As part = new Command.As(session.user(), command, known.stampedAt());
       if (!alone) {
-        CatalogState before = latest();
-        rehearsed = Together.rehearse(before, session.cluster().catalog().boot(), part);
+        CatalogState before = rehearsal();
+        rehearsed =
+            Together.rehearse(before, session.cluster().catalog().boot(), part, rehearsedFor);
         early.rehearsed(command, before, rehearsed);
         bytes += CODEC.encode(part).length;
       }
       parts.add(part);
-      Optional.ofNullable(label).ifPresent(usedLabels::add);
     }
     if (alone && arePending()) {
       try {
-        Accepted accepted = send(null);
+        Accepted accepted = send(null, null);
         if (commands.stream().anyMatch(PendingDefinitions::makesDelta)) {
           session.noteCommit(accepted.delta());
         }
@@ -198,29 +293,63 @@ public final class PendingDefinitions {
     }
   }
 
-  /** Has them take effect before their transaction ends. Refuses if that would destroy anything. */
+  /** Has them take effect before their transaction ends. Refuses if that is not safe. */
   public void applyEarly() {
     if (arePending()) {
-      early.requireHarmless();
-      apply();
+      failingForGood(() -> applyUntilTheirPremiseHolds(null, this::requireSafe));
     }
   }
 
-  /** As {@link #applyEarly}, ahead of a block whose end does not concern them. */
-  public void applyAheadOfBlock() {
-    applyEarly();
-    early.keep();
+  private void requireSafe() {
+    String obstacle = obstacle();
+    if (obstacle != null) {
+      throw SqlState.ACTIVE_TRANSACTION
+          .error(
+              "this statement needs the definitions before it to have taken effect, which must wait for the transaction's end because "
+                  + obstacle)
+          .with(
+              IsochronException.Field.HINT,
+              "Send it as a query of its own, or put COMMIT before it.");
+    }
   }
 
-  /** Has them take effect, as the last thing in their transaction that can fail. */
-  void commit() {
-    if (arePending()) {
-      session.startStatement();
-      try {
-        apply();
-      } finally {
-        session.watchdog().stop();
-      }
+  /** Whether some are pending that {@link #applyEarly} would not refuse. */
+  public boolean mayApplyEarly() {
+    return arePending() && obstacle() == null;
+  }
+
+  private @Nullable String obstacle() {
+    Transaction transaction = session.transaction();
+    if (!early.areHarmless()) {
+      return "they drop or replace something";
+    }
+    if (parts.stream().anyMatch(part -> labelOf(part.command()) != null)) {
+      return "they have a label";
+    }
+    return transaction.holdsWrite() || transaction.snapshot() != null
+        ? "it has read or changed rows since"
+        : null;
+  }
+
+  /** Has them take effect ahead of a last statement that cannot fail, unless rows go with them. */
+  public void applyAheadOfEnd() {
+    if (arePending() && !session.transaction().holdsWrite()) {
+      apply();
+      session.forgetSnapshot();
+    }
+  }
+
+  /** Has them take effect: with the commit of the transaction's write, if it holds one. */
+  void commit(boolean holdsWrite, Runnable commitWrite) {
+    if (!arePending()) {
+      commitWrite.run();
+      return;
+    }
+    session.startStatement();
+    try {
+      failingForGood(holdsWrite ? commitWrite : this::apply);
+    } finally {
+      session.watchdog().stop();
     }
   }
 
@@ -235,27 +364,46 @@ public final class PendingDefinitions {
     return early.undo(mayUndo);
   }
 
-  private void apply() {
+  private void requireNoFailure() {
     if (failure != null) {
       throw failure;
     }
+  }
+
+  private void failingForGood(Runnable step) {
+    requireNoFailure();
     try {
-      applyUntilTheirPremiseHolds();
+      step.run();
     } catch (IsochronException e) {
       failure = e;
       throw e;
     }
   }
 
-  private void applyUntilTheirPremiseHolds() {
+  private void apply() {
+    failingForGood(() -> applyUntilTheirPremiseHolds(null, () -> {}));
+  }
+
+  private Accepted applyWith(Command commit) {
+    Accepted accepted = applyUntilTheirPremiseHolds(commit, () -> {});
+    return accepted != null
+        ? accepted
+        : session.cluster().writes().run(commit, session.settings().maxWait());
+  }
+
+  /** Returns null, and has sent nothing, if none turn out to be left. */
+  private @Nullable Accepted applyUntilTheirPremiseHolds(@Nullable Command commit, Runnable check) {
     Deadline deadline = session.cluster().deadline(session.settings());
+    if (arePending() && rehearsedFor != writeId()) {
+      rehearseAgain();
+    }
     while (arePending()) {
+      check.run(); // A new rehearsal may find something to drop.
       CatalogState from = requireNonNull(base);
-      Premise premise =
-          new Premise(from.audit().lastEvent(), from.lastDelta(), new TreeMap<>(unchangedSince));
+      Premise premise = Premise.of(from, unchangedSince, rehearsedFor);
       Accepted accepted;
       try {
-        accepted = send(premise);
+        accepted = send(premise, commit);
       } catch (IsochronException e) {
         if (e.state() != SqlState.ROLLED_BACK
             || deadline.hasPassed()
@@ -265,36 +413,38 @@ public final class PendingDefinitions {
         rehearseAgain();
         continue;
       }
-      applied(from, accepted);
+      applied(from, accepted, commit != null);
+      return accepted;
     }
     forget();
+    return null;
   }
 
-  private void applied(CatalogState from, Accepted accepted) {
+  private void applied(CatalogState from, Accepted accepted, boolean withRows) {
     CatalogState made = requireNonNull(rehearsed);
     if (made.lastDelta() > from.lastDelta()) {
       session.noteCommit(accepted.delta());
     }
-    boolean harmless = early.areHarmless();
-    early.applied(from, made, accepted.delta(), !usedLabels.isEmpty());
+    boolean mayFail = early.areHarmless() && !withRows && heldLabels.isEmpty();
+    early.applied(from, made, accepted.delta(), !mayFail);
     List<LongConsumer> actions = List.copyOf(afterwards);
     forget();
     try {
       actions.forEach(action -> action.accept(accepted.index()));
     } catch (IsochronException e) {
-      if (harmless) {
+      if (mayFail) {
         throw e;
       }
       session.warn(e); // It is too late to fail.
     }
   }
 
-  private Accepted send(@Nullable Premise premise) {
+  private Accepted send(@Nullable Premise premise, @Nullable Command commit) {
     if (!heldLabels.isEmpty()) {
       session.requireClient();
     }
     Command together =
-        new Command.Together(List.copyOf(parts), List.copyOf(heldLabels.values()), premise);
+        new Command.Together(labelledOnce(), List.copyOf(heldLabels.values()), premise, commit);
     Writes writes = session.cluster().writes();
     return writes
         .queues()
@@ -304,15 +454,39 @@ public final class PendingDefinitions {
             () -> writes.run(together, session.settings().maxWait()));
   }
 
+  /** A label goes to the last delta that is made under it, and so stands for them all. */
+  private List<Command.As> labelledOnce() {
+    Set<String> unused = new HashSet<>(heldLabels.keySet());
+    List<Command.As> sent = new ArrayList<>();
+    for (Command.As part : parts.reversed()) {
+      sent.add(
+          unused.remove(labelOf(part.command()))
+              ? part
+              : new Command.As(part.user(), unlabelled(part.command()), part.knownAt()));
+    }
+    return List.copyOf(sent.reversed());
+  }
+
   private void rehearseAgain() {
     Runnable presentSettings = session.settingScopes().savepoint();
     boolean wasRunning = running;
     forgetRehearsal();
     try {
-      statements.forEach(Runnable::run);
+      session.outsideTransaction(() -> statements.forEach(Runnable::run));
     } finally {
       running = wasRunning;
       presentSettings.run();
+    }
+    CatalogState state = rehearsal();
+    for (Table table : writeId() == 0 ? List.<Table>of() : written.values()) {
+      if (state
+          .table(table.name(), state.lastDelta())
+          .filter(it -> it.id() == table.id() && it.schema().equals(table.schema()))
+          .isEmpty()) {
+        throw SqlState.ROLLED_BACK.error(
+            "another connection has meanwhile defined \"%s\", and nothing was saved; try again"
+                .formatted(table.name()));
+      }
     }
   }
 
@@ -320,7 +494,7 @@ public final class PendingDefinitions {
     parts.clear();
     afterwards.clear();
     unchangedSince.clear();
-    usedLabels.clear();
+
     early.forgetRehearsal();
     bytes = 0;
     base = null;
@@ -330,6 +504,8 @@ public final class PendingDefinitions {
   private void forget() {
     forgetRehearsal();
     statements.clear();
+    written.clear();
+    write = null;
     heldLabels.values().forEach(session.cluster().writes()::letGo);
     heldLabels.clear();
   }
@@ -346,6 +522,19 @@ public final class PendingDefinitions {
       case Command.DropTable it -> it.label();
       case Command.ChangeColumns it -> it.label();
       default -> null;
+    };
+  }
+
+  private static Command.Definition unlabelled(Command.Definition command) {
+    return switch (command) {
+      case Command.CreateTable it ->
+          new Command.CreateTable(
+              it.name(), it.schema(), it.engines(), it.hotFor(), it.retainFor(), it.user(), null);
+      case Command.DropTable it ->
+          new Command.DropTable(it.table(), it.purge(), it.cascade(), it.user(), null);
+      case Command.ChangeColumns it ->
+          new Command.ChangeColumns(it.table(), it.change(), it.user(), null);
+      default -> command;
     };
   }
 }

@@ -56,7 +56,7 @@ public final class SessionState {
             Settings.initial(login.superuser()),
             startup.settings(),
             cluster::requireEngine,
-            tag -> cluster.catalog().state().tag(tag).delta(),
+            tag -> definitions().over(cluster.catalog().state()).state().tag(tag).delta(),
             this::requireNothingRead);
     watchdog = new Watchdog(cluster, client);
     definitions = new PendingDefinitions(this);
@@ -114,13 +114,16 @@ public final class SessionState {
   }
 
   public Cancellation startStatement() {
+    if (transaction != null) {
+      transaction.beginsStatement();
+    }
     return watchdog.start(settings().statementTimeout());
   }
 
   /** That of the running statement. A fetch from a suspended portal counts as a new one. */
   public Cancellation cancellation() {
     Cancellation running = watchdog.running();
-    return running == null ? startStatement() : running;
+    return running == null ? watchdog.start(settings().statementTimeout()) : running;
   }
 
   /**
@@ -128,7 +131,23 @@ public final class SessionState {
    * is no longer in it.
    */
   public CatalogState fresh() {
+    return prospect().state();
+  }
+
+  /** The same, beside the state that the engines have. */
+  public Prospect prospect() {
     return definitions.latest();
+  }
+
+  /** Runs statements as if the transaction had not begun. */
+  void outsideTransaction(Runnable statements) {
+    Transaction open = transaction;
+    transaction = null;
+    try {
+      statements.run();
+    } finally {
+      transaction = open;
+    }
   }
 
   CatalogState freshFromCatalog() {
@@ -165,8 +184,13 @@ public final class SessionState {
 
   /** A statement reads at this delta. Unless SET named it, so does the rest of the transaction. */
   public void noteRead(long delta) {
+    noteRead(delta, settings());
+  }
+
+  /** The same for one that began under some settings, and may have outlived them. */
+  public void noteRead(long delta, Settings its) {
     lastReadDelta = delta;
-    if (settings().delta() == null) {
+    if (its.delta() == null) {
       transaction().readAt(delta);
     }
   }
@@ -223,7 +247,6 @@ public final class SessionState {
   }
 
   public @Nullable Long lastCommitDelta() {
-    definitions.applyEarly();
     return lastCommitDelta;
   }
 
@@ -240,7 +263,10 @@ public final class SessionState {
         .spawn(
             () -> {
               IsochronException told = failing.releaseAfter(error, settings());
-              notUndone = definitions.rollBack(told.state() != SqlState.OUTCOME_UNKNOWN);
+              // A savepoint is later than every definition, so going back to it keeps them.
+              if (failing.latestSavepoint() == 0) {
+                notUndone = definitions.rollBack(told.state() != SqlState.OUTCOME_UNKNOWN);
+              }
               return told;
             });
   }
@@ -284,18 +310,9 @@ public final class SessionState {
     lastCommitDelta = delta == null ? lastCommitDelta : delta;
   }
 
-  private void commitDefinitions() {
-    try {
-      definitions.commit();
-    } finally {
-      transaction = null; // Rehearsing them again begins one.
-    }
-  }
-
   private void commit(Transaction ending) {
     try {
-      commitDefinitions();
-      commitWrite(ending);
+      definitions.commit(ending.holdsWrite(), () -> commitWrite(ending));
       definitions.committed();
       settings.commit();
     } catch (IsochronException e) {

@@ -3,7 +3,10 @@ package io.isochron.gateway.session;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.BytesVector;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -17,11 +20,14 @@ final class SideReads {
   private static final int MOST_KEYS = 64;
 
   private final int changed;
+  private final boolean takesStandIns;
   private final Map<Integer, Long> shards = new TreeMap<>();
+  private final Set<Integer> askedForFew = new HashSet<>();
   private long since;
   private long keyCount;
 
-  SideReads(int changed) {
+  SideReads(int changed, boolean takesStandIns) {
+    this.takesStandIns = takesStandIns;
     this.changed = changed;
   }
 
@@ -34,6 +40,24 @@ final class SideReads {
             table.id(), 1L << table.sharding().of(keys, row), (some, others) -> some | others);
       }
     }
+  }
+
+  /** Notes a read by a key's first columns, or by an index. */
+  synchronized void addFew(int table, long delta, List<Integer> read) {
+    askedForFew.add(table);
+    if (table != changed) {
+      since = delta;
+      read.forEach(shard -> shards.merge(table, 1L << shard, (some, others) -> some | others));
+    }
+  }
+
+  /** Notes a scan if it may stand in for such a read, which no copy could answer at once. */
+  synchronized boolean addStandIn(int table, long delta, int shard) {
+    boolean standsIn = takesStandIns && askedForFew.contains(table);
+    if (standsIn) {
+      addFew(table, delta, List.of(shard));
+    }
+    return standsIn;
   }
 
   synchronized Command guard(Command commit) {

@@ -225,7 +225,7 @@ public final class Transaction {
    * or a later one, and commit before it ends.
    */
   public AutocommitWrite beginUnlocked(Table table, CatalogState known, Settings settings) {
-    sideReads = new SideReads(table.id());
+    sideReads = new SideReads(table.id(), true);
     unlocked = cluster.writes().unlocked(user, table.id(), known, settings.maxWait());
     return unlocked;
   }
@@ -252,15 +252,45 @@ public final class Transaction {
     }
   }
 
-  /** Its only statement holds the lock, and will commit before it answers. */
-  public void expectByKey(Table table) {
-    sideReads = new SideReads(table.id());
+  /**
+   * Its only statement holds the lock, and will commit before it answers.
+   *
+   * @param mayStillLose whether it can afford to run again after a lookup has turned into a scan
+   */
+  public void expectByKey(Table table, boolean mayStillLose) {
+    sideReads = new SideReads(table.id(), mayStillLose);
     requireNonNull(write).expectByKey();
   }
 
-  /** A scan may take long, so it needs the lock, and others should not wait for its end. */
-  public void beginsScan() {
+  /** Its first statement holds the lock, and may turn out to be its only one. */
+  public void watchReads(Table table) {
+    sideReads = new SideReads(table.id(), false);
+  }
+
+  /** A statement begins, so an earlier one was not alone. */
+  void beginsStatement() {
     sideReads = null;
+  }
+
+  /** A read of few rows needs the lock, since it may turn into a scan. */
+  public void beginsFewRows(int table, long delta, List<Integer> shards) {
+    SideReads noted = sideReads;
+    if (noted != null) {
+      noted.addFew(table, delta, shards);
+    }
+    mayTakeLong();
+  }
+
+  public void beginsScan(int table, long delta, int shard) {
+    SideReads noted = sideReads;
+    if (noted != null && !noted.addStandIn(table, delta, shard)) {
+      sideReads = null;
+    }
+    mayTakeLong();
+  }
+
+  /** It needs the lock, and others should not wait for its end. */
+  private void mayTakeLong() {
     takeLock();
     if (write != null) {
       write.beginsScan();
@@ -269,7 +299,6 @@ public final class Transaction {
 
   /** It is the client's turn, so others should not wait long for its write. */
   void awaitsClient() {
-    sideReads = null; // Its statement has ended, and cannot run again.
 
     if (write != null) {
       write.prolongAfter(explicit ? Duration.ZERO : BRIEF_SILENCE);
@@ -333,6 +362,15 @@ public final class Transaction {
     hasJoined = true;
     overlay().share();
     return true;
+  }
+
+  /** Opens its write with ids set aside for some tables that are created when it commits. */
+  Write open(int newTables, Settings settings) {
+    Command.Claim claim =
+        new Command.Claim(List.of(), snapshot, settings.ifSet(Setting.LABEL), false);
+    Command.Open open = new Command.Open(user, claim, false, newTables);
+    write = inTurn(List.of(), () -> cluster.writes().open(open, settings.maxWait()));
+    return write;
   }
 
   private Write claim(List<Integer> tables, boolean shared, Settings settings) {
