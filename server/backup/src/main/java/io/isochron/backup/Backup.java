@@ -24,10 +24,12 @@ import io.isochron.core.bytes.Codec;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
+import io.isochron.core.run.Scheduler;
 import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.Route;
 import io.isochron.rpc.Method;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -37,6 +39,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -52,6 +55,7 @@ public final class Backup {
   private static final int DELTAS_A_FILE = 4 * CatalogMethods.MOST_DELTAS;
   private static final int EVENTS_A_FILE = 4 * CatalogMethods.MOST_EVENTS;
   private static final int TRIES_TO_PIN = 10;
+  private static final int TRIES_BESIDE_ANOTHER_RUN = 10;
 
   private final RetryingCalls calls;
   private final BackupLocation place;
@@ -100,7 +104,7 @@ public final class Backup {
         try (pin) {
           place.claim();
           Backup backup = new Backup(calls, place, state, state, "");
-          place.putStart(new Receipts.Start(state, backup.lastDelta()));
+          backup.begin();
           return backup.run();
         }
       }
@@ -125,7 +129,7 @@ public final class Backup {
       }
       CatalogState state = start.state();
       requireSameCluster(state, now);
-      String suffix = "_%08x".formatted(operator.scheduler().random().nextInt());
+      String suffix = randomSuffix(operator.scheduler());
       Backup backup = new Backup(calls, place, state, now, suffix);
       // A recovery, or a copy of the cluster, may have given the same number to another delta.
       if (!now.recoveries().equals(state.recoveries())
@@ -137,6 +141,31 @@ public final class Backup {
       try (var _ = new Pin(operator, state)) {
         return backup.run();
       }
+    }
+  }
+
+  private static String randomSuffix(Scheduler scheduler) {
+    return "_%08x".formatted(scheduler.random().nextInt());
+  }
+
+  private void begin() {
+    Receipts.Start start = new Receipts.Start(state, lastDelta());
+    inTurn(
+        run -> {
+          place.claim();
+          return place.tryToBegin(start, run);
+        });
+  }
+
+  /** Repeats a step from which runs that meet withdraw, giving it a name for its notes. */
+  private void inTurn(Predicate<String> step) {
+    Scheduler scheduler = calls.operator().scheduler();
+    for (int tries = 1; !step.test(randomSuffix(scheduler)); tries++) {
+      if (tries == TRIES_BESIDE_ANOTHER_RUN) {
+        throw SqlState.OBJECT_IN_USE.error(
+            "another backup is being written to the same place; each needs a place of its own");
+      }
+      scheduler.sleep(Duration.ofMillis(scheduler.random().nextInt(200 * tries)));
     }
   }
 
@@ -165,7 +194,7 @@ public final class Backup {
         : gather(state.lastDelta() - 1, 1, BackupMethods.DELTAS, CatalogMethods.Deltas::deltas);
   }
 
-  private static CatalogState latest(RetryingCalls calls) {
+  static CatalogState latest(RetryingCalls calls) {
     return calls.persist(
         members(calls.operator().members()),
         member ->
@@ -206,23 +235,28 @@ public final class Backup {
     state.tables().forEach((id, table) -> tables.put(id, versions(table)));
     Contents contents =
         new Contents(state, List.copyOf(deltas.values()), tables, List.copyOf(events.values()));
-    place.seal(contents);
-    place.tidy(contents);
-    return contents;
+    inTurn(run -> place.tryToSeal(contents, run));
+    Contents sealed = place.contents();
+    place.tidy(sealed);
+    if (!sealed.state().clusterId().equals(state.clusterId())
+        || sealed.state().index() != state.index()) {
+      throw SqlState.OBJECT_IN_USE.error("another backup was finished in the same place first");
+    }
+    return sealed;
   }
 
   private void copyDeltas(long after) {
     int count = (int) Math.min(DELTAS_A_FILE, state.lastDelta() - after);
     List<DeltaRecord> got =
         gather(after, count, BackupMethods.DELTAS, CatalogMethods.Deltas::deltas);
-    deltas.put(after, place.putDeltas("deltas-" + (after + 1), got));
+    deltas.put(after, place.putDeltas("deltas-" + (after + 1) + suffix, got));
   }
 
   private void copyEvents(long after) {
     int count = (int) Math.min(EVENTS_A_FILE, state.audit().lastEvent() - after);
     List<EventRecord> got =
         gather(after, count, BackupMethods.EVENTS, CatalogMethods.Events::events);
-    events.put(after, place.putEvents("events-" + (after + 1), got));
+    events.put(after, place.putEvents("events-" + (after + 1) + suffix, got));
   }
 
   /** So many records of the catalog's history, from the pages that a method gives. */

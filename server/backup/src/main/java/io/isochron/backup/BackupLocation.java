@@ -37,6 +37,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,10 +55,16 @@ public final class BackupLocation {
   private static final String CONTENTS = "contents";
 
   /** Notes for resuming. Nothing else lists them, so each name ends with its size and digest. */
-  private static final Pattern NOTE = Pattern.compile("(\\w+)-(\\d{1,9})-(\\p{XDigit}{16})");
+  private static final Pattern NOTE =
+      Pattern.compile("([a-z]+)(?:_\\p{XDigit}{8})?-(\\d{1,9})-(\\p{XDigit}{16})");
 
   private static final String START = "start";
   private static final String RECEIPTS = "receipts";
+  private static final String PROPOSAL = "proposal";
+
+  /** The files of which each run writes its own. */
+  private static final Pattern OF_A_RUN =
+      Pattern.compile("t\\d+_\\w+\\.parquet.*|(deltas|events)-\\d+(_\\p{XDigit}{8})?(\\.part)?");
 
   /** How long a bucket may be away. */
   private static final Duration OUTAGE = Duration.ofMinutes(5);
@@ -129,13 +136,21 @@ public final class BackupLocation {
         throw TextFiles.failure("create", folder, requireNonNull(e.getCause()));
       }
     }
-    if (!names().isEmpty()) {
+    if (!holdsOnly("")) {
       throw SqlState.BAD_CONFIGURATION.error(
           description
               + (isSealed() || notes(START).isEmpty()
                   ? " is not empty; each backup needs a place of its own"
                   : " holds an unfinished backup; add --resume to finish it, or name an empty place"));
     }
+  }
+
+  /**
+   * A start that is only partly written counts for nothing: its run has yet to look, or is dead.
+   */
+  private boolean holdsOnly(String own) {
+    return names().stream()
+        .allMatch(name -> name.equals(own) || name.startsWith(START) && name.endsWith(".part"));
   }
 
   private List<String> names() {
@@ -148,8 +163,17 @@ public final class BackupLocation {
     return names().contains(SEAL);
   }
 
-  void putStart(Receipts.Start start) {
-    putNote(START, "BSTA", Codec.of(Receipts.Start.class).encode(start));
+  /**
+   * Begins a backup here, unless another run has come. Each writes before it looks, so of two at
+   * once at least one sees the other, and withdraws.
+   */
+  boolean tryToBegin(Receipts.Start start, String run) {
+    Blob own = putNote(START + run, framed("BSTA", Codec.of(Receipts.Start.class).encode(start)));
+    boolean isAlone = holdsOnly(own.name());
+    if (!isAlone) {
+      delete(own.name());
+    }
+    return isAlone;
   }
 
   /** What the unfinished backup here is of, if there is one. */
@@ -164,7 +188,7 @@ public final class BackupLocation {
   }
 
   void putPage(Receipts.Page page) {
-    putNote(RECEIPTS, "BREC", Codec.of(Receipts.Page.class).encode(page));
+    putNote(RECEIPTS, framed("BREC", Codec.of(Receipts.Page.class).encode(page)));
   }
 
   List<Receipts.Page> pages() {
@@ -173,9 +197,8 @@ public final class BackupLocation {
         .toList();
   }
 
-  private void putNote(String what, String kind, byte[] value) {
-    byte[] bytes = framed(kind, value);
-    put("%s-%d-%016x".formatted(what, bytes.length, Hash.of(bytes)), bytes);
+  private Blob putNote(String what, byte[] bytes) {
+    return putBlob("%s-%s-%016x".formatted(what, bytes.length, Hash.of(bytes)), bytes);
   }
 
   private List<Blob> notes(String what) {
@@ -193,15 +216,21 @@ public final class BackupLocation {
 
   /** Deletes a finished backup's notes, and the files that were saved but never used. */
   void tidy(Contents contents) {
-    Set<String> used = contents.parquetFiles().map(ColdFile::name).collect(Collectors.toSet());
+    Set<String> used =
+        Stream.concat(contents.parquetFiles().map(ColdFile::name), contents.blobs().map(Blob::name))
+            .collect(Collectors.toSet());
     try {
       names().stream()
-          .filter(name -> NOTE.matcher(name).matches() || name.matches("t\\d+_\\w+\\.parquet.*"))
+          .filter(name -> NOTE.matcher(name).matches() || OF_A_RUN.matcher(name).matches())
           .filter(name -> !used.contains(name))
-          .forEach(name -> use(Futures.asSupplier(() -> store.delete(prefix + name))));
+          .forEach(this::delete);
     } catch (IsochronException e) {
       LOG.warn("The backup is whole, but files that it does not need remain: {}", e.getMessage());
     }
+  }
+
+  private void delete(String name) {
+    use(Futures.asSupplier(() -> store.delete(prefix + name)));
   }
 
   void put(String name, byte[] bytes) {
@@ -222,12 +251,41 @@ public final class BackupLocation {
         Codec.of(CatalogMethods.Events.class).encode(new CatalogMethods.Events(events)));
   }
 
-  /** Finishes the backup. */
-  void seal(Contents contents) {
-    if (isSealed()) {
-      throw SqlState.OBJECT_IN_USE.error("another run has finished the backup in " + description);
+  /**
+   * Finishes the backup, with these contents or with those that another run has proposed. A run
+   * seals only what it has proposed and then found no rival to, so all that seal write the same.
+   *
+   * @return false if it met a rival, and has withdrawn
+   */
+  boolean tryToSeal(Contents own, String run) {
+    List<Blob> earlier = notes(PROPOSAL);
+    byte[] bytes;
+    try {
+      bytes =
+          earlier.isEmpty()
+              ? framed("BCON", Codec.of(Contents.class).encode(own))
+              : read(earlier.getFirst());
+    } catch (IsochronException e) {
+      if (notes(PROPOSAL).contains(earlier.getFirst())) {
+        throw e;
+      }
+      return false;
     }
-    Blob blob = putValue(CONTENTS, "BCON", Codec.of(Contents.class).encode(contents));
+    Blob proposal = putNote(PROPOSAL + run, bytes);
+    boolean isUnopposed = notes(PROPOSAL).stream().allMatch(it -> it.digest() == proposal.digest());
+    // In this order, since proposals are deleted once there is a seal.
+    if (isSealed()) {
+      return true;
+    }
+    if (isUnopposed) {
+      putSeal(putBlob(CONTENTS, bytes));
+    } else {
+      delete(proposal.name());
+    }
+    return isUnopposed;
+  }
+
+  private void putSeal(Blob blob) {
     ByteSink seal = header("BSEA");
     seal.writeInt(blob.bytes());
     seal.writeLong(blob.digest());
@@ -236,7 +294,10 @@ public final class BackupLocation {
   }
 
   private Blob putValue(String name, String kind, byte[] value) {
-    byte[] bytes = framed(kind, value);
+    return putBlob(name, framed(kind, value));
+  }
+
+  private Blob putBlob(String name, byte[] bytes) {
     put(name, bytes);
     return new Blob(name, bytes.length, Hash.of(bytes));
   }

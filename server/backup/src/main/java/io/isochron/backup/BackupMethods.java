@@ -43,6 +43,10 @@ final class BackupMethods {
   static final Method<Delivery, Done> DELIVER =
       Method.of("restore.deliver", Lane.BULK, Delivery.class, Done.class);
 
+  /** It reads back a cold file that another node has stored. */
+  static final Method<Stored, Done> READ_BACK =
+      Method.of("restore.read-back", Lane.BULK, Stored.class, Done.class);
+
   static final Method<Sealed, Done> SEAL =
       Method.of("restore.seal", Lane.BULK, Sealed.class, Done.class);
 
@@ -72,6 +76,8 @@ final class BackupMethods {
 
   /** A file for a copy's seed or, with no copy, for the cold store. */
   record Delivery(UUID cluster, @Nullable CopyId copy, String name, byte[] bytes) {}
+
+  record Stored(UUID cluster, ColdFile file) {}
 
   record Sealed(UUID cluster, CopyId copy, RestoreFiles.Seed seed) {}
 }

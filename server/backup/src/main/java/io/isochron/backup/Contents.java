@@ -42,12 +42,15 @@ public record Contents(
             it -> Stream.concat(it.history().files(), it.hot().stream().flatMap(List::stream)));
   }
 
+  Stream<Blob> blobs() {
+    return Stream.concat(deltas.stream(), events.stream());
+  }
+
   public String describe() {
     return "%d tables as of delta %d, in %,d bytes"
         .formatted(
             tables.size(),
             state.lastDelta(),
-            parquetFiles().mapToLong(ColdFile::bytes).sum()
-                + Stream.concat(deltas.stream(), events.stream()).mapToLong(Blob::bytes).sum());
+            parquetFiles().mapToLong(ColdFile::bytes).sum() + blobs().mapToLong(Blob::bytes).sum());
   }
 }

@@ -70,17 +70,18 @@ public final class Encoder {
     if (span.endedOnly() && table.floor() >= span.through()) {
       return new Encoded(null, table.floor(), null);
     }
+    Table then = table.withColumnsUpTo(span.through());
     OneFile store = new OneFile();
     ColdWriter writer =
         new ColdWriter(
             store,
-            table.everyColumn(),
-            table.schema().valueIds(),
+            then.everyColumn(),
+            then.schema().valueIds(),
             span.shard().shard(),
             () -> "",
             Integer.MAX_VALUE);
     Wanted rest = null;
-    try (BatchCursor versions = versions(table, wanted)) {
+    try (BatchCursor versions = versions(then, wanted)) {
       for (Batch next; rest == null && (next = versions.next()) != null; ) {
         Batch batch = next;
         peers.scheduler().run(Scheduler.Pool.BACKGROUND, () -> writer.add(stored(batch, span)));

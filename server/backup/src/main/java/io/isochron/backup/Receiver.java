@@ -2,6 +2,9 @@ package io.isochron.backup;
 
 import io.isochron.backup.BackupMethods.Begin;
 import io.isochron.backup.BackupMethods.Delivery;
+import io.isochron.backup.BackupMethods.Stored;
+import io.isochron.cold.ClusterStore;
+import io.isochron.cold.ColdReader;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.error.SqlState;
@@ -44,6 +47,7 @@ public final class Receiver {
   public void serve(Network network, Scheduler scheduler) {
     obey(network, scheduler, BackupMethods.BEGIN, this::begin);
     obey(network, scheduler, BackupMethods.DELIVER, this::store);
+    obey(network, scheduler, BackupMethods.READ_BACK, this::readBack);
     obey(
         network,
         scheduler,
@@ -80,6 +84,12 @@ public final class Receiver {
     }
     (file.copy() == null ? now.cold() : now.seeds().store(file.copy()))
         .put(file.name(), file.bytes(), file.bytes().length);
+  }
+
+  /** From the bare store, since it is no sign of an outage if that has none of the files yet. */
+  private void readBack(Stored stored) {
+    ColdStore cold = restoring(stored.cluster()).cold();
+    new ColdReader(cold instanceof ClusterStore it ? it.store() : cold).verify(stored.file());
   }
 
   private Restoring restoring(UUID cluster) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.backup.BackupMethods.Begin;
 import io.isochron.backup.BackupMethods.Delivery;
 import io.isochron.backup.BackupMethods.Sealed;
+import io.isochron.backup.BackupMethods.Stored;
 import io.isochron.catalog.machine.RestoredState;
 import io.isochron.catalog.raft.CatalogAdmin;
 import io.isochron.catalog.state.CatalogState;
@@ -44,6 +45,7 @@ import java.util.stream.IntStream;
  */
 public final class Restore {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration ANSWER = Duration.ofSeconds(15);
 
   private final BackupLocation place;
   private final Contents contents;
@@ -105,6 +107,11 @@ public final class Restore {
     return text.toString();
   }
 
+  /** The id that the cluster gets, unless an earlier run has formed it. */
+  public UUID clusterId() {
+    return state.clusterId();
+  }
+
   private Table table(int id) {
     return requireNonNull(state.tables().get(id));
   }
@@ -113,28 +120,53 @@ public final class Restore {
     return state.nodes().values().stream().filter(Node::isEngine).toList();
   }
 
-  /** Fills the nodes, which must all be running with empty folders, and forms the cluster. */
-  public void form(Operator operator) {
+  /**
+   * Fills the nodes, which must all be running with empty folders, and forms the cluster. It does
+   * nothing if an interrupted run has formed it, and nothing has been written there since.
+   *
+   * @return the cluster's id
+   */
+  public UUID form(Operator operator) {
     RetryingCalls calls = new RetryingCalls(operator);
     CatalogAdmin admin = operator.admin();
-    admin.inherit(state, List.of(), List.of(), operator.scheduler().deadline(PATIENCE));
+    Formation formation = new Formation(operator.file());
+    try {
+      admin.inherit(state, List.of(), List.of(), operator.scheduler().deadline(PATIENCE));
+    } catch (IsochronException e) {
+      if (e.state() == SqlState.DUPLICATE_OBJECT && formation.hasBegun()) {
+        CatalogState formed = Backup.latest(calls);
+        if (formation.isOf(formed.clusterId(), contents.state())
+            && formed.lastDelta() == state.lastDelta()) {
+          return formed.clusterId();
+        }
+      }
+      throw e;
+    }
     for (Node node : engines()) {
       calls.ask(List.of(node), BackupMethods.BEGIN, new Begin(state.clusterId(), node.name()));
     }
     List<Runnable> tasks = new ArrayList<>();
     tasks.add(() -> handOverHistory(admin, operator.scheduler()));
+    boolean isShared = false;
     for (Table table : state.tables().values()) {
-      Iterator<ColdFile> renamed = table.history().files().iterator();
+      Iterator<ColdFile> names = table.history().files().iterator();
       for (ColdFile file : contents.table(table.id()).history().files().toList()) {
-        String name = renamed.next().name();
-        tasks.add(() -> storeCold(calls, file, name));
+        ColdFile renamed = names.next();
+        if (isShared) {
+          tasks.add(() -> storeCold(calls, file, renamed, 1));
+        } else {
+          storeCold(calls, file, renamed, engines().size());
+          isShared = true;
+        }
       }
       IntStream.range(0, Shards.COUNT)
           .filter(shard -> table.shards().get(shard).released() > 0)
           .forEach(shard -> tasks.add(() -> seed(calls, new CopyId(table.id(), shard))));
     }
     calls.runAll(tasks);
+    formation.begin(state.clusterId(), contents.state());
     admin.restore(state, operator.scheduler().deadline(PATIENCE));
+    return state.clusterId();
   }
 
   private void handOverHistory(CatalogAdmin admin, Scheduler scheduler) {
@@ -146,13 +178,35 @@ public final class Restore {
     }
   }
 
-  private void storeCold(RetryingCalls calls, ColdFile file, String name) {
+  /**
+   * Stores a file, and has some nodes of other machines read it back. One machine cannot tell the
+   * store from a bare mount point.
+   */
+  private void storeCold(RetryingCalls calls, ColdFile file, ColdFile renamed, int witnesses) {
     List<Node> nodes = new ArrayList<>(engines());
     Collections.rotate(nodes, file.shard());
-    calls.ask(
-        nodes,
-        BackupMethods.DELIVER,
-        new Delivery(state.clusterId(), null, name, place.read(file)));
+    Delivery delivery = new Delivery(state.clusterId(), null, renamed.name(), place.read(file));
+    Node writer =
+        calls.persist(
+            nodes,
+            node -> {
+              calls.call(node, BackupMethods.DELIVER, delivery);
+              return node;
+            });
+    nodes.removeIf(node -> node.machine().equals(writer.machine()));
+    for (Node witness : nodes.subList(0, Math.min(witnesses, nodes.size()))) {
+      try {
+        calls.ask(
+            List.of(witness), BackupMethods.READ_BACK, new Stored(state.clusterId(), renamed));
+      } catch (IsochronException e) {
+        throw e.state() != SqlState.DAMAGED
+            ? e
+            : SqlState.BAD_CONFIGURATION.error(
+                "%s does not see what %s put in the cold store; mount it on every machine, or correct cluster.yaml, and run this again (%s)"
+                    .formatted(witness.name(), writer.name(), e.getMessage()),
+                e);
+      }
+    }
   }
 
   private void seed(RetryingCalls calls, CopyId id) {
@@ -170,14 +224,28 @@ public final class Restore {
 
   /** Waits until every engine node has built its copies. */
   public void awaitCopies(Operator operator, Duration patience) {
+    awaitCopies(operator, patience, PATIENCE);
+  }
+
+  /** The same, giving up on a node that has been silent for so long. */
+  public void awaitCopies(Operator operator, Duration patience, Duration silence) {
     Deadline deadline = operator.scheduler().deadline(patience);
     var built = new HealthCalls.AwaitApplied(state.index(), state.lastDelta());
     for (Node node : engines()) {
+      Deadline mustAnswer = operator.scheduler().deadline(silence);
       for (boolean done = false; !done; ) {
         try {
-          operator.call(node.address(), HealthCalls.AWAIT_APPLIED, built, PATIENCE);
+          operator.call(node.address(), HealthCalls.AWAIT_APPLIED, built, ANSWER);
           done = true;
         } catch (IsochronException e) {
+          if (e.state() != SqlState.NODE_UNREACHABLE) {
+            mustAnswer = operator.scheduler().deadline(silence);
+          } else if (mustAnswer.hasPassed()) {
+            throw SqlState.UNAVAILABLE.error(
+                "the cluster is restored, but %s does not serve (%s); see its log. Once it runs, it builds its copies unaided"
+                    .formatted(node.name(), e.getMessage()),
+                e);
+          }
           if (deadline.hasPassed()) {
             throw SqlState.UNAVAILABLE.error(
                 "the cluster is restored, but %s has yet to build its copies (%s); see sys.shards and its log"

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -64,8 +65,16 @@ public record Authority(Secrets secrets) {
     }
   }
 
+  /** Refuses a key that others can read. It may be kept elsewhere until a certificate is due. */
+  public void requirePrivateKey() {
+    if (Files.exists(keyFile())) {
+      Secrets.checkPrivate(keyFile());
+    }
+  }
+
   /** Gives a machine a new key, and a certificate for its host name or address. */
   public void issue(String host, Secrets machine) {
+    requirePrivateKey();
     try (PEMParser pem = new PEMParser(new StringReader(TextFiles.read(keyFile())))) {
       if (!(pem.readObject() instanceof PrivateKeyInfo signer)) {
         throw SqlState.BAD_CONFIGURATION.error(keyFile() + " holds no private key");

@@ -7,6 +7,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.rpc.Address;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.snakeyaml.engine.v2.api.Dump;
@@ -19,6 +20,7 @@ import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 /** A {@code cluster.yaml}, and the files that belong beside it. */
 public record ConfigFile(Path path) {
   private static final int VERSION = 1;
+  private static final Duration LOCK_PATIENCE = Duration.ofMinutes(5);
 
   public ConfigFile {
     path = path.toAbsolutePath().normalize();
@@ -34,6 +36,11 @@ public record ConfigFile(Path path) {
 
   public Secrets secrets() {
     return new Secrets(path.resolveSibling("secrets"));
+  }
+
+  /** To be held by whoever changes this file or those that follow from it. Not reentrant. */
+  public FolderLock lock() {
+    return FolderLock.take(folder(), LOCK_PATIENCE);
   }
 
   public ClusterConfig read() {

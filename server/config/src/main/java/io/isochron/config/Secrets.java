@@ -18,6 +18,7 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 
 /** The folder {@code secrets}, beside a {@code cluster.yaml}. */
@@ -65,6 +66,19 @@ public record Secrets(Path folder) {
       new SecureRandom().nextBytes(random);
       TextFiles.write(file, HexFormat.of().formatHex(random) + "\n");
     }
+  }
+
+  /** Refuses secrets that others can read, whose copies would hide that. */
+  public void requirePrivate() {
+    Stream.of(
+            clusterSecretFile(),
+            monitorTokenFile(),
+            passwordFile(),
+            folder.resolve(S3_ACCESS_KEY),
+            folder.resolve(S3_SECRET_KEY))
+        .filter(Files::exists)
+        .forEach(Secrets::checkPrivate);
+    new Authority(this).requirePrivateKey();
   }
 
   /** Copies what a machine needs, apart from its own key and certificate. */

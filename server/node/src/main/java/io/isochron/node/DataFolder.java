@@ -1,5 +1,6 @@
 package io.isochron.node;
 
+import io.isochron.config.FolderLock;
 import io.isochron.config.TextFiles;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.disk.Disk;

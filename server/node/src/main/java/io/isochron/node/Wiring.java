@@ -124,6 +124,7 @@ public final class Wiring {
     Optional<UUID> known = folder.cluster();
     known.ifPresent(network::belongTo);
     bind(node.rpc(), () -> network.listen(node.rpc().listen()));
+    OperatorMethods.introduce(network, folder.path());
     Health health = new Health(scheduler, folder.path());
     health.serve(network);
     serveHttp(health);

@@ -1,7 +1,9 @@
 package io.isochron.endtoend;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.isochron.backup.Backup;
 import io.isochron.backup.BackupLocation;
@@ -19,6 +21,9 @@ import io.isochron.core.disk.LocalDisk;
 import io.isochron.testkit.tools.S3Server;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -29,9 +34,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest extends OnCluster {
   private static final List<String> KEPT_ENGINES = List.of("row", "memory", "analytic");
@@ -222,6 +230,116 @@ class BackupTest extends OnCluster {
     assertThatThrownBy(() -> Backup.resume(source(), overtaken))
         .hasMessageContaining("\"long\" has since been purged, or truncated");
     first.run("DROP TABLE long PURGE");
+  }
+
+  @Test
+  void aBackupHasNoColumnFromAfterItsDelta(@TempDir Path folder) throws Exception {
+    first.run(
+        "CREATE TABLE widened (id INTEGER PRIMARY KEY, n INTEGER)",
+        "INSERT INTO widened SELECT g, g FROM generate_series(1, 1000) g");
+    BackupLocation place = cutOff(folder.resolve("backup"));
+    first.run(
+        "ALTER TABLE widened ADD COLUMN afterthought INTEGER DEFAULT 5",
+        "UPDATE widened SET afterthought = 6");
+    Backup.resume(source(), place);
+    first.run("DROP TABLE widened PURGE");
+
+    LocalCluster restored = restore(place, folder.resolve("restored"));
+    try (Client copy = new Client(restored.connection().connect(0))) {
+      copy.run(
+          "SET max_wait = '5min'", "ALTER TABLE widened ADD COLUMN day DATE DEFAULT '2027-01-01'");
+      assertThat(copy.rowsOfEach(KEPT_ENGINES, "SELECT day, count(*) FROM widened GROUP BY day"))
+          .containsExactly("2027-01-01,1000");
+    } finally {
+      restored.down();
+    }
+    try (Stream<Path> files = Files.list(folder.resolve("backup"))) {
+      for (Path file : files.toList()) {
+        assertThat(Files.readString(file, ISO_8859_1).contains("afterthought"))
+            .as("%s", file)
+            .isFalse();
+      }
+    }
+  }
+
+  @Test
+  void ofTwoBackupsIntoOnePlaceAtOnceOnlyOneIsWritten(@TempDir Path folder) throws Exception {
+    first.run("CREATE TABLE raced (id INTEGER PRIMARY KEY)", "INSERT INTO raced VALUES (1)");
+    Stop early = new Stop("start");
+    var slow = inBackground(() -> Backup.take(source(), early.in(folder)));
+    early.reached.join();
+    long last = first.commit("INSERT INTO raced VALUES (2)");
+    Stop late = new Stop("contents");
+    var quick = inBackground(() -> Backup.take(source(), late.in(folder)));
+    late.reached.join();
+
+    early.lifted.complete(null);
+    Throwable refusal = catchThrowable(slow::join);
+    late.lifted.complete(null);
+
+    assertThat(quick.join().state().lastDelta()).isEqualTo(last);
+    assertThat(Restore.verify(BackupLocation.of(folder.toString(), Map.of())).state().lastDelta())
+        .isEqualTo(last);
+    assertThat(refusal).hasMessageContaining("unfinished backup");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"proposal|contents", "contents", "seal"})
+  void twoRunsThatResumeOneBackupLeaveItWhole(String file, @TempDir Path folder) throws Exception {
+    first.run(
+        "CREATE TABLE twice (id INTEGER PRIMARY KEY)",
+        "INSERT INTO twice SELECT g FROM generate_series(1, 1000) g");
+    BackupLocation place = cutOff(folder);
+    Stop stop = new Stop(file);
+    var overtaken = inBackground(() -> Backup.resume(source(), stop.in(folder)));
+    stop.reached.join();
+    // So that the other run saves files of its own.
+    try (Stream<Path> files = Files.list(folder)) {
+      for (Path page : files.filter(it -> it.toString().contains("/receipts")).toList()) {
+        Files.delete(page);
+      }
+    }
+
+    String finished = Backup.resume(source(), place).describe();
+    stop.lifted.complete(null);
+
+    assertThat(overtaken.join().describe()).isEqualTo(finished);
+    assertThat(Restore.verify(place).describe()).isEqualTo(finished);
+    first.run("DROP TABLE twice PURGE");
+  }
+
+  private static <T> CompletableFuture<T> inBackground(Supplier<T> work) {
+    return CompletableFuture.supplyAsync(work, Thread::startVirtualThread);
+  }
+
+  /** Holds a run up just before it writes a file whose name begins so. */
+  private record Stop(
+      String name, CompletableFuture<Void> reached, CompletableFuture<Void> lifted) {
+    Stop(String name) {
+      this(name, new CompletableFuture<>(), new CompletableFuture<>());
+    }
+
+    BackupLocation in(Path folder) {
+      ColdStore store = FolderStore.at(folder, CatalogState.UNFORMED.clusterId());
+      InvocationHandler stopping =
+          (_, method, arguments) -> {
+            if (method.getName().equals("put")
+                && arguments[0].toString().matches("(" + name + ").*")) {
+              reached.complete(null);
+              lifted.join();
+            }
+            try {
+              return method.invoke(store, arguments);
+            } catch (InvocationTargetException e) {
+              throw e.getCause();
+            }
+          };
+      return new BackupLocation(
+          "the folder",
+          (ColdStore)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(), new Class<?>[] {ColdStore.class}, stopping));
+    }
   }
 
   /** Begins a backup whose folder goes away once it has noted some files as saved. */

@@ -3,7 +3,6 @@ package io.isochron.endtoend;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isochron.cli.Main;
 import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.cli.kestrel.FreePorts;
 import java.io.IOException;
@@ -26,36 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 class CommandLineTest {
   @TempDir static Path folder;
 
-  private record Run(int exit, String output) {
-    String succeeded() {
-      assertThat(exit).as(output).isZero();
-      return output.strip();
-    }
-
-    String failed() {
-      assertThat(exit).as(output).isEqualTo(1);
-      return output;
-    }
-  }
-
   private static Run isochron(String... arguments) throws Exception {
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(
-        List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"));
-    command.addAll(
-        List.of(
-            "-XX:TieredStopAtLevel=1",
-            "-cp",
-            System.getProperty("java.class.path"),
-            Main.class.getName()));
-    command.addAll(List.of(arguments));
-    command.addAll(List.of("--dir", "db"));
-    Process process =
-        new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true).start();
-    // This would never end if a node had inherited the stream.
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    return new Run(process.waitFor(), output);
+    return Run.of(folder, "db", arguments);
   }
 
   private static String sql(String statement) throws Exception {

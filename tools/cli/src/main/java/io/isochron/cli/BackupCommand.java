@@ -36,6 +36,9 @@ final class BackupCommand implements Runnable {
   public void run() {
     BackupLocation place = BackupLocation.of(to, System.getenv());
     ConfigFile source = cluster != null ? cluster.file() : sourced();
+    if (cluster != null) {
+      cluster.requireOwnNodes();
+    }
     if (resume) {
       Backup.resume(source, place);
     } else {

@@ -5,10 +5,10 @@ import io.isochron.cli.cluster.Deployment;
 import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.client.ConnectionSettings;
 import io.isochron.client.Operator;
+import io.isochron.client.Roster;
 import io.isochron.config.ClusterConfig;
 import io.isochron.config.ConfigFile;
 import io.isochron.config.NodeConfig;
-import io.isochron.config.Servers;
 import io.isochron.core.error.SqlState;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -76,6 +76,12 @@ final class ClusterCommand {
     ConfigFile file() {
       return folder != null ? ConfigFile.in(folder) : new ConfigFile(config);
     }
+
+    void requireOwnNodes() {
+      if (folder != null) {
+        LocalCluster.open(folder).requireOwnNodes();
+      }
+    }
   }
 
   @Command(
@@ -136,7 +142,7 @@ final class ClusterCommand {
               paramLabel = "FILE",
               description = "The cluster.yaml that `cluster init` wrote.")
           Path config) {
-    new Deployment(new ConfigFile(config)).writeMachines();
+    new Deployment(new ConfigFile(config)).refresh();
   }
 
   private static void explainStart(Deployment deployment, NodeConfig node) {
@@ -160,6 +166,7 @@ final class ClusterCommand {
       @ArgGroup(multiplicity = "1") Place place,
       @Option(names = "--yes", description = "Goes ahead. Without it, nothing changes.")
           boolean agreed) {
+    place.requireOwnNodes();
     try (Operator operator = new Operator(place.file())) {
       Recovery plan = operator.planRecovery();
       System.out.println(plan.describe());
@@ -206,17 +213,18 @@ final class ClusterCommand {
       return;
     }
     Deployment deployment = new Deployment(place.file());
+    place.file().secrets().requirePrivate();
     try (Operator operator = new Operator(place.file())) {
       NodeConfig node =
-          zoned.apply(place.file().read().next(role, machine, operator.formerNodes()::contains));
-      new Servers(place.file().secrets()).admit(node, url);
-      operator.add(
-          node,
-          () -> {
-            deployment.writeMachines();
-            explainStart(deployment, node);
-          },
-          PATIENCE);
+          new Roster(operator)
+              .add(
+                  (config, used) -> zoned.apply(config.next(role, machine, used)),
+                  url,
+                  added -> {
+                    deployment.writeMachines();
+                    explainStart(deployment, added);
+                  },
+                  PATIENCE);
       System.out.println("added " + node.name());
     }
   }
@@ -237,7 +245,7 @@ final class ClusterCommand {
       LocalCluster.open(place.folder).telling(ClusterCommand::tell).remove(node, patience);
     } else {
       try (Operator operator = new Operator(place.file(), ClusterCommand::tell)) {
-        operator.remove(node, patience);
+        new Roster(operator).remove(node, patience);
       }
       new Deployment(place.file()).writeMachines();
     }

@@ -1,17 +1,15 @@
 package io.isochron.client;
 
-import io.isochron.catalog.Command;
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.catalog.raft.CatalogAdmin;
 import io.isochron.catalog.raft.Recovery;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods;
-import io.isochron.config.ClusterConfig;
 import io.isochron.config.ConfigFile;
 import io.isochron.config.NodeConfig;
-import io.isochron.config.Servers;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
-import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
@@ -20,9 +18,11 @@ import io.isochron.rpc.Address;
 import io.isochron.rpc.Method;
 import io.isochron.rpc.NettyNetwork;
 import java.time.Duration;
-import java.util.Iterator;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -32,10 +32,17 @@ public final class Operator implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(25);
   private static final Duration QUICK = Duration.ofSeconds(2);
 
+  /** What a member that is away or cut off gives; the one that tells the most comes last. */
+  private static final List<SqlState> NO_ANSWERS =
+      List.of(SqlState.NODE_UNREACHABLE, SqlState.UNAVAILABLE, SqlState.OUTCOME_UNKNOWN);
+
   private final ConfigFile file;
   private final ProgressLines progress;
   private final NettyNetwork network;
   private final Scheduler scheduler = new SystemScheduler(1, Operator::halt);
+
+  /** The member that last answered. */
+  private volatile String helpful = "";
 
   public Operator(ConfigFile file) {
     this(file, _ -> {});
@@ -74,6 +81,18 @@ public final class Operator implements AutoCloseable {
         .join();
   }
 
+  /** Which process answers at an address, if one with this cluster's secret does. */
+  public Optional<OperatorMethods.Occupant> occupantOf(Address address) {
+    return network
+        .call(address.toString(), OperatorMethods.OCCUPANT, Done.DONE, QUICK)
+        .handle((answer, _) -> Optional.ofNullable(answer))
+        .join();
+  }
+
+  public ConfigFile file() {
+    return file;
+  }
+
   public ProgressLines progress() {
     return progress;
   }
@@ -98,61 +117,6 @@ public final class Operator implements AutoCloseable {
             scheduler.deadline(patience));
   }
 
-  /**
-   * Makes a node a member. It is written down first, so that {@link #remove} can undo half a
-   * change.
-   *
-   * @param start has the node started: before it gets a vote, or else after it is admitted
-   */
-  public void add(NodeConfig node, Runnable start, Duration patience) {
-    save(file.read().with(node));
-    if (node.role().equals(Node.CATALOG)) {
-      start.run();
-      admin().addMember(node.toNode(), scheduler.deadline(patience));
-    } else {
-      ask(OperatorMethods.SUBMIT, new Command.AddNode(node.toNode()));
-      start.run();
-    }
-  }
-
-  /** Has a node's copies moved away, waits until it is no member, and strikes it from the file. */
-  public void remove(String name, Duration patience) {
-    ClusterConfig before = file.read();
-    if (before.find(name).isEmpty() && formerNodes().contains(name)) {
-      return; // A recovery, or an earlier run of this command, has done it.
-    }
-    NodeConfig node = before.node(name);
-    if (!node.toNode().isEngine() && before.withRole(node.role()).size() == 1) {
-      throw SqlState.INVALID_PARAMETER.error(
-          "%s is the last %s node; add another first".formatted(name, node.role()));
-    }
-    if (node.role().equals(Node.CATALOG)) {
-      admin().removeMember(name, scheduler.deadline(OperatorMethods.PATIENCE));
-    } else {
-      retire(name, scheduler.deadline(patience));
-    }
-    save(file.read().without(name));
-    new Servers(file.secrets()).forget(node);
-  }
-
-  private void retire(String name, Deadline deadline) {
-    if (isMember(name)) {
-      ask(OperatorMethods.SUBMIT, new Command.RetireNode(name));
-    }
-    while (isMember(name)) {
-      if (deadline.hasPassed()) {
-        throw SqlState.UNAVAILABLE.error(
-            name
-                + " is leaving, but still holds copies; see sys.shards, and run this again to go on waiting");
-      }
-      progress.offer(
-          () ->
-              "%s has %d copies left to hand over"
-                  .formatted(name, ask(OperatorMethods.COPIES, name)));
-      scheduler.sleep(POLL.multipliedBy(10));
-    }
-  }
-
   /** Works out what a recovery of the catalog would keep and lose, and changes nothing. */
   public Recovery planRecovery() {
     return admin().planRecovery();
@@ -170,7 +134,7 @@ public final class Operator implements AutoCloseable {
             .map(NodeConfig::name)
             .filter(name -> !plan.voters().containsKey(name))
             .toList();
-    lost.forEach(name -> save(file.read().without(name)));
+    new Roster(this).strike(lost);
     return lost;
   }
 
@@ -179,32 +143,29 @@ public final class Operator implements AutoCloseable {
     return ask(OperatorMethods.MEMBERS, Done.DONE).byName();
   }
 
-  /** The names of the nodes that have left, which no new one should take. */
-  public List<String> formerNodes() {
-    return ask(OperatorMethods.MEMBERS, Done.DONE).former();
-  }
-
-  private boolean isMember(String name) {
-    return members().containsKey(name);
-  }
-
-  private void save(ClusterConfig config) {
-    file.write(config);
-    ConnectionSettings.of(config, file.secrets()).write(file.folder());
-  }
-
-  /** Asks the first catalog member that can be reached. The request must be safe to repeat. */
+  /**
+   * Asks the members in turn, until one that is in touch with a majority answers. The request must
+   * be safe to repeat.
+   */
   public <Q, R> R ask(Method<Q, R> method, Q request) {
-    for (Iterator<String> members = file.read().catalogAddresses().iterator(); ; ) {
-      String address = members.next();
+    List<String> members = new ArrayList<>(file.read().catalogAddresses());
+    Collections.rotate(members, -Math.max(0, members.indexOf(helpful)));
+    IsochronException worst = null;
+    for (String address : members) {
       try {
-        return call(address, method, request, OperatorMethods.PATIENCE.plus(QUICK));
+        R answer = call(address, method, request, OperatorMethods.PATIENCE.plus(QUICK));
+        helpful = address;
+        return answer;
       } catch (IsochronException e) {
-        if (e.state() != SqlState.NODE_UNREACHABLE || !members.hasNext()) {
+        if (!NO_ANSWERS.contains(e.state())) {
           throw e;
+        }
+        if (worst == null || NO_ANSWERS.indexOf(e.state()) > NO_ANSWERS.indexOf(worst.state())) {
+          worst = e;
         }
       }
     }
+    throw requireNonNull(worst);
   }
 
   @Override

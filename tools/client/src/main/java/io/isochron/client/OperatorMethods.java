@@ -4,11 +4,16 @@ import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Node;
+import io.isochron.config.TextFiles;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Lane;
 import io.isochron.rpc.Method;
 import io.isochron.rpc.Network;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +24,10 @@ public final class OperatorMethods {
   /** Gives the node's name. */
   public static final Method<Done, String> SERVING =
       Method.of("operator.serving", Lane.CONTROL, Done.class, String.class);
+
+  /** Answered as soon as the node has its port. */
+  public static final Method<Done, Occupant> OCCUPANT =
+      Method.of("operator.occupant", Lane.CONTROL, Done.class, Occupant.class);
 
   public static final Method<Done, Members> MEMBERS =
       Method.of("operator.members", Lane.CONTROL, Done.class, Members.class);
@@ -37,7 +46,29 @@ public final class OperatorMethods {
   /** The cluster's nodes, as of the request, and the names of those that have left. */
   public record Members(Map<String, Node> byName, List<String> former) {}
 
+  /** Tells a node from its twin in a copy of the cluster, which has the same name and secret. */
+  public record Occupant(long pid, String dataKey) {
+    /** Whether it runs on this very folder of this machine. */
+    public boolean uses(Path data) {
+      return Files.isDirectory(data) && dataKey.equals(keyOf(data));
+    }
+
+    private static String keyOf(Path data) {
+      try {
+        Object key = Files.readAttributes(data, BasicFileAttributes.class).fileKey();
+        return String.valueOf(key != null ? key : data.toRealPath());
+      } catch (IOException e) {
+        throw TextFiles.failure("look at", data, e);
+      }
+    }
+  }
+
   private OperatorMethods() {}
+
+  public static void introduce(Network network, Path data) {
+    Occupant self = new Occupant(ProcessHandle.current().pid(), Occupant.keyOf(data));
+    network.serve(OCCUPANT, _ -> CompletableFuture.completedFuture(self));
+  }
 
   public static void serve(Network network, Catalog catalog, Scheduler scheduler) {
     network.serve(

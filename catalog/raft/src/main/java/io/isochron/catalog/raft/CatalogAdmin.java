@@ -9,6 +9,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
 import io.isochron.catalog.state.Node;
+import io.isochron.core.bytes.Codec;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
@@ -16,6 +17,7 @@ import io.isochron.core.run.Done;
 import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Network;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,8 @@ public final class CatalogAdmin {
   private static final Duration BETWEEN_ATTEMPTS = Duration.ofMillis(50);
 
   private static final Duration SILENCE = Duration.ofSeconds(5);
+
+  private static final int PART_BYTES = 2 << 20;
 
   private final Peers peers;
   private final List<String> addresses;
@@ -69,13 +73,37 @@ public final class CatalogAdmin {
   public void inherit(
       CatalogState state, List<DeltaRecord> deltas, List<EventRecord> events, Deadline deadline) {
     var next = new MemberMethods.Inherit(Form.of(state), deltas, events);
-    persist(() -> peers.call(founder(next.form()), MemberMethods.INHERIT, next), deadline);
+    int count = deltas.size() + events.size();
+    if (count > 1 && Codec.of(MemberMethods.Inherit.class).encode(next).length > PART_BYTES) {
+      int deltasFirst = Math.min(deltas.size(), count / 2);
+      int eventsFirst = count / 2 - deltasFirst;
+      inherit(state, deltas.subList(0, deltasFirst), events.subList(0, eventsFirst), deadline);
+      inherit(
+          state,
+          deltas.subList(deltasFirst, deltas.size()),
+          events.subList(eventsFirst, events.size()),
+          deadline);
+    } else {
+      persist(() -> peers.call(founder(next.form()), MemberMethods.INHERIT, next), deadline);
+    }
   }
 
-  /** As {@link #bootstrap}, in a state all of whose deltas have been handed over. */
+  /**
+   * As {@link #bootstrap}, in a state all of whose deltas have been handed over. Each step of it
+   * gets the time that the deadline now leaves.
+   */
   public void restore(CatalogState state, Deadline deadline) {
-    persist(() -> peers.call(founder(Form.of(state)), MemberMethods.RESTORE, state), deadline);
-    persist(this::leader, deadline);
+    Duration patience = deadline.remaining();
+    Supplier<Deadline> eachStep = () -> peers.scheduler().deadline(patience);
+    Form form = Form.of(state);
+    byte[] whole = Codec.of(CatalogState.class).encode(state);
+    for (int offset = 0; offset < whole.length; offset += PART_BYTES) {
+      byte[] bytes = Arrays.copyOfRange(whole, offset, Math.min(whole.length, offset + PART_BYTES));
+      var part = new MemberMethods.StatePart(form, whole.length, offset, bytes);
+      persist(() -> peers.call(founder(form), MemberMethods.INHERIT_STATE, part), eachStep.get());
+    }
+    persist(() -> peers.call(founder(form), MemberMethods.RESTORE, form), eachStep.get());
+    persist(this::leader, eachStep.get());
   }
 
   /** Always the same member, so that two bootstraps at once cannot both succeed. */

@@ -114,6 +114,7 @@ public final class CatalogMember implements AutoCloseable {
     member.obey(CatalogMethods.INTRODUCE, member::meet);
     member.obey(MemberMethods.FORM, member::form);
     member.obey(MemberMethods.INHERIT, member::inherit);
+    member.obey(MemberMethods.INHERIT_STATE, member::inheritState);
     member.obey(MemberMethods.RESTORE, member::formFrom);
     member.obey(MemberMethods.FORCE, member::force);
     member.obey(MemberMethods.ADD, node -> member.membership().add(node));
@@ -370,11 +371,16 @@ public final class CatalogMember implements AutoCloseable {
     ifUnformed(next.form(), () -> heir(next.form().clusterId()).add(next.deltas(), next.events()));
   }
 
-  private void formFrom(CatalogState state) {
-    UUID cluster = state.clusterId();
+  private void inheritState(MemberMethods.StatePart part) {
+    ifUnformed(part.form(), () -> heir(part.form().clusterId()).add(part));
+  }
+
+  private void formFrom(Form form) {
+    UUID cluster = form.clusterId();
     ifUnformed(
-        Form.of(state),
+        form,
         () -> {
+          CatalogState state = heir(cluster).state();
           store(
               InitialRaftStates.restored(
                   newReplica(cluster), state, heir(cluster).historyOf(state)));

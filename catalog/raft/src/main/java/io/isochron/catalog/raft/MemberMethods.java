@@ -34,9 +34,13 @@ final class MemberMethods {
   static final Method<Inherit, Done> INHERIT =
       Method.of("member.inherit", Lane.BULK, Inherit.class, Done.class);
 
-  /** As {@link #FORM}, but the cluster begins in a given state. */
-  static final Method<CatalogState, Done> RESTORE =
-      Method.of("member.restore", Lane.BULK, CatalogState.class, Done.class);
+  /** Gives it the next bytes of the encoded state, which may be larger than a message. */
+  static final Method<StatePart, Done> INHERIT_STATE =
+      Method.of("member.inherit-state", Lane.BULK, StatePart.class, Done.class);
+
+  /** As {@link #FORM}, but the cluster begins in the state that was handed over. */
+  static final Method<Form, Done> RESTORE =
+      Method.of("member.restore", Lane.BULK, Form.class, Done.class);
 
   static final Method<Node, Done> ADD =
       Method.of("member.add", Lane.CONTROL, Node.class, Done.class);
@@ -68,6 +72,8 @@ final class MemberMethods {
   }
 
   record Inherit(Form form, List<DeltaRecord> deltas, List<EventRecord> events) {}
+
+  record StatePart(Form form, int totalBytes, int offset, byte[] bytes) {}
 
   /** As in a {@link Recovery}. */
   record Preview(

@@ -196,6 +196,12 @@ public record Table(
     return new Table(id, name, all, copies, droppedAt, delta, lockedBy, history, shards, kept);
   }
 
+  /** As it would be had its columns not changed after a delta. It has no index. */
+  public Table withColumnsUpTo(long delta) {
+    List<Columns> known = schemas.subList(0, schemas.indexOf(columnsAt(delta)) + 1);
+    return new Table(id, name, known, copies, droppedAt, lastDelta, lockedBy, history, shards);
+  }
+
   public Table withCopies(List<String> changed) {
     return new Table(
         id, name, schemas, changed, droppedAt, lastDelta, lockedBy, history, shards, indexes);

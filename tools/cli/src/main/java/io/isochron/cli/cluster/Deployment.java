@@ -21,18 +21,20 @@ public record Deployment(ConfigFile file) {
   public static Deployment create(Path folder, ClusterConfig config) {
     config.check();
     config.nodes().forEach(node -> Servers.refuseAtFirst(node.role()));
-    if (LocalCluster.existsIn(folder)) {
-      throw SqlState.BAD_CONFIGURATION.error(folder + " already holds a cluster");
-    }
     Deployment deployment = new Deployment(ConfigFile.in(folder));
-    Secrets secrets = deployment.file.secrets();
-    secrets.generate();
-    Authority authority = new Authority(secrets);
-    authority.create();
-    authority.issue("operator.invalid", secrets);
-    deployment.file.write(config);
-    deployment.writeMachines();
-    return deployment;
+    try (var _ = deployment.file.lock()) {
+      if (LocalCluster.existsIn(folder)) {
+        throw SqlState.BAD_CONFIGURATION.error(folder + " already holds a cluster");
+      }
+      Secrets secrets = deployment.file.secrets();
+      secrets.generate();
+      Authority authority = new Authority(secrets);
+      authority.create();
+      authority.issue("operator.invalid", secrets);
+      deployment.file.write(config);
+      deployment.writeMachines(config);
+      return deployment;
+    }
   }
 
   public Path machineFolder(NodeConfig node) {
@@ -44,7 +46,18 @@ public record Deployment(ConfigFile file) {
    * password.
    */
   public void writeMachines() {
-    ClusterConfig config = file.read();
+    try (var _ = file.lock()) {
+      writeMachines(file.read());
+    }
+  }
+
+  /** The same, for secrets that an operator may have touched. */
+  public void refresh() {
+    file.secrets().requirePrivate();
+    writeMachines();
+  }
+
+  private void writeMachines(ClusterConfig config) {
     ConnectionSettings.of(config, file.secrets()).write(file.folder());
     for (NodeConfig node : config.nodes()) {
       ConfigFile machine = ConfigFile.in(machineFolder(node));

@@ -1,25 +1,30 @@
 package io.isochron.cli.cluster;
 
+import io.isochron.backup.Formation;
+import io.isochron.catalog.raft.CatalogAdmin;
 import io.isochron.catalog.raft.Recovery;
 import io.isochron.catalog.state.Node;
 import io.isochron.client.ConnectionSettings;
 import io.isochron.client.Operator;
+import io.isochron.client.Roster;
 import io.isochron.config.ClusterConfig;
 import io.isochron.config.ColdConfig;
 import io.isochron.config.ConfigFile;
 import io.isochron.config.NodeConfig;
-import io.isochron.config.Servers;
 import io.isochron.config.TextFiles;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Cores;
+import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Futures;
-import io.isochron.node.FolderLock;
 import io.isochron.node.Sizing;
+import io.isochron.rpc.Address;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,15 +34,19 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A cluster on this machine, one process a node. All its state is in its folder, so any number of
  * these, in any process, may stand for the same cluster. Thread-safe.
  */
 public final class LocalCluster {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalCluster.class);
   private static final Duration START_PATIENCE = Duration.ofMinutes(5);
   private static final Duration DRAIN_GRACE = Duration.ofSeconds(45);
   private static final Duration STOP_GRACE = Duration.ofSeconds(3);
+  private static final Duration BETWEEN_ROLL_CALLS = Duration.ofSeconds(10);
 
   private final Path folder;
   private final ConfigFile file;
@@ -67,7 +76,7 @@ public final class LocalCluster {
   /** Lays out a new cluster, such as {@link ClusterConfig#local} gives, and starts nothing. */
   public static LocalCluster create(Path folder, ClusterConfig config) {
     config.check();
-    try (var _ = FolderLock.take(folder, START_PATIENCE)) {
+    try (var _ = ConfigFile.in(folder).lock()) {
       if (existsIn(folder)) {
         throw SqlState.BAD_CONFIGURATION.error(folder + " already holds a cluster");
       }
@@ -80,6 +89,24 @@ public final class LocalCluster {
       cluster.file.write(config);
       return cluster;
     }
+  }
+
+  /** A new cluster for a restore, or the one that an earlier try left, now with these nodes. */
+  public static LocalCluster forRestore(Path folder, ClusterConfig config) {
+    LocalCluster cluster = existsIn(folder) ? open(folder) : create(folder, config);
+    if (!cluster.config().equals(config)) {
+      cluster.requireRestorable();
+      if (!Files.exists(cluster.restoring()) || new Formation(cluster.file).hasBegun()) {
+        throw SqlState.BAD_CONFIGURATION.error(
+            folder
+                + " may hold a cluster of another shape; leave out --port and --nodes, or stop it and delete the folder");
+      }
+      cluster.down();
+      try (var _ = cluster.file.lock()) {
+        cluster.file.write(config);
+      }
+    }
+    return cluster;
   }
 
   /** Only this file allows a bootstrap, so that lost disks never quietly become a new cluster. */
@@ -103,7 +130,7 @@ public final class LocalCluster {
 
   /** Changes a node's entry in {@code cluster.yaml}, which it reads at its next start. */
   public void configure(String node, UnaryOperator<NodeConfig> change) {
-    try (var _ = FolderLock.take(folder, START_PATIENCE)) {
+    try (var _ = file.lock()) {
       ClusterConfig config = config();
       file.write(config.with(change.apply(config.node(node))));
     }
@@ -139,15 +166,25 @@ public final class LocalCluster {
   /** Starts the nodes that are down, forms the cluster if it is new, and waits until all serve. */
   public void up() {
     if (Files.exists(restoring()) && Files.exists(unformed())) {
-      throw SqlState.BAD_CONFIGURATION.error(
-          "the restore into " + folder + " did not finish; run it again, or delete the folder");
+      if (!wasFormedByRestore()) {
+        throw SqlState.BAD_CONFIGURATION.error(
+            "the restore into " + folder + " did not finish; run it again, or delete the folder");
+      }
+      markRestored();
+    }
+    new Formation(file).end();
+    serve();
+  }
+
+  private void serve() {
+    try (var _ = file.lock()) {
+      connection().with(ConnectionSettings.SPARED_CORES, sparedCores()).write(folder);
     }
     ClusterConfig config = config();
-    connection().with(ConnectionSettings.SPARED_CORES, sparedCores()).write(folder);
     if (config.cold() instanceof ColdConfig.Folder cold && !Path.of(cold.path()).isAbsolute()) {
       TextFiles.restrict(cold.beside(file));
     }
-    List<String> members = config.withRole(Node.CATALOG).stream().map(NodeConfig::name).toList();
+    List<String> members = members();
     start(members);
     // With few cores, nodes that wait for the catalog only slow it down.
     boolean allAtOnce = Runtime.getRuntime().availableProcessors() >= config.nodes().size();
@@ -158,32 +195,62 @@ public final class LocalCluster {
       if (Files.exists(unformed())) {
         form(operator, members);
       }
+      awaitServing(operator, members);
       if (!allAtOnce) {
-        awaitServing(operator, members);
-        start(config.names());
+        start(config().names());
       }
-
-      awaitServing(operator, config.names());
+      awaitServing(operator, config().names());
     }
+  }
+
+  private List<String> members() {
+    return config().withRole(Node.CATALOG).stream().map(NodeConfig::name).toList();
   }
 
   /** Starts a new cluster's nodes, has it formed from a backup, and waits until all serve. */
   public void restore(Consumer<Operator> formation) {
-    if (!Files.exists(unformed())) {
+    requireRestorable();
+    boolean isUnformed = Files.exists(unformed());
+    if (isUnformed) {
+      TextFiles.write(restoring(), "A restore into this cluster has yet to finish.\n");
+    }
+    start(config().names());
+    try (Operator operator = new Operator(file, listener)) {
+      awaitListening(operator, config().names());
+      formation.accept(operator);
+    } catch (IsochronException e) {
+      if (isUnformed) {
+        down();
+      }
+      throw e;
+    }
+    markRestored();
+    serve();
+  }
+
+  private void requireRestorable() {
+    if (!Files.exists(unformed()) && !new Formation(file).hasBegun()) {
       throw SqlState.BAD_CONFIGURATION.error(
           folder + " already holds a cluster; restore into a new folder");
     }
-    TextFiles.write(restoring(), "A restore into this cluster has yet to finish.\n");
-    start(config().names());
-    try (Operator operator = new Operator(file, listener)) {
-      formation.accept(operator);
-    } catch (IsochronException e) {
-      down();
-      throw e;
-    }
+  }
+
+  private void markRestored() {
     TextFiles.delete(unformed());
     TextFiles.delete(restoring());
-    up();
+  }
+
+  /** Whether a restore that was interrupted got further than it knew. */
+  private boolean wasFormedByRestore() {
+    if (!new Formation(file).hasBegun()) {
+      return false;
+    }
+    start(members());
+    try (Operator operator = new Operator(file, listener)) {
+      CatalogAdmin admin = operator.admin();
+      await(operator, members(), _ -> admin.survey().size() >= members().size());
+      return admin.survey().values().stream().anyMatch(status -> status.clusterId() != null);
+    }
   }
 
   private Path restoring() {
@@ -224,7 +291,8 @@ public final class LocalCluster {
   }
 
   private void start(List<String> nodes) {
-    try (var _ = FolderLock.take(folder, START_PATIENCE)) {
+    try (var _ = file.lock()) {
+      requireOwnNodes();
       ClusterConfig config = config();
       for (String node : nodes) {
         Sizing size = Sizing.of(config, config.node(node));
@@ -232,6 +300,42 @@ public final class LocalCluster {
           process(node).start(size);
         }
       }
+    }
+  }
+
+  /**
+   * Refuses if a copy of this cluster, or its original, answers on its ports. Having the same
+   * secret, that one would obey this folder's commands and let its nodes in.
+   */
+  public void requireOwnNodes() {
+    List<NodeConfig> suspects =
+        config().nodes().stream()
+            .filter(node -> Files.isDirectory(dataFolder(node.name())))
+            .filter(node -> process(node.name()).process().isEmpty())
+            .filter(node -> isTaken(node.rpc().listen()))
+            .toList();
+    if (suspects.isEmpty()) {
+      return;
+    }
+    try (Operator operator = new Operator(file)) {
+      for (NodeConfig node : suspects) {
+        Address address = node.rpc().listen();
+        var stranger = operator.occupantOf(address).filter(it -> !process(node.name()).is(it));
+        if (stranger.isPresent()) {
+          throw SqlState.BAD_CONFIGURATION.error(
+              "%s, the port of %s, is taken by process %s, which runs another copy of this cluster; stop that copy first"
+                  .formatted(address, node.name(), stranger.get().pid()));
+        }
+      }
+    }
+  }
+
+  private static boolean isTaken(Address address) {
+    try (Socket socket = new Socket()) {
+      socket.connect(address.resolve(), 1000);
+      return true;
+    } catch (IOException nobodyListens) {
+      return false;
     }
   }
 
@@ -243,11 +347,36 @@ public final class LocalCluster {
   }
 
   private void awaitServing(Operator operator, List<String> nodes) {
+    await(
+        operator,
+        nodes,
+        node -> operator.isServing(node.rpc().listen(), node.name()) && listens(operator, node));
+  }
+
+  private void awaitListening(Operator operator, List<String> nodes) {
+    await(operator, nodes, node -> listens(operator, node));
+  }
+
+  private boolean listens(Operator operator, NodeConfig node) {
+    return operator.occupantOf(node.rpc().listen()).filter(process(node.name())::is).isPresent();
+  }
+
+  /** Waits for each of some nodes, but for those that turn out to have left the cluster. */
+  private void await(Operator operator, List<String> wanted, Predicate<NodeConfig> isReady) {
     ClusterConfig config = config();
+    List<String> nodes = new ArrayList<>(wanted);
     long deadline = System.nanoTime() + START_PATIENCE.toNanos();
-    for (String node : nodes) {
-      while (!operator.isServing(config.node(node).rpc().listen(), node)) {
-        requireRunning(nodes);
+    Deadline rollCall = operator.scheduler().deadline(BETWEEN_ROLL_CALLS);
+    for (String node : wanted) {
+      while (nodes.contains(node) && !isReady.test(config.node(node))) {
+        List<String> stopped =
+            nodes.stream().filter(it -> process(it).process().isEmpty()).toList();
+        if (!stopped.isEmpty() || rollCall.hasPassed()) {
+          forgetDeparted(operator);
+          nodes.retainAll(config().names());
+          requireRunning(stopped.stream().filter(nodes::contains).toList());
+          rollCall = operator.scheduler().deadline(BETWEEN_ROLL_CALLS);
+        }
         if (System.nanoTime() - deadline > 0) {
           throw process(node).failure("still does not serve");
         }
@@ -258,11 +387,23 @@ public final class LocalCluster {
                     "waiting for %s (%d of %d): %s"
                         .formatted(
                             node,
-                            nodes.indexOf(node) + 1,
-                            nodes.size(),
+                            wanted.indexOf(node) + 1,
+                            wanted.size(),
                             operator.troubleAt(config.node(node).rpc().listen())));
         Operator.pause();
       }
+    }
+  }
+
+  /** A node goes on leaving if {@code cluster remove} is interrupted, and can never start again. */
+  private void forgetDeparted(Operator operator) {
+    try {
+      for (String node : new Roster(operator).strikeDeparted()) {
+        process(node).reap(System.nanoTime());
+        listener.accept(node + " has left the cluster, and is struck from cluster.yaml");
+      }
+    } catch (IsochronException e) {
+      LOG.debug("It is not known yet whether any node has left: {}", e.getMessage());
     }
   }
 
@@ -315,13 +456,18 @@ public final class LocalCluster {
 
   /** The same, with the URL of the node's server if its role has one. */
   public String add(String role, @Nullable String url, UnaryOperator<NodeConfig> change) {
+    requireOwnNodes();
     try (Operator operator = new Operator(file, listener)) {
-      List<String> former = operator.formerNodes();
-      Predicate<String> used =
-          name -> former.contains(name) || Files.exists(process(name).folder());
-      NodeConfig node = change.apply(config().next(role, null, used));
-      new Servers(file.secrets()).admit(node, url);
-      operator.add(node, () -> start(node.name()), START_PATIENCE);
+      NodeConfig node =
+          new Roster(operator)
+              .add(
+                  (config, used) ->
+                      change.apply(
+                          config.next(
+                              role, null, used.or(name -> Files.exists(process(name).folder())))),
+                  url,
+                  added -> start(added.name()),
+                  START_PATIENCE);
       awaitServing(operator, List.of(node.name()));
       return node.name();
     }
@@ -329,8 +475,9 @@ public final class LocalCluster {
 
   /** Takes a node out of the running cluster once its copies have moved. Its folder stays. */
   public void remove(String node, Duration patience) {
+    requireOwnNodes();
     try (Operator operator = new Operator(file, listener)) {
-      operator.remove(node, patience);
+      new Roster(operator).remove(node, patience);
     }
     process(node).reap(System.nanoTime());
   }

@@ -4,17 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.cli.Main;
 import io.isochron.client.Operator;
+import io.isochron.client.OperatorMethods;
 import io.isochron.config.ConfigFile;
+import io.isochron.config.FolderLock;
 import io.isochron.config.TextFiles;
 import io.isochron.core.bytes.Hash;
 import io.isochron.core.disk.OwnerOnly;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
-import io.isochron.node.FolderLock;
 import io.isochron.node.Sizing;
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -23,12 +23,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A node of a local cluster: its folder, and the process that may be running in it. */
 record NodeProcess(Path cluster, String name) {
   private static final Duration EXIT_PATIENCE = Duration.ofSeconds(60);
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(1);
   private static final int LOG_TAIL_BYTES = 2000;
 
   /**
@@ -36,7 +38,7 @@ record NodeProcess(Path cluster, String name) {
    * starter. A session of its own would do that too, but Linux shares the processor evenly among
    * sessions, so one node's merges would no longer give way to another's lookups.
    */
-  private static final String DETACH = "umask 077; set -m; \"$@\" >&2 & echo $!";
+  private static final String DETACH = "umask 077; set -m; \"$@\" >&2 & echo $! >pid";
 
   Path folder() {
     return cluster.resolve(name);
@@ -63,12 +65,15 @@ record NodeProcess(Path cluster, String name) {
   }
 
   Optional<ProcessHandle> process() {
+    return listed().filter(process -> process.info().commandLine().orElse("").contains(mark()));
+  }
+
+  private Optional<ProcessHandle> listed() {
     String pid = Files.exists(pidFile()) ? TextFiles.read(pidFile()).strip() : "";
     if (!pid.matches("[0-9]{1,10}")) {
       return Optional.empty();
     }
-    return ProcessHandle.of(Long.parseLong(pid))
-        .filter(process -> process.info().commandLine().orElse("").contains(mark()));
+    return ProcessHandle.of(Long.parseLong(pid));
   }
 
   /** Starts a process that outlives this one, and holds none of its streams. */
@@ -88,14 +93,31 @@ record NodeProcess(Path cluster, String name) {
           new ProcessBuilder(command)
               .directory(folder().toFile())
               .redirectInput(new File("/dev/null"))
+              .redirectOutput(Redirect.DISCARD)
               .redirectError(Redirect.appendTo(log().toFile()));
       builder.environment().remove("PGPASSWORD");
-      try (InputStream pid = builder.start().getInputStream()) {
-        TextFiles.write(pidFile(), new String(pid.readAllBytes(), UTF_8));
+      if (builder.start().onExit().join().exitValue() != 0) {
+        throw failure("could not be started");
       }
     } catch (IOException e) {
       throw TextFiles.failure("start a node in", folder(), e);
     }
+    long deadline = System.nanoTime() + EXIT_PATIENCE.toNanos();
+    while (listed().filter(this::isStillTheShell).isPresent() && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+    }
+  }
+
+  /** While the shell turns into Java it has no command line, and would be taken for stopped. */
+  private boolean isStillTheShell(ProcessHandle process) {
+    ProcessHandle.Info info = process.info();
+    String line = info.commandLine().orElse("");
+    return info.command().isPresent() && (line.contains(DETACH) || !line.contains(mark()));
+  }
+
+  /** Whether this is the node of this folder, and not its twin in a copy of the cluster. */
+  boolean is(OperatorMethods.Occupant occupant) {
+    return occupant.uses(data()) || process().filter(it -> it.pid() == occupant.pid()).isPresent();
   }
 
   private static String absoluteClassPath() {

@@ -26,6 +26,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeploymentTest {
   private static final Method<String, String> ECHO =
@@ -59,6 +61,16 @@ class DeploymentTest {
     assertThat(ConnectionSettings.read(deployment.file().folder()).variables())
         .containsEntry("PGSSLMODE", "verify-full")
         .containsEntry("PGSSLROOTCERT", deployment.file().secrets().authorityFile().toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ca.key", "cluster-secret"})
+  void aSecretThatOthersCanReadIsNotPassedOn(String name) throws IOException {
+    Deployment deployment = deploy("careless");
+    Files.setPosixFilePermissions(
+        deployment.file().secrets().folder().resolve(name),
+        PosixFilePermissions.fromString("rw-r--r--"));
+    assertThatThrownBy(deployment::refresh).hasMessageContainingAll(name, "0600");
   }
 
   @Test

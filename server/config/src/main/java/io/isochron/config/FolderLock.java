@@ -1,12 +1,14 @@
-package io.isochron.node;
+package io.isochron.config;
 
-import io.isochron.config.TextFiles;
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.core.disk.OwnerOnly;
 import io.isochron.core.error.SqlState;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -30,22 +32,26 @@ public final class FolderLock implements AutoCloseable {
   /** Takes the lock, creating the folder if need be, and waiting for a holder that may be dying. */
   public static FolderLock take(Path folder, Duration patience) {
     long deadline = System.nanoTime() + patience.toNanos();
+    do {
+      Optional<FolderLock> lock = tryOn(folder.resolve("lock"));
+      if (lock.isPresent()) {
+        return lock.get();
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    } while (System.nanoTime() - deadline < 0);
+    throw SqlState.BAD_CONFIGURATION.error(
+        folder + " is in use by another process; stop that one first");
+  }
+
+  /** A lock on one kind of work in a folder, by a file of its own; empty if it is held. */
+  public static Optional<FolderLock> tryOn(Path lockFile) {
+    Path folder = requireNonNull(lockFile.toAbsolutePath().getParent());
     try {
-      Path file = OwnerOnly.createFolder(folder).toRealPath().resolve("lock");
-      do {
-        if (OPEN.add(file)) {
-          FolderLock lock = tryLock(file);
-          if (lock != null) {
-            return lock;
-          }
-        }
-        LockSupport.parkNanos(POLL.toNanos());
-      } while (System.nanoTime() - deadline < 0);
+      Path file = OwnerOnly.createFolder(folder).toRealPath().resolve(lockFile.getFileName());
+      return Optional.ofNullable(OPEN.add(file) ? tryLock(file) : null);
     } catch (IOException e) {
       throw TextFiles.failure("lock", folder, e);
     }
-    throw SqlState.BAD_CONFIGURATION.error(
-        folder + " is in use by another process; stop that one first");
   }
 
   private static @Nullable FolderLock tryLock(Path file) throws IOException {
