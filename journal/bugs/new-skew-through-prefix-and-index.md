@@ -11,6 +11,9 @@ driver sent Flush before Sync.
 under its lock. Flush is looked past. A first statement whose Sync comes later is checked as well, and refused with 55P03 since it
 has been answered.
 
+**Not enough.** Looking past Flush still refused one statement in fifty on a busy machine. A connection's read buffer shrinks to 64
+bytes, so a read could stop just short of the Sync. An Execute with nothing behind it now waits for one more look at the socket.
+
 **Test.** `SmallWritesTest.soDoesOneThatReadsBy...`, seen to fail first, and `aStatementThatIsAnsweredBeforeItsSync...`. The find
 passes on real processes.
 

@@ -10,7 +10,7 @@ would have kept it.
 **Fix.** Such a query's table is now seen by nobody until it commits (bug 7). The race remains only for the few statements that
 make definitions take effect early.
 
-**Test.** `DefinitionsTest.rowsAreNeverSavedIntoATable...` and `aScriptThatFailsInItsRowsLeavesNoTrace`, seen to fail first. The
-find passes on real processes.
+**Test.** `DefinitionsTest.rowsAreNeverSavedIntoATable...` and `aScriptThatFailsInItsRowsLeavesNoTrace`, seen to fail first. In the find, the first query now gets 40001
+where its script expects 23505; with that allowed, it passes on real processes.
 
 **Cost.** None.

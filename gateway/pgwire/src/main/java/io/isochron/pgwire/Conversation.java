@@ -45,6 +45,7 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
   private final Frames frames;
   private final ArrayDeque<Object> inbox = new ArrayDeque<>();
   private long inboxBytes;
+  private boolean lookedForSync;
   private @Nullable CopyInput copy;
   private boolean waiting;
   private boolean advancing;
@@ -167,6 +168,19 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
             .anyMatch(next -> isOfType(next, 'S'));
   }
 
+  private boolean endsWithExecute() {
+    return isOfType(inbox.getFirst(), 'E')
+        && inbox.stream().skip(1).allMatch(next -> isOfType(next, 'H'));
+  }
+
+  /** A loop looks at its sockets before it runs what one of its own tasks has scheduled. */
+  private void afterNextRead(Runnable action) {
+    advance(
+        () -> {
+          var _ = channel.eventLoop().schedule(action, 0, TimeUnit.NANOSECONDS);
+        });
+  }
+
   private static boolean isOfType(Object received, char type) {
     return received instanceof Message message && message.type() == type;
   }
@@ -181,15 +195,7 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
     CompletableFuture<Boolean> open = new CompletableFuture<>();
     ChannelFutureListener closing = _ -> open.complete(false);
     channel.closeFuture().addListener(closing);
-    // A loop looks at its sockets before it runs what one of its own tasks has scheduled.
-    advance(
-        () -> {
-          var _ =
-              channel
-                  .eventLoop()
-                  .schedule(
-                      () -> open.complete(!closed && channel.isActive()), 0, TimeUnit.NANOSECONDS);
-        });
+    afterNextRead(() -> open.complete(!closed && channel.isActive()));
     boolean isOpen = Futures.join(open);
     channel.closeFuture().removeListener(closing);
     if (!isOpen) {
@@ -395,6 +401,15 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
       queries.carryOn();
       return;
     }
+    if (copy == null && !lookedForSync && endsWithExecute()) {
+      // The last read may have stopped just short of a Sync, which decides how a change runs.
+      lookedForSync = true;
+      CompletableFuture<Done> looked = new CompletableFuture<>();
+      afterNextRead(() -> looked.complete(Done.DONE));
+      await(looked, _ -> {});
+      return;
+    }
+    lookedForSync = false;
     Object next = inbox.removeFirst();
     metBug = false;
     inboxBytes -= weight(next);

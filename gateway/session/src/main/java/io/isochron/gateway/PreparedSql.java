@@ -128,7 +128,15 @@ final class PreparedSql implements Prepared {
     Supplier<Prepared> planning =
         () ->
             prepared.apply(
-                snapshot.underAnyColumns(() -> plans.plan(plannable, declared, zone, snapshot)));
+                snapshot.underAnyColumns(
+                    () ->
+                        plans.plan(
+                            plannable,
+                            declared,
+                            zone,
+                            snapshot,
+                            session.memory(),
+                            session.cancellation()::check)));
     Supplier<CompletableFuture<Prepared>> planAnew =
         () ->
             statement instanceof Statement.Change
@@ -197,7 +205,13 @@ final class PreparedSql implements Prepared {
                 dispatch,
                 statement,
                 declared,
-                plans.plan(plannable, declared, zone, new Snapshot(session, parameters))));
+                plans.plan(
+                    plannable,
+                    declared,
+                    zone,
+                    new Snapshot(session, parameters),
+                    session.memory(),
+                    session.cancellation()::check)));
   }
 
   @Override
@@ -223,7 +237,13 @@ final class PreparedSql implements Prepared {
       return last;
     }
     CompiledPlan next =
-        plans.plan(plannable, new ArrayList<>(parameterTypes), session.settings().zone(), tables);
+        plans.plan(
+            plannable,
+            new ArrayList<>(parameterTypes),
+            session.settings().zone(),
+            tables,
+            session.memory(),
+            session.cancellation()::check);
     if (!next.columns().equals(last.columns())) {
       throw Prepared.columnsChanged();
     }

@@ -81,7 +81,14 @@ public final class SqlSession implements Session {
         endsQuery,
         Parameters.NONE,
         (plannable, tables) -> {
-          CompiledPlan plan = plans.plan(plannable, List.of(), session.settings().zone(), tables);
+          CompiledPlan plan =
+              plans.plan(
+                  plannable,
+                  List.of(),
+                  session.settings().zone(),
+                  tables,
+                  session.memory(),
+                  session.cancellation()::check);
           if (!plan.planned().parameterTypes().isEmpty()) {
             throw SqlState.UNDEFINED_PARAMETER.error("there is no parameter $1");
           }

@@ -49,7 +49,15 @@ record TemplatedQuery(
         () -> {
           Snapshot snapshot = new Snapshot(session, Parameters.NONE);
           Optional<CompiledPlan> shared =
-              attempt(() -> plans.plan(template.query(), template.types(), zone(), snapshot));
+              attempt(
+                  () ->
+                      plans.plan(
+                          template.query(),
+                          template.types(),
+                          zone(),
+                          snapshot,
+                          session.memory(),
+                          session.cancellation()::check));
           Optional<Parameters> parameters = shared.flatMap(plan -> attempt(() -> values(plan)));
           CompiledPlan plan =
               parameters.isPresent()
@@ -58,7 +66,9 @@ record TemplatedQuery(
                       (Statement.Query) Statements.parse(sql).getFirst(),
                       List.of(),
                       zone(),
-                      snapshot);
+                      snapshot,
+                      session.memory(),
+                      session.cancellation()::check);
           return new Queries(session, snapshot, parameters.orElse(Parameters.NONE)).select(plan);
         });
   }

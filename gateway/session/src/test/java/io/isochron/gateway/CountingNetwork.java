@@ -16,11 +16,19 @@ import org.jspecify.annotations.Nullable;
 record CountingNetwork(String node, Network real) implements Network {
   private static final Map<Method<?, ?>, Long> CALLS = new ConcurrentHashMap<>();
   private static volatile String refusing = "";
+  private static final Map<String, CompletableFuture<Void>> PAUSED = new ConcurrentHashMap<>();
   private static volatile SqlState refusal = SqlState.UNAVAILABLE;
 
   /** At all nodes together. */
   static long calls(Method<?, ?> method) {
     return CALLS.getOrDefault(method, 0L);
+  }
+
+  /** A node takes no request, as if it were paused, until the result is completed. */
+  static CompletableFuture<Void> pause(String name) {
+    CompletableFuture<Void> resumed = new CompletableFuture<>();
+    PAUSED.put(name, resumed);
+    return resumed;
   }
 
   static void refuseLookupsOf(String name) {
@@ -45,6 +53,10 @@ record CountingNetwork(String node, Network real) implements Network {
         method,
         request -> {
           CALLS.merge(method, 1L, Long::sum);
+          CompletableFuture<Void> resumed = PAUSED.get(node);
+          if (resumed != null && !resumed.isDone()) {
+            return resumed.thenCompose(_ -> handler.apply(request));
+          }
           return node.matches(refusing) && method.equals(ReadCalls.LOOKUP)
               ? CompletableFuture.failedFuture(refusal.error("it is told to refuse"))
               : handler.apply(request);

@@ -3,10 +3,12 @@ package io.isochron.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.core.error.SqlState;
+import io.isochron.nodeapi.RangeCalls;
 import io.isochron.nodeapi.ReadCalls;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +50,20 @@ class IndexesTest extends GatewayTest {
       }
     }
     assertThat(CountingNetwork.calls(ReadCalls.OPEN_SCAN)).isEqualTo(scans);
+  }
+
+  @Test
+  void aLookupByIndexDoesNotWaitOutASilentNode() throws SQLException {
+    one.run("CREATE INDEX ON #_p (tracking)");
+    two.run("SET statement_timeout = " + RangeCalls.APPLY_PATIENCE.toMillis());
+    CompletableFuture<Void> resumed = CountingNetwork.pause("row-1");
+    try {
+      assertThat(two.run("SELECT id FROM #_p WHERE tracking = 'T77'")).isEqualTo("77");
+    } finally {
+      resumed.complete(null);
+    }
+    one.run("SET engine = 'row'; SELECT count(*) FROM #_p");
+    two.run("SET engine = 'row'; SELECT count(*) FROM #_p");
   }
 
   @Test

@@ -86,6 +86,15 @@ class SmallWritesTest extends GatewayTest {
     assertThat(two.run("SELECT n FROM # WHERE id = 1")).isEqualTo("5");
   }
 
+  @Test
+  void aSmallStatementFindsTheTableThatHasTakenItsNameMeanwhile() throws SQLException {
+    String swap =
+        "DROP TABLE #; CREATE TABLE # (id BIGINT PRIMARY KEY, n INT); INSERT INTO # VALUES (1, 50)";
+    beforeTheNextCommit(swap);
+    one.run("UPDATE # SET n = n + 1 WHERE id = 1");
+    assertThat(two.rows()).isEqualTo("1,51");
+  }
+
   private void beforeTheNextCommit(String other) {
     AtomicInteger left = new AtomicInteger(1);
     SmallCluster.CATALOGS

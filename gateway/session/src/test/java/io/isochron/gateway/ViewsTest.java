@@ -178,7 +178,19 @@ class ViewsTest extends WithUsers {
     assertThat(ann.run("TABLE #_offset")).isEqualTo("1");
   }
 
+  @Test
+  void aViewOfFormat1KeepsTheTypeThatItsNullifHadThen() throws SQLException {
+    String query = "SELECT nullif(DATE '2027-01-05', TIMESTAMP '2027-01-06')%s AS day";
+    shareAsInFormat1("#_v", query.formatted("::timestamp"), query.formatted(""));
+    assertThat(ann.run("TABLE #_v")).isEqualTo("2027-01-05 00:00:00");
+  }
+
   private void shareAsInFormat1(String name, String query) throws SQLException {
+    shareAsInFormat1(name, query, query);
+  }
+
+  /** The view has the columns of one query, and the text of another. */
+  private void shareAsInFormat1(String name, String query, String text) throws SQLException {
     LaggingCatalog catalog = SmallCluster.CATALOGS.getFirst();
     catalog.intercept(
         command -> {
@@ -189,7 +201,7 @@ class ViewsTest extends WithUsers {
                 new View(
                     0,
                     it.name(),
-                    it.query(),
+                    text.replace("#", table),
                     it.columns(),
                     it.madeAt(),
                     it.tables(),

@@ -22,6 +22,12 @@ public interface Tables {
    */
   Relation resolve(Reference reference);
 
+  /** Is told the memory that a plan's views will take so far, and may refuse it. */
+  default void expandTo(long bytes) {}
+
+  /** Is called often during long planning, and may wait or throw. */
+  default void checkCancelled() {}
+
   /**
    * A table as a statement names it.
    *

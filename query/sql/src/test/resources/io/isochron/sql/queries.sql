@@ -248,3 +248,6 @@ select id, label, b, count(*) from t group by id, rollup (b)
 select id, label, a, b from t group by grouping sets ((id, a), (b, id)) having label > ''
 select exists (select 1 from u where u.reference = t.id)::int, not exists (select 1)::int::boolean from t
 select exists (select 1), exists (select 1 where false) = false, exists (select 1) is null, cast(exists (select 1) as text)
+select * from ((select 2 as x) union all (select 1) order by 1 limit 1) t
+with w as ((select id from t order by id limit 2) union (select 0) order by id desc offset 1) select * from w
+select * from (((select 2 as x) except (select 1) fetch first row only)) a join ((select 2 as x) limit 1) b using (x)

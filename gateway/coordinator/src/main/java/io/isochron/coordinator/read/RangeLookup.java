@@ -4,11 +4,15 @@ import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.KeyedRow;
 import io.isochron.core.batch.Shards;
+import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
 import io.isochron.engine.Scan;
+import io.isochron.nodeapi.HealthCalls;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.RangeCalls;
 import io.isochron.nodeapi.Refusals;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -27,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * many or a shard runs out of copies.
  */
 final class RangeLookup {
+  private static final Duration BEFORE_PING = Duration.ofMillis(100);
+  private static final Duration PING_TIMEOUT = Duration.ofMillis(600);
 
   /** One shard's part. Guarded by the lookup. */
   private static final class Shard {
@@ -132,17 +138,43 @@ final class RangeLookup {
           peers.suspect(node);
           askNext(shards);
         });
+    RangeCalls.Found refusal =
+        new RangeCalls.Found(List.of(), Arrays.stream(numbers).boxed().toList(), false);
+    if (index != null) {
+      giveUpIfSilent(node, reply, refusal);
+    }
     Futures.when(
         reply,
         found -> accept(node, shards, found),
         failure -> {
           if (Refusals.isRefusal(failure)) {
-            List<Integer> all = Arrays.stream(numbers).boxed().toList();
-            accept(node, shards, new RangeCalls.Found(List.of(), all, false));
+            accept(node, shards, refusal);
           } else {
             result.completeExceptionally(failure);
           }
         });
+  }
+
+  /**
+   * An index may have no other copy, and its node may rightly be waiting for an apply. A ping tells
+   * that from a pause.
+   */
+  private void giveUpIfSilent(
+      Node node, CompletableFuture<RangeCalls.Found> reply, RangeCalls.Found refusal) {
+    Scheduler.Timer timer =
+        peers
+            .scheduler()
+            .after(
+                BEFORE_PING,
+                () -> {
+                  if (!reply.isDone() && !result.isDone()) {
+                    Futures.when(
+                        peers.call(node, HealthCalls.PING, Done.DONE, PING_TIMEOUT),
+                        _ -> giveUpIfSilent(node, reply, refusal),
+                        _ -> reply.complete(refusal));
+                  }
+                });
+    Futures.always(reply, timer::cancel);
   }
 
   private void accept(Node node, List<Shard> asked, RangeCalls.Found found) {

@@ -93,8 +93,23 @@ public final class Changes {
         }
       }
     }
-    transaction.lock(List.of(ReadRules.latest(session.fresh(), name).id()), settings);
-    return session.definitions().over(catalog.state()).state();
+    int id = ReadRules.latest(session.fresh(), name).id();
+    while (true) {
+      try {
+        transaction.lock(List.of(id), settings);
+        return session.definitions().over(catalog.state()).state();
+      } catch (IsochronException e) {
+        // Its name may have passed to another table in the step that dropped it.
+        int successor =
+            e.state() == SqlState.UNDEFINED_TABLE
+                ? ReadRules.latest(session.fresh(), name).id()
+                : id;
+        if (successor == id) {
+          throw e;
+        }
+        id = successor;
+      }
+    }
   }
 
   /** Runs a change and commits it. Without the lock, the state may be out of date. */

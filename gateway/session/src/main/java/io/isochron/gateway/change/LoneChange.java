@@ -71,7 +71,9 @@ public final class LoneChange {
       } catch (IsochronException e) {
         boolean mayBeMisled =
             guessing && !FINAL.contains(e.state()) && (write == null || !write.hasOpened());
-        if (e.state() != SqlState.TABLE_BUSY && !mayBeMisled) {
+        // The name of a table that has gone may have passed to another in the same step.
+        boolean mayBeReplaced = e.state() == SqlState.UNDEFINED_TABLE && write != null;
+        if (e.state() != SqlState.TABLE_BUSY && !mayBeMisled && !mayBeReplaced) {
           throw e;
         }
         session.transaction().release(settings);

@@ -7,6 +7,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.View;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
+import io.isochron.gateway.read.Expansions;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.read.Snapshot;
@@ -48,8 +49,11 @@ public final class ViewDefinitions {
     session.transaction().forgetSnapshot();
     Snapshot snapshot = new Snapshot(session, Parameters.NONE);
     ZoneId zone = session.settings().zone();
-    Planned.Select query =
-        (Planned.Select) Planner.plan(statement.query(), List.of(), zone, snapshot);
+    Planned.Select query;
+    try (Expansions views =
+        new Expansions(snapshot, session.memory(), session.cancellation()::check)) {
+      query = (Planned.Select) Planner.plan(statement.query(), List.of(), zone, views);
+    }
     if (!query.parameterTypes().isEmpty()) {
       throw SqlState.UNDEFINED_PARAMETER.error("a view cannot have parameters");
     }

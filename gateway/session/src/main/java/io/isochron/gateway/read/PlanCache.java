@@ -2,6 +2,7 @@ package io.isochron.gateway.read;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.isochron.core.run.MemoryBudget.Account;
 import io.isochron.core.schema.DataType;
 import io.isochron.sql.Planner;
 import io.isochron.sql.Tables;
@@ -19,20 +20,25 @@ public final class PlanCache {
 
   private static final int BASE_WEIGHT = 400;
 
+  /** What a character of a view is taken to need, when only its footprint is known. */
+  private static final int CHARACTER_BYTES = 64;
+
   private record Key(String text, List<@Nullable DataType> declared, ZoneId zone) {}
 
-  private final Cache<Key, CompiledPlan> plans =
+  private record Kept(CompiledPlan plan, int weight) {}
+
+  private final Cache<Key, Kept> plans =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(MAX_WEIGHT)
-          .<Key, CompiledPlan>weigher(
-              (key, _) -> BASE_WEIGHT + key.text.length() + key.declared.size())
+          .<Key, Kept>weigher((_, kept) -> kept.weight)
           .build();
 
   /** The last plan for a statement, which may no longer hold. Does not block. */
   public @Nullable CompiledPlan cached(
       String text, List<@Nullable DataType> declared, ZoneId zone) {
-    return plans.getIfPresent(new Key(text, declared, zone));
+    Kept kept = plans.getIfPresent(new Key(text, declared, zone));
+    return kept == null ? null : kept.plan;
   }
 
   /** A plan that holds for these tables. */
@@ -40,15 +46,22 @@ public final class PlanCache {
       Statement.Plannable statement,
       List<@Nullable DataType> declared,
       ZoneId zone,
-      Tables tables) {
+      Tables tables,
+      Account memory,
+      Runnable checkCancelled) {
     Key key = new Key(statement.source().text(), declared, zone);
-    CompiledPlan plan = plans.getIfPresent(key);
-    if (plan == null || !plan.holdsFor(tables)) {
-      plan = CompiledPlan.of(Planner.plan(statement, declared, zone, tables));
-      if (key.text.length() <= MAX_STATEMENT_CHARACTERS) {
-        plans.put(key, plan);
-      }
+    Kept kept = plans.getIfPresent(key);
+    if (kept != null && kept.plan.holdsFor(tables)) {
+      return kept.plan;
     }
-    return plan;
+    try (Expansions views = new Expansions(tables, memory, checkCancelled)) {
+      CompiledPlan plan = CompiledPlan.of(Planner.plan(statement, declared, zone, views));
+      long weight =
+          BASE_WEIGHT + key.text.length() + declared.size() + views.bytes() / CHARACTER_BYTES;
+      if (key.text.length() <= MAX_STATEMENT_CHARACTERS && weight <= MAX_WEIGHT / 2) {
+        plans.put(key, new Kept(plan, (int) weight));
+      }
+      return plan;
+    }
   }
 }

@@ -8,9 +8,12 @@ import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Plan;
 import io.isochron.sql.Tables;
+import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.logical.Nodes;
 import io.isochron.sql.logical.Relation;
 import io.isochron.sql.logical.Workspace;
+import io.isochron.sql.statement.Footprint;
+import io.isochron.sql.syntax.Syntax;
 import java.time.ZoneId;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -26,19 +29,21 @@ public final class Binding {
   /** How deep the operators of a statement can lie. The executor recurses as deep. */
   private static final int MAX_DEPTH = 300;
 
-  private final Workspace workspace = new Workspace();
+  private final Workspace workspace;
   private final ColumnUses uses = new ColumnUses();
   private final Tables tables;
   private final Map<Tables.Reference, Tables.Relation> resolved = new LinkedHashMap<>();
   private final Set<Integer> reads = new TreeSet<>();
   private final ParameterTypes parameters;
   private int depth;
+  private long expandedBytes;
   private @Nullable String view;
   private ZoneId zone;
   private boolean zoneInDoubt;
 
   public Binding(Tables tables, ParameterTypes parameters, ZoneId zone) {
     this.tables = tables;
+    workspace = new Workspace(tables::checkCancelled);
     this.parameters = parameters;
     this.zone = zone;
   }
@@ -90,6 +95,16 @@ public final class Binding {
   /** The view whose query is being bound, or null. */
   @Nullable String view() {
     return view;
+  }
+
+  Syntax parse(Tokens tokens) {
+    return new Syntax(tokens, tables::checkCancelled);
+  }
+
+  /** Counts one more use of a view, before its text is parsed. */
+  void expand(Tables.View used) {
+    expandedBytes += Footprint.of(used.query());
+    tables.expandTo(expandedBytes);
   }
 
   <T> T inView(Tables.View inner, Supplier<T> binder) {

@@ -151,7 +151,7 @@ public final class Changes {
     }
     tokens = text.head();
     readHead(tokens);
-    return insertQuery(new QueryBinder(binding, new Syntax(tokens)), named);
+    return insertQuery(new QueryBinder(binding, binding.parse(tokens)), named);
   }
 
   private Planned.Change insertQuery(QueryBinder queries, List<Column> named) {
@@ -223,7 +223,7 @@ public final class Changes {
   private Relation returning(Relation rows) {
     Relation list =
         SelectBinder.returning(
-            new QueryBinder(binding, new Syntax(text.returning())),
+            new QueryBinder(binding, binding.parse(text.returning())),
             named(FromBinder.of(alias, rows)));
     returning = list.names();
     return list;
@@ -282,7 +282,7 @@ public final class Changes {
   }
 
   private Planned.Change update() {
-    QueryBinder queries = new QueryBinder(binding, new Syntax(text.head()));
+    QueryBinder queries = new QueryBinder(binding, binding.parse(text.head()));
     SqlUpdate update = (SqlUpdate) queries.syntax.root();
     Target target = target(queries, update.getAlias(), update.getCondition());
     if (text.hasReturning()
@@ -334,7 +334,7 @@ public final class Changes {
   }
 
   private Planned.Change delete() {
-    QueryBinder queries = new QueryBinder(binding, new Syntax(text.head()));
+    QueryBinder queries = new QueryBinder(binding, binding.parse(text.head()));
     SqlDelete delete = (SqlDelete) queries.syntax.root();
     Relation rows = target(queries, delete.getAlias(), delete.getCondition()).rows();
     Schema schema = table.schema();

@@ -25,7 +25,7 @@ public final class Selects {
   private Selects() {}
 
   public static Planned.Select plan(Tokens tokens, Binding binding) {
-    Syntax syntax = new Syntax(tokens);
+    Syntax syntax = binding.parse(tokens);
     Relation query = new QueryBinder(binding, syntax).bindTyped(syntax.root(), Scope.EMPTY);
     Plan plan = binding.plan(query);
     // A point read checks only its table, and so would miss a change to a view.

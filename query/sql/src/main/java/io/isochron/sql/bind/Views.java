@@ -2,30 +2,37 @@ package io.isochron.sql.bind;
 
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
+import io.isochron.core.schema.DataType;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
+import io.isochron.executor.plan.Exprs;
 import io.isochron.sql.Tables;
 import io.isochron.sql.bind.FromBinder.From;
 import io.isochron.sql.logical.Barrier;
 import io.isochron.sql.logical.Relation;
 import io.isochron.sql.statement.Source;
-import io.isochron.sql.syntax.Syntax;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a view's query in place of its name. */
 final class Views {
+  private static final Set<DataType> MOMENTS =
+      Set.of(DataType.DATE, DataType.TIMESTAMP, DataType.TIMESTAMPTZ);
+
   private Views() {}
 
   static Relation bind(Tables.View view, Binding binding) {
+    binding.expand(view);
     QueryBinder queries =
-        new QueryBinder(binding, new Syntax(new Source(view.query(), 0).tokens()), view.seen());
+        new QueryBinder(binding, binding.parse(new Source(view.query(), 0).tokens()), view.seen());
     Relation query =
         binding.inView(view, () -> queries.bindTyped(queries.syntax.root(), Scope.EMPTY));
     if (view.columns().isEmpty()) {
       return query;
     }
+    query = view.zone() == null ? withMomentsAsStored(query, view.columns()) : query;
     if (!ExprTrees.types(query.values())
         .equals(view.columns().stream().map(Column::type).toList())) {
       throw SqlState.UNDEFINED_COLUMN.error(
@@ -38,6 +45,18 @@ final class Views {
         view.barrier() ? Barrier.over(shown.node()) : shown.node(),
         view.columns().stream().map(Column::name).toList(),
         shown.values());
+  }
+
+  /** In format 1, NULLIF of a date or a timestamp had the wider type of its two arguments. */
+  private static Relation withMomentsAsStored(Relation query, List<Column> columns) {
+    List<Expr> values = new ArrayList<>(query.values());
+    for (int i = 0; i < Math.min(values.size(), columns.size()); i++) {
+      DataType stored = columns.get(i).type();
+      if (MOMENTS.contains(stored) && MOMENTS.contains(values.get(i).type())) {
+        values.set(i, Exprs.cast(values.get(i), stored));
+      }
+    }
+    return new Relation(query.node(), query.names(), values);
   }
 
   /**

@@ -35,6 +35,13 @@ public final class Lexer {
         prefix + text.substring(from, to), offset + text.codePointCount(0, from) - prefix.length());
   }
 
+  /** Another lexer of the same text, which begins at an index. */
+  public Lexer from(int index) {
+    Lexer other = new Lexer(text, offset);
+    other.at = index;
+    return other;
+  }
+
   /** An error that points at an index of the text. */
   public IsochronException error(SqlState state, String message, int index) {
     return locate(state.error(message), index);

@@ -27,6 +27,7 @@ public final class Workspace {
   private static final int MAX_COLUMNS = 200_000;
 
   private static final int MAX_STEPS = 4_000_000;
+  private static final int STEPS_A_CHECK = 4096;
 
   /** What it costs to bind one expression, where copying one costs a step. */
   public static final int EXPRESSION_STEPS = 5;
@@ -46,6 +47,11 @@ public final class Workspace {
   private final List<Nested> order = new ArrayList<>();
   private int columns;
   private int steps;
+  private final Runnable checkCancelled;
+
+  public Workspace(Runnable checkCancelled) {
+    this.checkCancelled = checkCancelled;
+  }
 
   public Expr.Input newColumn(DataType type) {
     if (columns == MAX_COLUMNS) {
@@ -66,6 +72,9 @@ public final class Workspace {
 
   /** Counts work against the statement's bound. */
   public void spend(int cost) {
+    if (steps / STEPS_A_CHECK != (steps + cost) / STEPS_A_CHECK) {
+      checkCancelled.run();
+    }
     steps += cost;
     if (steps > MAX_STEPS) {
       throw tooComplex();

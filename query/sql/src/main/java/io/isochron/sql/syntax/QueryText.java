@@ -53,6 +53,7 @@ final class QueryText {
       Keywords.of("rows range unbounded preceding following current row");
   private static final Set<String> FRAME_STARTS = Keywords.of("between unbounded current");
 
+  private static final Set<String> QUERY_ENDINGS = Keywords.of("order limit offset fetch");
   private static final Set<String> AFTER_FROM = Keywords.of("where group having window");
   private static final Set<String> AFTER_COUNT =
       Keywords.of(
@@ -193,7 +194,12 @@ final class QueryText {
       open("call");
     } else if (token.is("(")) {
       boolean window = last.equals("as") && levels.element().inWindowClause;
+      boolean mayHoldTable = !window && (awaitsTable() || last.equals("as") || last.equals("("));
       open(window ? "over" : last.equals("name") ? "call" : last);
+      if (mayHoldTable && tokens.at("(") && hasOrderOrLimit()) {
+        // Calcite would take it for a join, which can have neither. Nothing reads this WITH query.
+        text.append("with \" \t\" as (select null) ");
+      }
     } else if (token.isAny(SIGNS)) {
       String closed = token.is(")") ? close().opener : "";
       if (closed.equals("[")) {
@@ -210,6 +216,24 @@ final class QueryText {
     } else {
       throw tokens.syntaxError();
     }
+  }
+
+  /** Whether the rest of the innermost parenthesis has such a clause of its own. */
+  private boolean hasOrderOrLimit() {
+    Lexer rest = tokens.lexer().from(tokens.peek().start());
+    boolean qualified = false;
+    for (int depth = 0; depth >= 0; ) {
+      Token token = rest.next();
+      if (token.kind() == Kind.END) {
+        break;
+      }
+      if (depth == 0 && token.isAny(QUERY_ENDINGS) && !qualified) {
+        return true;
+      }
+      qualified = token.is(".") || token.is("as");
+      depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
+    }
+    return false;
   }
 
   private boolean followsOperand() {

@@ -7,6 +7,8 @@ import io.isochron.sql.grammar.QueryGrammar;
 import io.isochron.sql.lex.Lexer;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
+import java.io.IOException;
+import java.io.Reader;
 import java.io.StringReader;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -73,16 +75,22 @@ public final class Syntax {
 
   /** Parses the remaining tokens: a query, an UPDATE or a DELETE. */
   public Syntax(Tokens tokens) {
+    this(tokens, () -> {});
+  }
+
+  /** The same, with a check that is run every few thousand characters. */
+  public Syntax(Tokens tokens, Runnable checkCancelled) {
     lexer = tokens.lexer();
     text = new QueryText(tokens);
     String input = text.toString();
-    QueryGrammar grammar = new QueryGrammar(new StringReader(input));
+    QueryGrammar grammar = new QueryGrammar(checking(input, checkCancelled));
     try {
       root = SqlParser.create(input, CONFIG.withParserFactory(_ -> grammar)).parseStmtList().get(0);
     } catch (SqlParseException e) {
       if (e.getCause() instanceof StackOverflowError overflow) {
         throw overflow;
       }
+      checkCancelled.run(); // The parser takes its error for one of syntax.
       SqlParserPos position = e.getPos();
       Token near =
           text.token(position == null ? grammar.getToken(1).beginLine : position.getLineNum());
@@ -95,6 +103,16 @@ public final class Syntax {
       error.initCause(e);
       throw error;
     }
+  }
+
+  private static Reader checking(String input, Runnable check) {
+    return new StringReader(input) {
+      @Override
+      public int read(char[] buffer, int offset, int length) throws IOException {
+        check.run();
+        return super.read(buffer, offset, length);
+      }
+    };
   }
 
   public SqlNode root() {
