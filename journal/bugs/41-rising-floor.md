@@ -13,7 +13,7 @@ cold store start from what is stored, so a held read loses nothing to them. `TRU
 
 **Tests.** `RisingFloorTest`, whose three cases failed before, and `RetentionTest.whatAPolicyTruncatesStaysStoredUntilItIsLetGoOrAUserTruncatesIt`.
 
-**Cost.** Expired versions are deleted 5 to 10 s later, and not while a statement that reads their table is open. A node that is marked down holds nothing.
+**Cost.** Expired versions are deleted 5 to 10 s later, and not while a statement that reads their table is open. An engine node that is marked down holds nothing, nor does a gateway after five minutes.
 Format 2 has a new entry and a new field.
 
 **Rerun.** Both finds exit 0 on real processes.

@@ -66,5 +66,10 @@
       <groupId>io.isochron</groupId>
       <artifactId>isochron-engine-valkey</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

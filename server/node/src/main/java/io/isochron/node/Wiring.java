@@ -9,6 +9,7 @@ import io.isochron.catalog.client.KnownMembers;
 import io.isochron.catalog.raft.CatalogMember;
 import io.isochron.catalog.raft.MemberSettings;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.client.OperatorMethods;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.config.ClusterConfig;
@@ -161,6 +162,7 @@ public final class Wiring {
     Disk disk = folder.claim(cluster);
     Vitals vitals;
     if (member != null) {
+      new Provenance(network, disk).serve();
       // The other members may have let it join the cluster before it has passed its own gate.
       while (member.unfitness().isPresent()) {
         scheduler.sleep(BETWEEN_LOOKS);
@@ -287,13 +289,15 @@ public final class Wiring {
     HostSettings settings =
         HostSettings.standard(node.applyRowsPerSecond(), writeThreads(), size.heapBytes());
     ColdStore cold =
-        config.cold() != null
-                && !config.cold().isWithin(file)
-                && disk.looksCopied(DataFolder.IDENTITY)
+        config.cold() != null && !config.cold().isWithin(file)
             ? config
                 .cold()
                 .open(file, disk.clusterId())
-                .seenFromCopy(disk.describe(DataFolder.IDENTITY))
+                .seenFromCopy(
+                    () ->
+                        new Provenance(network, disk)
+                            .fileToTouch(
+                                CatalogMethods.Members.among(catalog.state().nodes()).addresses()))
             : coldStore(disk.clusterId());
     Encoder.serve(network, catalog, scheduler, cold, node.role());
     Supplier<HealthCalls.Report> reports =

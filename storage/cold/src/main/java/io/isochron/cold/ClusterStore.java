@@ -4,33 +4,36 @@ import io.isochron.cold.store.ColdStore;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
  * A store as one cluster's nodes read it. Where it holds nothing at all of that cluster, a missing
  * file is no sign of damage: the node is looking at an empty mount point, or at another bucket.
  *
- * @param copiedFile a file that shows this node's data folder to be a copy, where the store is not
+ * @param copiedFile gives the file to touch if this node is a copy's, where the store is not; it
+ *     may block
  */
-public record ClusterStore(ColdStore store, UUID cluster, @Nullable String copiedFile)
+public record ClusterStore(ColdStore store, UUID cluster, Supplier<Optional<String>> copiedFile)
     implements ColdStore {
   public ClusterStore(ColdStore store, UUID cluster) {
-    this(store, cluster, null);
+    this(store, cluster, Optional::empty);
   }
 
-  public ClusterStore seenFromCopy(String file) {
+  public ClusterStore seenFromCopy(Supplier<Optional<String>> file) {
     return new ClusterStore(store, cluster, file);
   }
 
   /** Throws if this node may be a copy's, and so must not be the first to claim the store. */
   public void requireClaimable() {
-    if (copiedFile != null) {
+    Optional<String> file = copiedFile.get();
+    if (file.isPresent()) {
       throw SqlState.IO_ERROR.error(
           ("the cold store may belong to the cluster that this one was copied from, so this one only"
                   + " reads it; once it has a store of its own, or if the other is gone for good,"
                   + " touch %s and restart that node")
-              .formatted(copiedFile));
+              .formatted(file.get()));
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Age;
+import io.isochron.catalog.state.Node;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.run.Scheduler;
 import io.isochron.nodeapi.ReadCalls;
@@ -20,6 +21,28 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A policy raises the floor on time, and cuts off no read or rebuild that has begun. */
 class RisingFloorTest {
   private static final String ALL = "SELECT k, v FROM t FOR SYSTEM_TIME ALL ORDER BY k, v";
+
+  @Test
+  void aGatewayThatIsSilentForAWhileKeepsItsHoldsButNotForEver() {
+    Scene.play(
+        List.of("row", "column"),
+        scene -> {
+          Node silent = Node.of("gateway-2", Node.GATEWAY, "gateway-2", "gateway-2");
+          scene.catalog.submit(new Command.AddNode(silent), scene.clock.deadline(Scene.WAIT));
+
+          scene.runOnce(silent);
+          IntStream.range(0, 7).forEach(_ -> scene.upsert(Scene.keys(1), 10));
+          scene.catalog.submit(
+              new Command.SetPolicies(scene.table().id(), null, Age.parse("1 delta")),
+              scene.clock.deadline(Scene.WAIT));
+
+          scene.clock.sleep(Duration.ofMinutes(1));
+          assertThat(scene.table().floor()).isGreaterThan(5);
+          assertThat(scene.table().history().kept()).isZero();
+          scene.clock.sleep(Duration.ofMinutes(5));
+          assertThat(scene.table().history().kept()).isEqualTo(scene.table().floor());
+        });
+  }
 
   @ParameterizedTest(name = "archived: {0}")
   @ValueSource(booleans = {false, true})

@@ -232,6 +232,15 @@ final class Scene {
         });
   }
 
+  /** Has a node begin a run, and then fall silent. */
+  void runOnce(Node node) {
+    SimProcess process = world.newProcess(node.name());
+    Network end = network.attach(process, node.address());
+    process.start(() -> CatalogClient.join(end, process, CATALOG, node.name(), null));
+    await(() -> catalog.state().nodes().get(node.name()).up());
+    process.pause();
+  }
+
   /** Runs a second supervisor, which reaches the catalog through {@code link}. */
   void supervise(Catalog link) {
     Supervisor.start(SUPERVISION, link, wire, clock, clock::now, () -> true);

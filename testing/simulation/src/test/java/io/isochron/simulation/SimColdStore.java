@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** The cluster's cold store: one disk that all nodes share, which is slow and may be away. */
@@ -61,7 +62,7 @@ final class SimColdStore {
             });
     ClusterStore ours = new ClusterStore(store, SimDisk.CLUSTER);
     return foldersAreCopies
-        ? ours.seenFromCopy("identity")
+        ? ours.seenFromCopy(() -> Optional.of("identity"))
         : bareMounts.containsKey(node) ? ours : store;
   }
 

@@ -253,16 +253,22 @@ public final class CatalogMember implements AutoCloseable {
     Replica replica = restore(image);
     folder.replace(image);
     phase = new Silent();
-    RatisLog log =
-        new RatisLog(
-            settings,
-            folder.storage(),
-            image.snapshot(),
-            replica,
-            (file, from) -> fetchSegment(image, file, from),
-            network,
-            scheduler,
-            cause -> scheduler.start(() -> backToGate(cause)));
+    RatisLog log;
+    try {
+      log =
+          new RatisLog(
+              settings,
+              folder.storage(),
+              image.snapshot(),
+              replica,
+              (file, from) -> fetchSegment(image, file, from),
+              network,
+              scheduler,
+              cause -> scheduler.start(() -> backToGate(cause)));
+    } catch (IsochronException noRoom) {
+      phase = Waiting.with(folder.read());
+      throw noRoom;
+    }
     new CatalogServer(settings.name(), replica, log, clock, scheduler).serve(network);
     phase = new Running(log);
     SlowDiskWatch.start(log, scheduler);

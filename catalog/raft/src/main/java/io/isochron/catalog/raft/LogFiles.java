@@ -95,7 +95,7 @@ final class LogFiles {
         out.write(entries.next());
       }
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw RatisLog.fatalUnlessFull(e);
     }
   }
 }

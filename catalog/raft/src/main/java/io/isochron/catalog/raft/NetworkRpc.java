@@ -114,6 +114,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   private final RatisMachine machine;
   private final Installs installs;
   private final ElectionTimeouts pace;
+  private final PatientVotes votes;
   private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
   private final Map<String, FollowerInfo> followers = new ConcurrentHashMap<>();
   private final List<Ballot> ballots = new CopyOnWriteArrayList<>();
@@ -129,12 +130,14 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
       Scheduler scheduler,
       RatisMachine machine,
       Installs installs,
-      ElectionTimeouts pace) {
+      ElectionTimeouts pace,
+      PatientVotes votes) {
     this.network = network;
     this.scheduler = scheduler;
     this.machine = machine;
     this.installs = installs;
     this.pace = pace;
+    this.votes = votes;
   }
 
   /**
@@ -197,7 +200,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   private CompletableFuture<byte[]> takeAppend(RaftServer raft, AppendEntriesRequestProto request) {
     long term = request.getLeaderTerm();
     return inbox.handle(
-        term == followedTerm,
+        term == followedTerm && !votes.isWaiting(),
         () -> {
           abandonBallotsBefore(term + 1);
           long began = System.nanoTime();

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -112,7 +113,8 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
     RaftProperties properties = RatisSettings.of(storage, settings.snapshotEntries());
     ElectionTimeouts pace = new ElectionTimeouts(properties);
     installs = new Installs(machine);
-    rpc = new NetworkRpc(network, scheduler, machine, installs, pace);
+    PatientVotes votes = new PatientVotes(scheduler, stopped::get, this::fail);
+    rpc = new NetworkRpc(network, scheduler, machine, installs, pace, votes);
     try {
       server =
           RaftServer.newBuilder()
@@ -123,14 +125,20 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
               .setProperties(properties)
               .setParameters(rpc.asParameters())
               .build();
+    } catch (IOException e) {
+      throw fatalUnlessFull(e);
+    }
+    try {
       server.start();
       division = server.getDivision(group);
-      pace.govern(division);
-      RatisInternals.answerFromTheLog(division, machine::isLogThread);
-      machine.follow(division.getRaftLog());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (IOException | CompletionException e) {
+      close();
+      throw fatalUnlessFull(e);
     }
+    RatisInternals.setVoteFile(division, votes::around);
+    pace.govern(division);
+    RatisInternals.answerFromTheLog(division, machine::isLogThread);
+    machine.follow(division.getRaftLog());
     int segmentBytes = RatisSettings.segmentBytes(settings.snapshotEntries());
     Erasure erasure = new Erasure(this, division.getRaftLog(), machine, scheduler, segmentBytes);
     scheduler.start(() -> eraseUntilStopped(erasure));
@@ -175,6 +183,13 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
     } else {
       scheduler.halt(cause);
     }
+  }
+
+  /** What to throw for a failure of Ratis's own files. */
+  static RuntimeException fatalUnlessFull(Exception failure) {
+    return isLackOfSpace(failure)
+        ? SqlState.DISK_FULL.error("no room for the catalog's log; free some disk space", failure)
+        : new IllegalStateException("cannot use the catalog's log: " + failure, failure);
   }
 
   /** Ratis wraps what the disk said. */

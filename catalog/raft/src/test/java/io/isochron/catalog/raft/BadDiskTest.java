@@ -166,6 +166,24 @@ class BadDiskTest {
     }
   }
 
+  /** Ratis writes a vote under this name first, and takes the link away when that fails. */
+  @Test
+  void theMemberWithTheLongestLogIsElectedThoughItsVoteFirstFoundNoRoom() throws IOException {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      Catalog catalog = members.join("gateway-1");
+      String leader = members.leaderAmong(THREE);
+      String full = without(THREE, leader).getFirst();
+      members.cut(without(THREE, leader).getLast(), THREE);
+      long deltas = members.commit(catalog, 5);
+      Path vote = members.files(full, "raft-meta").getFirst();
+      Files.createSymbolicLink(vote.resolveSibling("raft-meta.tmp"), Path.of("/dev/full"));
+      members.stop(leader);
+      members.heal();
+
+      members.assertHolds(catalog, deltas);
+    }
+  }
+
   /** Ratis logs this line between dropping the voters and setting them again. */
   @Test
   void aFollowerThatIsSlowToTakeASnapshotIsNotShutDown() {

@@ -1,8 +1,11 @@
 package io.isochron.catalog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.catalog.member.Replica;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.sim.SimWorld;
 import java.io.IOException;
@@ -20,6 +23,13 @@ import org.junit.jupiter.api.io.TempDir;
 class LogFilesTest {
   private static final Position START = new Position(1, 1);
 
+  private static RaftImage image(List<byte[]> entries) {
+    Replica replica = new Replica(new SimDisk(1).mount(), new SimWorld(1).newProcess("member"));
+    Snapshot snapshot =
+        new Snapshot(START, new Voters(1, Map.of(), Map.of()), true, replica.snapshot());
+    return new RaftImage(2, snapshot, entries);
+  }
+
   private static byte[] entry(long index) {
     return LogEntryProto.newBuilder()
         .setTerm(2)
@@ -31,15 +41,21 @@ class LogFilesTest {
         .toByteArray();
   }
 
+  @Test
+  void aLogThatFindsNoRoomIsAFullDiskAndNoBug(@TempDir Path folder) throws IOException {
+    Files.createSymbolicLink(folder.resolve("log_inprogress_2"), Path.of("/dev/full"));
+    assertThatThrownBy(() -> LogFiles.write(folder, image(List.of(entry(2)))))
+        .isInstanceOfSatisfying(
+            IsochronException.class, e -> assertThat(e.state()).isEqualTo(SqlState.DISK_FULL));
+  }
+
   /** A run of such bytes makes a length that is huge, negative or endless. */
   @Test
   void aDamagedLengthAnywhereInTheLogCostsOnlyTheEntriesFromThereOn(@TempDir Path folder)
       throws IOException {
-    Replica replica = new Replica(new SimDisk(1).mount(), new SimWorld(1).newProcess("member"));
-    Snapshot snapshot =
-        new Snapshot(START, new Voters(1, Map.of(), Map.of()), true, replica.snapshot());
+
     List<byte[]> entries = List.of(entry(2), entry(3));
-    LogFiles.write(folder, new RaftImage(2, snapshot, entries));
+    LogFiles.write(folder, image(entries));
     Path file = folder.resolve("log_inprogress_2");
     byte[] whole = Files.readAllBytes(file);
     assertThat(LogFiles.read(folder, START)).hasSize(2);

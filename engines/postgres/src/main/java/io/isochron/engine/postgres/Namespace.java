@@ -9,6 +9,7 @@ import io.isochron.engine.server.Generation;
 import io.isochron.engine.server.Server;
 import io.isochron.engine.server.Store;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 
 /** The one schema that a node has in the server. */
@@ -85,6 +86,22 @@ final class Namespace implements Server {
     Tables tables = Tables.of(name, generation);
     String drop = "DROP TABLE IF EXISTS %s, %s".formatted(tables.current(), tables.history());
     sessions.write(session -> session.update(drop));
+  }
+
+  @Override
+  public Optional<String> note() {
+    String comment = "SELECT obj_description(to_regnamespace(?), 'pg_namespace')";
+    return sessions.read(session -> session.query(comment, name)).stream()
+        .map(text -> new String(text, UTF_8))
+        .findFirst();
+  }
+
+  @Override
+  public void setNote(long number) {
+    if (!isMissing()) {
+      sessions.write(
+          session -> session.update("COMMENT ON SCHEMA " + name + " IS '" + number + "'"));
+    }
   }
 
   @Override

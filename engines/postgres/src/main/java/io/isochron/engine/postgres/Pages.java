@@ -49,7 +49,13 @@ final class Pages implements BatchCursor {
   Pages(Sessions sessions, Tables tables, Layout layout, Mark needed, Scan scan) {
     this.sessions = sessions;
     this.needed = needed;
-    query = new VersionQuery(tables, layout.only(scan.columns()), scan.first(), scan.last());
+    query =
+        new VersionQuery(
+            tables,
+            layout.only(scan.columns()),
+            Retyped.of(tables, layout),
+            scan.first(),
+            scan.last());
     filters =
         scan.bounds().stream()
             .map(bound -> " AND " + Conditions.passing(bound, layout))

@@ -1,7 +1,5 @@
 package io.isochron.engine.postgres;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
@@ -9,7 +7,6 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.StoredRow;
-import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import io.isochron.core.schema.Schema;
 import io.isochron.engine.Copy;
@@ -22,8 +19,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -38,13 +33,6 @@ final class PostgresStore implements Store {
       """
       SELECT 1 FROM pg_class
       WHERE oid = to_regclass(?) AND relreplident <> 'f' AND EXISTS (SELECT FROM pg_publication)
-      """;
-
-  private static final String RETYPED =
-      """
-      SELECT name FROM unnest(?::text[], ?::text[]) AS made (name, type)
-      JOIN pg_attribute ON attrelid IN (to_regclass(?), to_regclass(?)) AND attname = name::name
-      WHERE atttypid <> to_regtype(type)
       """;
 
   private final Sessions sessions;
@@ -96,27 +84,8 @@ final class PostgresStore implements Store {
           });
     }
     Layout layout = Layout.decode(found.getFirst());
-    requireTypes(sessions, tables, layout);
+    sessions.read(Retyped.of(tables, layout)::requireNone);
     return new PostgresStore(sessions, tables, layout);
-  }
-
-  /** A column that was retyped by hand would fail every request, or have its bytes misread. */
-  private static void requireTypes(Sessions sessions, Tables tables, Layout layout) {
-    Map<String, String> types =
-        new TreeMap<>(
-            Map.of(
-                "sys_key", "bytea", "sys_rest", "bytea", "sys_from", "bigint", "sys_to", "bigint"));
-    layout.fields().forEach(field -> types.put(field.name(), field.type().toString()));
-    Object[] parameters = {
-      types.keySet().toArray(String[]::new),
-      types.values().toArray(String[]::new),
-      tables.current(),
-      tables.history()
-    };
-    for (byte[] column : sessions.read(session -> session.query(RETYPED, parameters))) {
-      throw SqlState.DAMAGED.error(
-          "its server has changed the type of the column " + new String(column, UTF_8));
-    }
   }
 
   /** A published table with no unique index refuses UPDATE and DELETE without this. */
@@ -127,7 +96,7 @@ final class PostgresStore implements Store {
 
   @Override
   public Mark mark() {
-    VersionQuery query = new VersionQuery(tables, layout, 0, 0);
+    VersionQuery query = new VersionQuery(tables, layout, Retyped.of(tables, layout), 0, 0);
     return sessions.read(session -> query.run(session, "false", _ -> {}));
   }
 
@@ -181,6 +150,8 @@ final class PostgresStore implements Store {
           advance(session, tables.current(), previous, delta);
           rows.run(session);
           advance(session, tables.history(), previous, delta);
+          // By now it has locks that keep out any change of type.
+          Retyped.of(tables, layout).requireNone(session);
           return delta;
         });
   }
@@ -250,7 +221,7 @@ final class PostgresStore implements Store {
 
   @Override
   public List<StoredRow> lookup(Mark needed, long delta, BytesVector keys) {
-    VersionQuery query = new VersionQuery(tables, layout, delta, delta);
+    VersionQuery query = new VersionQuery(tables, layout, Retyped.of(tables, layout), delta, delta);
     TupleReader reader = new TupleReader(query.layout());
     String condition = Conditions.among(IndexKeys.of(keys));
     sessions.read(session -> query.run(session, condition, reader::add)).require(needed);

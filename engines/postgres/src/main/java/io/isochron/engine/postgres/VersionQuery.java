@@ -13,9 +13,10 @@ import java.util.stream.IntStream;
 
 /**
  * A read of the versions that are valid at some delta from {@code first} to {@code last}. One
- * statement, and so one snapshot, gives both tables' marks and then the rows.
+ * statement, and so one snapshot, gives both tables' marks and then the rows. A retyped column
+ * withholds a mark.
  */
-record VersionQuery(Tables tables, Layout layout, long first, long last) {
+record VersionQuery(Tables tables, Layout layout, Retyped retyped, long first, long last) {
   /** Hands over the tuples that pass a condition, in order. They count only if this returns. */
   Mark run(Session session, String condition, Consumer<ByteBuffer> tuples) throws SQLException {
     List<Mark> marks = new ArrayList<>();
@@ -53,7 +54,7 @@ record VersionQuery(Tables tables, Layout layout, long first, long last) {
     return String.format(
         Locale.ROOT,
         """
-        SELECT %3$s, %9$d::bigint FROM %1$s WHERE %5$s
+        SELECT %3$s, %9$d::bigint FROM %1$s WHERE %5$s AND NOT EXISTS (%11$s)
         UNION ALL SELECT %3$s, sys_to FROM %2$s WHERE %5$s
         UNION ALL (SELECT * FROM (
           SELECT %4$s, %9$d::bigint FROM %1$s WHERE %6$s AND sys_from <= %8$d
@@ -70,7 +71,8 @@ record VersionQuery(Tables tables, Layout layout, long first, long last) {
         first,
         last,
         ColumnIds.CURRENT,
-        order());
+        order(),
+        retyped.query());
   }
 
   /** By position, since a key's column may have the name that PostgreSQL gives an expression. */

@@ -124,6 +124,26 @@ class CopiedClusterTest {
   }
 
   @Test
+  void onlyTheOriginalClearsTheNamespaceOfFormatOneOnceItsDataFolderIsEmptied() {
+    Server client = client(ServerEngine.namespace(cluster, "postgres-1"));
+    try (ServerEngine engine = new ServerEngine(client, disk("old"))) {
+      addRows(engine, 30);
+    }
+    sweep("old", SECRETS);
+
+    sweep("emptied in a copy", COPIED_SECRETS);
+    assertThat(rows("old", SECRETS)).isEqualTo(30);
+    sweep("emptied", SECRETS);
+    assertThatThrownBy(() -> rows("old", SECRETS)).hasMessageContaining("does not exist");
+  }
+
+  private void sweep(String name, long secrets) {
+    try (ServerEngine engine = open(name, secrets)) {
+      engine.sweep();
+    }
+  }
+
+  @Test
   void aCopyOfAFolderOfFormatOneIsKnownByItsFilesTimes() throws IOException {
     Server client = client(ServerEngine.namespace(cluster, "postgres-1"));
     try (ServerEngine engine = new ServerEngine(client, disk("old"))) {

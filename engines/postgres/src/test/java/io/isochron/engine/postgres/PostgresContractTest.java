@@ -3,7 +3,15 @@ package io.isochron.engine.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Schema;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Engine;
@@ -32,6 +40,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.api.parallel.Resources;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.ds.PGSimpleDataSource;
 
 class PostgresContractTest extends ServerContract {
@@ -136,6 +146,43 @@ class PostgresContractTest extends ServerContract {
     } finally {
       execute("ALTER SYSTEM RESET synchronous_standby_names");
       reload();
+    }
+  }
+
+  /** Neither change fails a statement: the first keeps the width, and the second the type. */
+  @ParameterizedTest
+  @ValueSource(strings = {"cents TYPE double precision", "at TYPE timestamp(0)"})
+  void aColumnThatIsRetypedUnderAnOpenCopyIsNeitherReadNorWritten(String change) {
+    String namespace = "isochron_retyped_" + change.length();
+    Column key = NumberedRows.SCHEMA.keyColumns().getFirst();
+    Column cents = new Column(ColumnIds.of(1, false), "cents", DataType.BIGINT, false, null);
+    Column at = new Column(ColumnIds.of(2, false), "at", DataType.TIMESTAMP, false, null);
+    Schema schema = new Schema(List.of(key, cents, at), List.of(key.id()));
+    Batch row =
+        new Batch(
+            1,
+            new int[] {ColumnIds.KEY, ColumnIds.OP, cents.id(), at.id()},
+            new Vector[] {
+              NumberedRows.keys(1),
+              LongVector.filled(ColumnIds.UPSERT, 1),
+              LongVector.filled(1250, 1),
+              LongVector.filled(1250, 1)
+            });
+    try (Engine engine =
+            new ServerEngine(
+                plugin().client(ServerUrl.parse(url()), namespace), new SimDisk(0).mount());
+        Copy copy = engine.open(new CopyId(1, 0))) {
+      copy.apply(1, schema, BatchCursor.of(List.of(row)));
+      assertThat(copy.lookup(1, row.keys()).getFirst().exists()).isTrue();
+      forTables(namespace, "current", "ALTER TABLE " + namespace + ".%I ALTER " + change);
+
+      assertThatThrownBy(() -> copy.lookup(1, row.keys())).isInstanceOf(IsochronException.class);
+      assertThatThrownBy(() -> NumberedRows.count(copy, Scan.at(1)))
+          .isInstanceOf(IsochronException.class);
+      assertThatThrownBy(() -> copy.apply(2, schema, BatchCursor.of(List.of(row))))
+          .isInstanceOf(IsochronException.class);
+      assertThatThrownBy(() -> engine.open(new CopyId(1, 0)))
+          .hasMessageContaining("changed the type");
     }
   }
 

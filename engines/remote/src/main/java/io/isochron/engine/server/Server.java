@@ -2,6 +2,7 @@ package io.isochron.engine.server;
 
 import io.isochron.core.schema.Schema;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One node's namespace in a database server. Thread-safe, and no call waits for ever.
@@ -22,6 +23,14 @@ public interface Server extends AutoCloseable {
 
   /** Removes a store, or what is left of it. */
   void drop(Generation generation);
+
+  /** The number last given to {@link #setNote}, in decimal, if the namespace still has it. */
+  default Optional<String> note() {
+    return Optional.empty();
+  }
+
+  /** Keeps a number with the namespace, if that can keep one. */
+  default void setNote(long number) {}
 
   @Override
   void close();

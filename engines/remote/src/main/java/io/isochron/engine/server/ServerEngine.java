@@ -26,6 +26,7 @@ public final class ServerEngine implements Engine {
   private final Claims claims;
   private final Pins pins = new Pins();
   private final RandomGenerator tokens;
+  private final Runnable afterSweep;
 
   /** Takes over the client, and does not need the server to be up. */
   public ServerEngine(Server server, Disk disk) {
@@ -34,7 +35,12 @@ public final class ServerEngine implements Engine {
 
   /** The same with a source of generations' tokens, which must be safe for many threads. */
   public ServerEngine(Server server, Disk disk, RandomGenerator tokens) {
+    this(server, disk, tokens, () -> {});
+  }
+
+  private ServerEngine(Server server, Disk disk, RandomGenerator tokens, Runnable afterSweep) {
     this.server = server;
+    this.afterSweep = afterSweep;
     this.tokens = tokens;
     claims = new Claims(disk);
   }
@@ -49,8 +55,17 @@ public final class ServerEngine implements Engine {
       Function<String, Server> clients, Disk disk, String node, long secretsFolder) {
     Home home = Home.settle(disk, node, secretsFolder);
     String foreign = home.foreign();
+    if (foreign != null) {
+      return new ServerEngine(new ForeignServer(foreign), disk);
+    }
+    Server server = clients.apply(home.namespace());
+    String name = namespace(disk.clusterId(), node);
+    FirstNamespace first = new FirstNamespace(clients, name, secretsFolder);
     return new ServerEngine(
-        foreign == null ? clients.apply(home.namespace()) : new ForeignServer(foreign), disk);
+        server,
+        disk,
+        new SecureRandom(),
+        home.namespace().equals(name) ? () -> first.claim(server) : first::clearIfOurs);
   }
 
   /** A namespace that no other node of any cluster has. */
@@ -116,6 +131,7 @@ public final class ServerEngine implements Engine {
         server.drop(generation);
       }
     }
+    afterSweep.run();
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.isochron.engine.server.Server;
 import io.isochron.engine.server.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.Protocol.Command;
 
@@ -24,6 +25,8 @@ final class Keyspace implements Server {
       redis.call('ZLEXCOUNT', KEYS[1], '-', '+')
       return redis.call('ZCARD', KEYS[1])
       """;
+
+  private static final String NOTE = "note";
 
   private final Connections connections;
   private final String prefix;
@@ -87,6 +90,22 @@ final class Keyspace implements Server {
   @Override
   public void drop(Generation generation) {
     connections.run(new CommandArguments(Command.UNLINK).add(prefix + generation));
+  }
+
+  @Override
+  public Optional<String> note() {
+    List<?> notes =
+        (List<?>)
+            connections.run(new CommandArguments(Command.ZRANGE).addObjects(prefix + NOTE, 0, 0));
+    return notes.stream().map(text -> new String((byte[]) text, UTF_8)).findFirst();
+  }
+
+  @Override
+  public void setNote(long number) {
+    connections.pipeline(
+        List.of(
+            new CommandArguments(Command.UNLINK).add(prefix + NOTE),
+            new CommandArguments(Command.ZADD).addObjects(prefix + NOTE, 0, number)));
   }
 
   private Script script(Generation generation) {

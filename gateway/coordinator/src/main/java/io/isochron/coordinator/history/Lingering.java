@@ -1,8 +1,10 @@
 package io.isochron.coordinator.history;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
+import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.RetryingTask;
@@ -25,11 +27,17 @@ final class Lingering {
 
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
+  /** A gateway that is marked down may only be paused or cut off, with its clients' reads open. */
+  private static final Duration GATEWAY_SILENCE = Duration.ofMinutes(5);
+
   private final Peers peers;
   private final BooleanSupplier isLeader;
 
   /** The tables as they were at the end of the last round. */
   private Collection<Table> earlier = List.of();
+
+  /** For each gateway that is down, until when its reads count. */
+  private final Map<Boot, Deadline> silent = new HashMap<>();
 
   private Lingering(Peers peers, BooleanSupplier isLeader) {
     this.peers = peers;
@@ -45,6 +53,7 @@ final class Lingering {
   }
 
   private void round() {
+    noteSilentGateways();
     List<Table> due = earlier.stream().filter(it -> it.floor() > kept(it)).toList();
     if (!due.isEmpty() && isLeader.getAsBoolean()) {
       Map<Integer, Long> held = held();
@@ -60,16 +69,33 @@ final class Lingering {
     earlier = peers.catalog().state().tables().values();
   }
 
+  private void noteSilentGateways() {
+    List<Boot> down =
+        peers.catalog().state().nodes().values().stream()
+            .filter(node -> node.role().equals(Node.GATEWAY) && !node.up() && node.boot() > 0)
+            .map(Node::currentBoot)
+            .toList();
+    silent.keySet().retainAll(down);
+    down.forEach(run -> silent.putIfAbsent(run, peers.scheduler().deadline(GATEWAY_SILENCE)));
+  }
+
+  private boolean mayBeReading(Node node) {
+    Deadline until = silent.get(node.currentBoot());
+    return node.up()
+        ? node.isEngine() || node.role().equals(Node.GATEWAY)
+        : until != null && !until.hasPassed();
+  }
+
   private long kept(Table table) {
     Table now = peers.catalog().state().tables().get(table.id());
     return now == null ? Long.MAX_VALUE : now.history().kept();
   }
 
-  /** Throws unless every node that is up answers. */
+  /** Throws unless every node that may be reading answers. */
   private Map<Integer, Long> held() {
     Map<Integer, Long> oldest = new HashMap<>();
     peers.catalog().state().nodes().values().stream()
-        .filter(node -> node.up() && (node.isEngine() || node.role().equals(Node.GATEWAY)))
+        .filter(this::mayBeReading)
         .map(node -> peers.call(node, HistoryHolds.OLDEST, Done.DONE, PATIENCE))
         .toList()
         .forEach(

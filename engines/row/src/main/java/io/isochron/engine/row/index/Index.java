@@ -87,7 +87,7 @@ final class Index {
 
   /** Gathers the entries of some rows, a bounded amount at a time. One thread. */
   final class Gatherer {
-    private final BytesVector entries = new BytesVector(0);
+    private BytesVector entries = new BytesVector(0);
     private final Consumer<Segment> output;
 
     private final long mostBytes;
@@ -109,6 +109,14 @@ final class Index {
         output.accept(files.sort(entries));
         entries.truncate(0);
       }
+      // One batch of long keys can be many times its share, and every index would keep that room.
+      if (heldBytes() > 4 * mostBytes) {
+        entries = new BytesVector(0);
+      }
+    }
+
+    int heldBytes() {
+      return entries.data().length;
     }
 
     /** After this, lookups find every row that was added. */

@@ -1,0 +1,78 @@
+package io.isochron.catalog.raft;
+
+import io.isochron.core.run.Scheduler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
+import org.apache.ratis.server.storage.RaftStorageMetadataFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores a term and a vote as soon as there is room. If Ratis saw that fail, it would end its
+ * election and stay a candidate for good. Nor would going back to the gate do, as with no leader
+ * that needs every member.
+ */
+final class PatientVotes {
+  private static final Logger LOG = LoggerFactory.getLogger(PatientVotes.class);
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
+
+  private final Scheduler scheduler;
+  private final BooleanSupplier isStopped;
+  private final Consumer<Throwable> failed;
+  private volatile boolean waiting;
+
+  PatientVotes(Scheduler scheduler, BooleanSupplier isStopped, Consumer<Throwable> failed) {
+    this.scheduler = scheduler;
+    this.isStopped = isStopped;
+    this.failed = failed;
+  }
+
+  /** Whether a vote waits for room, and so holds Ratis's lock. */
+  boolean isWaiting() {
+    return waiting;
+  }
+
+  RaftStorageMetadataFile around(RaftStorageMetadataFile file) {
+    return new RaftStorageMetadataFile() {
+      @Override
+      public RaftStorageMetadata getMetadata() throws IOException {
+        return file.getMetadata();
+      }
+
+      @Override
+      public void persist(RaftStorageMetadata vote) throws IOException {
+        try {
+          while (!tryToPersist(file, vote)) {
+            scheduler.sleep(BETWEEN_TRIES);
+          }
+        } finally {
+          waiting = false;
+        }
+      }
+    };
+  }
+
+  private boolean tryToPersist(RaftStorageMetadataFile file, RaftStorageMetadata vote)
+      throws IOException {
+    try {
+      file.persist(vote);
+      return true;
+    } catch (IOException e) {
+      if (isStopped.getAsBoolean() || Thread.currentThread().isInterrupted()) {
+        throw e;
+      }
+      if (!RatisLog.isLackOfSpace(e)) {
+        failed.accept(e);
+        throw e;
+      }
+      if (!waiting) {
+        LOG.error("This member cannot vote until its disk has room: {}", e.getMessage());
+      }
+      waiting = true;
+      return false;
+    }
+  }
+}

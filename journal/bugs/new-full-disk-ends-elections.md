@@ -1,0 +1,13 @@
+# A member that stood for election on a full disk never stood again
+
+**Found by** the model tester of the core. With the leader dead and room back, two good members of three had no leader.
+
+**Cause.** Ratis could not store the new term, ended its election, and stayed a candidate. It had the longer log, so it also refused the other.
+
+**Fix.** Storing a vote waits for room (`PatientVotes`), and any other failure of it stops the node. Going back to the gate would not do: with no leader it needs every member.
+
+**Test.** `BadDiskTest.theMemberWithTheLongestLogIsElectedThoughItsVoteFirstFoundNoRoom`, seen to fail without the fix. Its first version passed without it, since the other member could win.
+
+**Rerun.** The find exits 0 on real processes.
+
+**Cost.** A third private field of Ratis is set by reflection. A follower on a full disk takes no entries of a new term until there is room.
