@@ -7,6 +7,8 @@
     </encoder>
   </appender>
   <logger name="io.isochron" level="${isochron.log:-OFF}"/>
+  <!-- It warns on a machine with only loopback, of an id that nothing here uses. -->
+  <logger name="io.netty.util.internal.MacAddressUtil" level="ERROR"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>
