@@ -75,7 +75,8 @@ final class CsvHead {
   /** Without names to go by, the first line may have the right width under several delimiters. */
   private Reading onlyOneThatFits(Reading first, String others) {
     List<Reading> fitting = new ArrayList<>(List.of(first));
-    for (char delimiter : others.toCharArray()) {
+    for (int next = 0; next < others.length(); next++) {
+      char delimiter = others.charAt(next);
       if (String.join("", first.records.getFirst().values()).indexOf(delimiter) >= 0) {
         Reading other = read(delimiter);
         if (other.fit > 0) {
