@@ -24,7 +24,7 @@ We did not refuse to grow while a member is down: that is how a dead one is repl
 `aMemberThatWasRemovedIsNotWaitedForThoughTheConfigurationListsIt` were run only with the fix. For stale files: `newcomersAtTheirGatesMakeThemselvesKnown`,
 `aNodeThatStartsTellsTheFirstThreeOfTheNewcomers` and `aNodeDoesNotServeACatalogThatHasForgottenMembersUntilItIsRecovered`.
 
-**Rerun.** `deep/gate-forgets-added-members`: exit 1 before, exit 0 after.
+**Rerun.** `deep/gate-forgets-added-members`: exit 1 before, exit 0 after. It also exits 0 with the old `cluster.yaml` on the first three, when the other nodes start before them.
 
 **Cost.** A member whose `cluster add` was left half done is waited for at a start with no leader, until it is started, struck from the
 file or given up by `cluster recover`. A member's status carries its list of members.

@@ -34,6 +34,6 @@ The catalog's `RecoveryTest.whatARunningNodeStillHoldsIsNotLostWithTheMajority`,
 `aNodeThatOnlyLostEntriesAddedIsLetInAgain`. `ReviewedPlanTest`. The last two were run only with the fix.
 `historyThatLostEntriesArchivedIsStillFound`, for a gap of 2 MiB.
 
-**Rerun.** `operator/recover-loses-kept-table`: exit 1 before, exit 0 after, with both its cases; delta 3 reads as before.
+**Rerun.** `operator/recover-loses-kept-table`: exit 1 before, exit 0 after, with both its cases; delta 3 reads as before. With 1,500 lost commits of over 1 KB and an archive up to the last kept delta, the delta before reads as before.
 
 **Cost.** A plan replays the log up to twice. A script that runs `recover`, and later `recover --yes`, must run it again if the plan has changed.

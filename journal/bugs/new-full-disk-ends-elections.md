@@ -4,9 +4,12 @@
 
 **Cause.** Ratis could not store the new term, ended its election, and stayed a candidate. It had the longer log, so it also refused the other.
 
-**Fix.** Storing a vote waits for room (`PatientVotes`), and any other failure of it stops the node. Going back to the gate would not do: with no leader it needs every member.
+**Fix.** Storing a vote waits for room (`PatientVotes`), and any other failure of it stops the node. That alone failed on real processes:
+the vote found room, the new term's file of the log did not, and the member went to its gate and waited for the dead one. So a member that only ran out of room now
+starts again unaided. Its process has forgotten nothing: it keeps its term, and goes on only if its folder still has every entry that it had synced.
 
 **Test.** `BadDiskTest.theMemberWithTheLongestLogIsElectedThoughItsVoteFirstFoundNoRoom`, seen to fail without the fix. Its first version passed without it, since the other member could win.
+`aMemberThatOnlyRanOutOfRoomDoesNotWaitForADeadOne` covers the second part.
 
 **Rerun.** The find exits 0 on real processes.
 

@@ -56,11 +56,20 @@ public final class CatalogMember implements AutoCloseable {
 
   private sealed interface Phase {}
 
-  /** Raft is off, and the disk holds {@code stored}. */
-  private record Waiting(RaftFolder.Contents stored, MemberStatus.@Nullable Log log)
+  /**
+   * Raft is off, and the disk holds {@code stored}.
+   *
+   * @param resumable what it may start with unaided, as it only ran out of room in this process
+   */
+  private record Waiting(
+      RaftFolder.Contents stored, MemberStatus.@Nullable Log log, @Nullable RaftImage resumable)
       implements Phase {
     static Waiting with(RaftFolder.Contents stored) {
-      return new Waiting(stored, stored.image() == null ? null : stored.image().describe());
+      return new Waiting(stored, stored.image() == null ? null : stored.image().describe(), null);
+    }
+
+    Waiting resuming(@Nullable RaftImage image) {
+      return new Waiting(stored, log, image);
     }
   }
 
@@ -230,7 +239,7 @@ public final class CatalogMember implements AutoCloseable {
     Gate gate = new Gate(settings.name(), peers);
     while (phase instanceof Waiting waiting) {
       try {
-        RaftImage image = gate.pass(status(waiting), waiting.stored().image());
+        RaftImage image = pass(gate, waiting);
         exclusively(() -> run(waiting, image));
       } catch (IsochronException e) {
         if (e.state() == SqlState.BAD_CONFIGURATION || e.state() == SqlState.NOT_SUPPORTED) {
@@ -242,6 +251,17 @@ public final class CatalogMember implements AutoCloseable {
         }
         scheduler.sleep(BETWEEN_ATTEMPTS);
       }
+    }
+  }
+
+  private RaftImage pass(Gate gate, Waiting waiting) {
+    try {
+      return gate.pass(status(waiting), waiting.stored().image());
+    } catch (IsochronException e) {
+      if (e.state() != SqlState.UNAVAILABLE || waiting.resumable() == null) {
+        throw e;
+      }
+      return waiting.resumable();
     }
   }
 
@@ -266,7 +286,7 @@ public final class CatalogMember implements AutoCloseable {
               scheduler,
               cause -> scheduler.start(() -> backToGate(cause)));
     } catch (IsochronException noRoom) {
-      phase = Waiting.with(folder.read());
+      phase = Waiting.with(folder.read()).resuming(image);
       throw noRoom;
     }
     new CatalogServer(settings.name(), replica, log, clock, scheduler).serve(network);
@@ -288,16 +308,20 @@ public final class CatalogMember implements AutoCloseable {
     exclusively(
         () -> {
           if (phase instanceof Running(RatisLog log) && log.isStopped()) {
-            stopRaft(log, AFTER_BAD_DISK);
+            stopRaft(
+                log,
+                AFTER_BAD_DISK,
+                !(cause instanceof IsochronException e && e.state() == SqlState.DAMAGED));
           }
         });
   }
 
-  private void stopRaft(RatisLog log, Duration rest) {
+  private void stopRaft(RatisLog log, Duration rest, boolean mayResume) {
     phase = new Silent();
     log.close();
     waitingFor = FIRST_LOOK;
-    phase = Waiting.with(folder.read());
+    RaftFolder.Contents stored = folder.read();
+    phase = Waiting.with(stored).resuming(mayResume ? log.ifComplete(stored.image()) : null);
     scheduler.start(
         () -> {
           scheduler.sleep(rest);
@@ -446,7 +470,7 @@ public final class CatalogMember implements AutoCloseable {
         () -> {
           requireUnchanged(force);
           if (phase instanceof Running(RatisLog log)) {
-            stopRaft(log, Duration.ZERO);
+            stopRaft(log, Duration.ZERO, false);
             requireUnchanged(force);
           }
           Salvage kept = salvage(image());

@@ -29,6 +29,8 @@ import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Marker;
 
@@ -163,6 +165,31 @@ class BadDiskTest {
       log.fail(new RaftLogIOException("as Ratis reports a write of its log", noRoom));
       members.await("it runs Raft anew", () -> members.member(full).unfitness().isEmpty());
       assertTakesPart(members, full, catalog, deltas);
+    }
+  }
+
+  @ParameterizedTest(name = "its log is lost: {0}")
+  @ValueSource(booleans = {false, true})
+  void aMemberThatOnlyRanOutOfRoomDoesNotWaitForADeadOne(boolean lost) throws IOException {
+    try (Members members = new Members(root, THREE, 200).form()) {
+      Catalog catalog = members.join("gateway-1");
+      String full = follower(members);
+      String dead = without(THREE, full, members.leaderAmong(THREE)).getFirst();
+      members.stop(dead);
+      long deltas = members.commit(catalog, 5);
+      for (Path file : lost ? members.files(full, "log_") : List.<Path>of()) {
+        Files.delete(file);
+      }
+
+      members
+          .member(full)
+          .running()
+          .fail(catchIOException(() -> Files.write(Path.of("/dev/full"), new byte[1])));
+      if (lost) {
+        members.awaitWaitingFor(full, dead);
+        members.start(dead);
+      }
+      members.assertHolds(catalog, deltas);
     }
   }
 
