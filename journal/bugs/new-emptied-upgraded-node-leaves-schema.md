@@ -9,6 +9,6 @@ A file beside the secrets would be simpler, but under the service's unit they ar
 
 **Test.** `CopiedClusterTest.onlyTheOriginalClearsTheNamespaceOfFormatOneOnceItsDataFolderIsEmptied`, seen to fail without the fix.
 
-**Rerun.** The find exits 0 on real processes, with Valkey.
+**Rerun.** The find exits 0 on real processes, with Valkey. It failed at first, because the note waited ten seconds for the first sweep; that now runs at the start.
 
-**Cost.** One more login at each start. A node that is emptied before it has run this release for ten seconds has left no note, and the changelog says to drop its schema by hand.
+**Cost.** One more login at each start. A node that is emptied before it has reached its server under this release has left no note, and the changelog says to drop its schema by hand.

@@ -33,7 +33,9 @@ public final class ServerWatch {
   public static void start(Scheduler scheduler, ServerEngine engine, Copies copies) {
     RetryingTask.repeat(
         scheduler, "watching the server", CHECK_PAUSE, new ServerWatch(engine, copies)::checkNext);
-    RetryingTask.repeat(scheduler, "sweeping the server", SWEEP_PAUSE, engine::sweep);
+    RetryingTask sweeping = new RetryingTask(scheduler, "sweeping the server", engine::sweep);
+    sweeping.wake(); // The first also notes whose the namespace is, which must not wait.
+    RetryingTask.repeat(scheduler, "timing sweeps", SWEEP_PAUSE, sweeping::wake);
   }
 
   /** What has happened to one copy has probably happened to all, and opening them finds out. */
