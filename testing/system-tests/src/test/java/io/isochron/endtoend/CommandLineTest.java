@@ -29,6 +29,11 @@ class CommandLineTest {
     return Run.of(folder, "db", arguments);
   }
 
+  /** Runs a script in which {@code "$@"} is the command. */
+  private static Run inScript(String script, String... arguments) throws Exception {
+    return Run.within(List.of("bash", "-c", script, "bash"), folder, "db", arguments);
+  }
+
   private static String sql(String statement) throws Exception {
     return isochron("sql", "-c", statement).succeeded();
   }
@@ -93,6 +98,37 @@ class CommandLineTest {
     load[2] = file("1,b\n");
     assertThat(isochron(load).failed()).contains(first, "other input");
     assertThat(rows("labelled")).isEqualTo("1,a");
+  }
+
+  @Test
+  void anArgumentThatTheLocaleCannotReadIsRefused() throws Exception {
+    table("garbled");
+    String[] load = {"load", "garbled", file("1,a\n"), "--no-header"};
+    assertThat(inScript("LC_ALL=C \"$@\" --label $'Troms\\xc3\\xb8'", load).failed())
+        .contains("locale");
+    String upsert = "\"$@\" -c $'UPSERT INTO garbled VALUES (1, \\'%s\\')'";
+    assertThat(inScript("LC_ALL=C.UTF-8 " + upsert.formatted("\\xf8"), "sql").failed())
+        .contains("locale");
+    assertThat(rows("garbled")).isEmpty();
+    inScript("LC_ALL=C.UTF-8 " + upsert.formatted("\\xef\\xbf\\xbd"), "sql").succeeded();
+  }
+
+  @Test
+  void anExportToAnOpenDescriptorKeepsWhatItsFileHeld() throws Exception {
+    table("ledger");
+    sql("UPSERT INTO ledger VALUES (1, 'a')");
+    Path ledger = Files.writeString(folder.resolve("ledger.csv"), "old\n");
+    String script =
+        """
+        set -e
+        { "$@" /dev/stdout; echo later; } >>ledger.csv
+        "$@" /dev/fd/5 5>>ledger.csv
+        "$@" /proc/self/fd/1 | cat >>ledger.csv
+        """;
+    inScript(script, "export", "ledger").succeeded();
+    inScript("\"$@\" /dev/fd/5 5<ledger.csv", "export", "ledger").failed();
+    assertThat(Files.readString(ledger))
+        .isEqualTo("old\n%1$slater\n%1$s%1$s".formatted("id,note\n1,a\n"));
   }
 
   @Test

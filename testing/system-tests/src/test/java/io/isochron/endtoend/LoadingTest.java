@@ -2,7 +2,10 @@ package io.isochron.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.isochron.client.ConnectionSettings;
+import io.isochron.endtoend.FaultyGateway.Fault;
 import io.isochron.loader.export.Export;
 import io.isochron.loader.input.Dialect;
 import io.isochron.loader.load.Load;
@@ -16,8 +19,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class LoadingTest extends OnCluster {
   private static final String EVERY_TYPE =
@@ -100,6 +108,21 @@ class LoadingTest extends OnCluster {
         .hasMessageContaining("absent");
     assertThat(folder.toFile().list()).containsExactly("kept.csv");
     assertThat(file).hasContent("old");
+  }
+
+  @Test
+  void anExportAndItsNameAreSynced(@TempDir Path folder, @TempDir Path scratch) throws Exception {
+    first.run("CREATE TABLE synced (id BIGINT PRIMARY KEY)");
+    Path events = scratch.resolve("events.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      new Export("synced", "latest", Export.Format.CSV, 1, false)
+          .to(folder.resolve("a.csv"), cluster.connection());
+      recording.stop();
+      recording.dump(events);
+    }
+    assertThat(RecordingFile.readAllEvents(events)).hasSize(2);
   }
 
   @Test
@@ -202,5 +225,106 @@ class LoadingTest extends OnCluster {
             first.rows(
                 "SELECT label, row_count FROM sys.deltas WHERE label LIKE 'huge%' ORDER BY delta"))
         .containsExactly("huge/1,2", "huge/2,2", "huge/3,1");
+  }
+
+  private long load(ConnectionSettings settings, Load load) throws SQLException {
+    return Loader.load(settings, load, _ -> {});
+  }
+
+  private String stateOf(ConnectionSettings settings, Load load) {
+    return catchThrowableOfType(SQLException.class, () -> load(settings, load)).getSQLState();
+  }
+
+  @Test
+  void aLabelDoesNotPassForAnotherTableOfTheSameName(@TempDir Path folder) throws Exception {
+    String create = "CREATE TABLE remade (id BIGINT PRIMARY KEY)";
+    Load load =
+        Load.of("remade", List.of(Files.writeString(folder.resolve("a"), "1\n"))).labelled("made");
+    first.run(create);
+    long delta = load(cluster.connection(), load);
+    long later = first.commit("UPSERT INTO remade VALUES (2)");
+    first.run("ALTER TABLE remade TRUNCATE HISTORY BEFORE DELTA " + later);
+    assertThat(load(cluster.connection(), load)).isEqualTo(delta);
+
+    first.run("DROP TABLE remade");
+    assertThatThrownBy(() -> load(cluster.connection(), load)).hasMessageContaining("dropped");
+    first.run(create);
+    assertThatThrownBy(() -> load(cluster.connection(), load)).hasMessageContaining("dropped");
+  }
+
+  @Test
+  void aRerunThatCannotLookItsLabelUpSaysThatTheOutcomeIsUnknown(@TempDir Path folder)
+      throws Exception {
+    first.run("CREATE TABLE rerun (id BIGINT PRIMARY KEY)");
+    Load load = Load.of("rerun", List.of(Files.writeString(folder.resolve("a"), "1\n")));
+    long delta = load(cluster.connection(), load.labelled("saved"));
+    ConnectionSettings gone;
+    try (FaultyGateway gateway = new FaultyGateway(cluster.connection(), Fault.IS_CUT_OFF, "")) {
+      gone = gateway.alone();
+      assertThat(stateOf(gone, load.labelled("saved"))).isEqualTo("40003");
+      assertThat(stateOf(gone, load)).isEqualTo("55000");
+    }
+    assertThat(stateOf(gone, load.labelled("saved"))).isEqualTo("40003");
+    assertThat(stateOf(gone, load)).startsWith("08");
+
+    first.run("BEGIN", "SET LOCAL label = 'open'", "LOCK TABLE rerun");
+    assertThat(stateOf(cluster.connection(), load.labelled("open"))).isEqualTo("40003");
+    assertThat(stateOf(cluster.connection(), load.labelled("new"))).isEqualTo("55P03");
+    assertThat(load(cluster.connection(), load.labelled("saved"))).isEqualTo(delta);
+  }
+
+  @Test
+  void aNameIsFoldedAsSqlFoldsIt(@TempDir Path folder) throws Exception {
+    first.run(
+        "CREATE TABLE \u00C5L (id BIGINT PRIMARY KEY)",
+        "CREATE TABLE \u00E5L (id BIGINT PRIMARY KEY)");
+    load("\u00C5L", true, Files.writeString(folder.resolve("a"), "id\n1\n"));
+    assertThat(first.rows("TABLE \u00C5L")).containsExactly("1");
+    assertThat(first.rows("TABLE \u00E5L")).isEmpty();
+  }
+
+  @Test
+  void namesMayHaveLineBreaks(@TempDir Path folder) throws Exception {
+    String name = "\"net\r\n\\000A \"\"kg\"\"\"";
+    first.run("CREATE TABLE %1$s (id BIGINT PRIMARY KEY, %1$s INTEGER)".formatted(name));
+    String text = "id," + name + "\n1,2\n";
+    load(name, true, Files.writeString(folder.resolve("a"), text));
+    Path file = folder.resolve("b");
+    new Export(name, "latest", Export.Format.CSV, 2, false).to(file, cluster.connection());
+    assertThat(Files.readString(file)).isEqualTo(text);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aLoadGoesRoundAFaultyGateway(Fault fault, @TempDir Path folder) throws Exception {
+    String table = "loaded_" + fault;
+    first.run(
+        "CREATE TABLE " + table + " (id BIGINT PRIMARY KEY)",
+        "UPSERT INTO " + table + " VALUES (1)");
+    List<Path> files = List.of(Files.writeString(folder.resolve("a"), "2\n"));
+    try (FaultyGateway gateway = new FaultyGateway(cluster.connection(), fault, "COPY")) {
+      load(
+          gateway.withSoundOne(),
+          new Load(table, files, Dialect.of(false), null, Duration.ZERO, 0, true, 0));
+      assertThat(gateway.wentWrong()).isTrue();
+    }
+    assertThat(first.rows("TABLE " + table)).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void anExportGoesRoundAFaultyGateway(Fault fault, @TempDir Path folder) throws Exception {
+    String table = "exported_" + fault;
+    first.run(
+        "CREATE TABLE " + table + " (id BIGINT PRIMARY KEY)",
+        "UPSERT INTO " + table + " SELECT g FROM generate_series(1, 1000) g");
+    Path file = folder.resolve("a");
+    try (FaultyGateway gateway = new FaultyGateway(cluster.connection(), fault, "COPY")) {
+      new Export(table, "latest", Export.Format.CSV, 8, false).to(file, gateway.withSoundOne());
+      assertThat(gateway.wentWrong()).isTrue();
+    }
+    assertThat(Files.readAllLines(file)).startsWith("id").hasSize(1001).doesNotHaveDuplicates();
   }
 }

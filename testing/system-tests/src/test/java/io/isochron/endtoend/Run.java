@@ -12,7 +12,13 @@ import java.util.List;
 record Run(int exit, String output) {
   /** Runs it in a folder, for the cluster in the folder {@code dir} there. */
   static Run of(Path folder, String dir, String... arguments) throws Exception {
-    List<String> command = new ArrayList<>();
+    return within(List.of(), folder, dir, arguments);
+  }
+
+  /** The same, as the arguments of another program. */
+  static Run within(List<String> program, Path folder, String dir, String... arguments)
+      throws Exception {
+    List<String> command = new ArrayList<>(program);
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(
         List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"));

@@ -2,6 +2,7 @@ package io.isochron.cli;
 
 import io.isochron.core.batch.Shards;
 import io.isochron.core.error.SqlState;
+import io.isochron.loader.export.Destination;
 import io.isochron.loader.export.Export;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -51,7 +52,7 @@ final class ExportCommand implements Callable<Integer> {
     long written =
         new Export(table, delta, Export.Format.ofName(file), streams, spreadsheet)
             .to(file, target.settings());
-    (file.toString().equals("-") ? System.err : System.out).println("delta " + written);
+    (Destination.isStandardOutput(file) ? System.err : System.out).println("delta " + written);
     return 0;
   }
 }

@@ -14,6 +14,11 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    try {
+      Arguments.requireIntact(args);
+    } catch (IsochronException e) {
+      System.exit(report(e));
+    }
     boolean isLoad = args.length > 0 && args[0].equals(LoadCommand.NAME);
     System.exit(isLoad ? load(List.of(args).subList(1, args.length)) : Commands.execute(args));
   }

@@ -97,7 +97,10 @@ final class Dialing<C extends AutoCloseable> {
   private synchronized void fail(Exception e) {
     if (!over) {
       failure = e;
-      over = !(e instanceof SQLException refusal && Gateways.isGatewayTrouble(refusal));
+      over =
+          !(e instanceof SQLException refusal
+              && (Gateways.isGatewayTrouble(refusal)
+                  || SqlState.UNAVAILABLE.code().equals(refusal.getSQLState())));
       running--;
       nextAt = System.nanoTime();
       notifyAll();

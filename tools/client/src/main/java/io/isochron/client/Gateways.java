@@ -11,7 +11,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Connects to whichever gateways answer, trying last those that have failed before. Thread-safe.
@@ -19,9 +21,18 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class Gateways {
   private static final String LOGIN_SECONDS = "10";
 
+  /** How much slower than the quickest gateway another may be in a review, and still be used. */
+  private static final Duration GRACE = Duration.ofSeconds(1);
+
   private final ConnectionSettings settings;
   private final List<Address> addresses;
   private final Set<Address> suspects = ConcurrentHashMap.newKeySet();
+
+  /** Those that have let a job down, though they may still let clients log in. */
+  private final Set<Address> blamed = ConcurrentHashMap.newKeySet();
+
+  /** Those that have not passed the last review. */
+  private volatile Set<Address> unfit = Set.of();
 
   public Gateways(ConnectionSettings settings) {
     this.settings = settings;
@@ -58,11 +69,62 @@ public final class Gateways {
   public <C extends AutoCloseable> C dial(int turn, Dialer<C> dialer) throws SQLException {
     List<Address> order = new ArrayList<>(addresses);
     Collections.rotate(order, -turn);
-    if (!suspects.isEmpty()) {
-      Set<Address> last = Set.copyOf(suspects);
-      order.sort(Comparator.comparing(last::contains));
+    for (Set<Address> worse : List.of(blamed, unfit, suspects)) {
+      if (!worse.isEmpty()) {
+        Set<Address> last = Set.copyOf(worse);
+        order.sort(Comparator.comparing(last::contains));
+      }
     }
     return new Dialing<>(order, dialer, suspects).await();
+  }
+
+  /** From now on this gateway comes after the others. */
+  public void blame(Address gateway) {
+    blamed.add(gateway);
+  }
+
+  /**
+   * Has every gateway take a test, and from then on puts last those that do not pass. Returns
+   * whether there is a choice, and one that has never been blamed has passed.
+   */
+  public boolean review(Duration patience, Dialer<?> test) {
+    if (addresses.size() == 1) {
+      return false;
+    }
+    Set<Address> failing = ConcurrentHashMap.newKeySet();
+    failing.addAll(addresses);
+    unfit = failing;
+    CompletableFuture<Boolean> found = new CompletableFuture<>();
+    List<CompletableFuture<Void>> tests = new ArrayList<>();
+    for (Address gateway : addresses) {
+      tests.add(
+          CompletableFuture.runAsync(
+              () -> {
+                if (passes(gateway, test)) {
+                  failing.remove(gateway);
+                  suspects.remove(gateway);
+                  if (!blamed.contains(gateway)) {
+                    found.complete(true);
+                  }
+                }
+              },
+              Thread.ofPlatform().daemon()::start));
+    }
+    CompletableFuture<Boolean> over =
+        CompletableFuture.allOf(tests.toArray(CompletableFuture<?>[]::new))
+            .handle((_, _) -> found.complete(false));
+    boolean any = found.completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS).join();
+    over.completeOnTimeout(false, GRACE.toMillis(), TimeUnit.MILLISECONDS).join();
+    return any;
+  }
+
+  private static boolean passes(Address gateway, Dialer<?> test) {
+    try {
+      test.dial(gateway);
+      return true;
+    } catch (SQLException failed) {
+      return false;
+    }
   }
 
   /**

@@ -6,7 +6,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.StringJoiner;
 
 /** Quoting, and statements that return little or nothing. */
@@ -27,12 +26,17 @@ public final class Sql {
     return list.toString();
   }
 
-  /** What SQL takes a name for: in lower case, unless it is in double quotes. */
+  /** What SQL takes a name for: with A to Z in lower case, unless it is in double quotes. */
   public static String name(String written) {
     boolean quoted = written.length() > 1 && written.startsWith("\"") && written.endsWith("\"");
-    return quoted
-        ? written.substring(1, written.length() - 1).replace("\"\"", "\"")
-        : written.toLowerCase(Locale.ROOT);
+    if (quoted) {
+      return written.substring(1, written.length() - 1).replace("\"\"", "\"");
+    }
+    char[] letters = written.toCharArray();
+    for (int i = 0; i < letters.length; i++) {
+      letters[i] = letters[i] < 128 ? Character.toLowerCase(letters[i]) : letters[i];
+    }
+    return new String(letters);
   }
 
   public static void run(Connection connection, String sql) throws SQLException {

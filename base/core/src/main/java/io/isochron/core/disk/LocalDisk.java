@@ -175,7 +175,7 @@ public final class LocalDisk implements Disk {
   }
 
   /** Unlike a FileChannel, this one ignores interrupts, which Ratis sends when an election ends. */
-  static void syncFolder(Path folder) throws IOException {
+  public static void syncFolder(Path folder) throws IOException {
     try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(folder)) {
       channel.force(true);
     }

@@ -87,7 +87,7 @@ enum SysView {
       TEXT,
       INTEGER),
   TABLES(
-      "table_name engines last_delta oldest_hot_delta oldest_delta table_id hot_history retain_history cold_files cold_rows cold_bytes damaged_cold_files shard_by",
+      "table_name engines last_delta oldest_hot_delta oldest_delta table_id hot_history retain_history cold_files cold_rows cold_bytes damaged_cold_files shard_by created_delta",
       TEXT,
       TEXT,
       BIGINT,
@@ -100,7 +100,8 @@ enum SysView {
       BIGINT,
       BIGINT,
       BIGINT,
-      TEXT),
+      TEXT,
+      BIGINT),
   COLD_FILES(
       "table_name table_id file shard after_delta through_delta row_count bytes damaged",
       TEXT,
@@ -358,7 +359,8 @@ enum SysView {
         history.files().mapToLong(ColdFile::rows).sum(),
         history.files().mapToLong(ColdFile::bytes).sum(),
         history.files().filter(ColdFile::damaged).count(),
-        String.join(",", table.schema().shardColumns().stream().map(Column::name).toList()));
+        String.join(",", table.schema().shardColumns().stream().map(Column::name).toList()),
+        table.createdAt());
   }
 
   private static Stream<List<@Nullable Object>> coldFiles(Table table) {

@@ -1,16 +1,22 @@
 package io.isochron.client.wire;
 
 import io.isochron.client.Gateways;
+import io.isochron.rpc.Address;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 
-/** The connections of one job, which any thread can cut, even while others wait on them. */
+/**
+ * The connections of one job, which any thread can cut, even while others wait on them. Those to a
+ * gateway that has stopped answering are cut by themselves.
+ */
 public final class Connections implements AutoCloseable {
+  private static final Duration REVIEW_PATIENCE = Duration.ofSeconds(10);
+
   private final Gateways gateways;
   private final Login login;
-  private final List<WireConnection> open = new ArrayList<>();
+  private final Map<String, Pulse> open = new HashMap<>();
   private boolean closed;
 
   public Connections(Gateways gateways, Login login) {
@@ -22,13 +28,28 @@ public final class Connections implements AutoCloseable {
   public WireConnection open(int turn, Duration patience) throws SQLException {
     WireConnection connection =
         gateways.dial(turn, gateway -> WireConnection.open(gateway, login, patience));
+    Address gateway = connection.gateway();
+    Runnable blame = () -> gateways.blame(gateway);
+    connection.whenUnavailable(blame);
     synchronized (this) {
-      open.add(connection);
+      // The first hash of a record takes a new JVM some 20 ms.
+      open.computeIfAbsent(gateway.toString(), _ -> Pulse.start(gateway, blame)).add(connection);
       if (closed) {
         close();
       }
     }
     return connection;
+  }
+
+  /** As {@link Gateways#review}: a gateway is fit if it can learn the latest delta. */
+  public boolean review() {
+    return gateways.review(
+        REVIEW_PATIENCE,
+        gateway -> {
+          try (WireConnection connection = WireConnection.open(gateway, login, REVIEW_PATIENCE)) {
+            return connection.run("SET delta = 'latest'; SELECT read_delta()");
+          }
+        });
   }
 
   /** A set of its own, to the same gateways. */
@@ -43,7 +64,7 @@ public final class Connections implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
-    open.forEach(WireConnection::close);
+    open.values().forEach(Pulse::close);
     open.clear();
   }
 }

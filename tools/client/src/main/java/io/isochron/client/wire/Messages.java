@@ -127,6 +127,7 @@ final class Messages {
         fields.getOrDefault('C', SqlState.INTERNAL.code()),
         fields.getOrDefault('M', "") + hint,
         fields.getOrDefault('W', ""),
+        fields.getOrDefault('t', ""),
         fields.getOrDefault('c', ""));
   }
 }

@@ -10,12 +10,14 @@ public final class ServerError extends SQLException {
   private static final long serialVersionUID = 1;
 
   private final String context;
+  private final String table;
   private final String column;
 
-  /** The context and the column are empty where there is none. */
-  public ServerError(String state, String message, String context, String column) {
+  /** The context, the table and the column are empty where there is none. */
+  public ServerError(String state, String message, String context, String table, String column) {
     super(message, state);
     this.context = context;
+    this.table = table;
     this.column = column;
   }
 
@@ -25,6 +27,7 @@ public final class ServerError extends SQLException {
         failure.state().code(),
         failure.getMessage(),
         failure.fields().getOrDefault(IsochronException.Field.CONTEXT, ""),
+        failure.fields().getOrDefault(IsochronException.Field.TABLE, ""),
         failure.fields().getOrDefault(IsochronException.Field.COLUMN, ""));
   }
 
@@ -46,6 +49,10 @@ public final class ServerError extends SQLException {
     String digits =
         context.startsWith(prefix) ? context.substring(prefix.length()).split("\\D", 2)[0] : "";
     return digits.matches("\\d{1,18}") ? Long.parseLong(digits) : 0;
+  }
+
+  public String table() {
+    return table;
   }
 
   public String column() {

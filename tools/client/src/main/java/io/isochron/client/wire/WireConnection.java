@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import jdk.net.ExtendedSocketOptions;
 
 /**
@@ -39,6 +40,12 @@ public final class WireConnection implements AutoCloseable {
   private final SocketChannel channel;
   private final Messages messages;
   private long streamOrder;
+  private Runnable whenUnavailable = () -> {};
+
+  /** Rises as each use of the socket begins and ends, so it is odd during one. */
+  private final AtomicLong steps = new AtomicLong();
+
+  private volatile boolean givenUp;
 
   WireConnection(Address gateway, SocketChannel channel, Messages messages) {
     this.gateway = gateway;
@@ -88,6 +95,37 @@ public final class WireConnection implements AutoCloseable {
             .formatted(gateway, Objects.toString(cause.getMessage(), "it was closed")),
         SqlState.NODE_UNREACHABLE.code(),
         cause);
+  }
+
+  private SQLException lost(IOException cause) {
+    return lost(gateway, givenUp ? new IOException("it has stopped answering", cause) : cause);
+  }
+
+  Address gateway() {
+    return gateway;
+  }
+
+  /** Has the action run whenever the gateway says that it cannot reach the cluster. */
+  void whenUnavailable(Runnable action) {
+    whenUnavailable = action;
+  }
+
+  long steps() {
+    return steps.get();
+  }
+
+  boolean isWaiting() {
+    return steps() % 2 != 0;
+  }
+
+  private void step() {
+    steps.setRelease(steps.getPlain() + 1);
+  }
+
+  /** Cuts the connection because the gateway is silent. */
+  void giveUp() {
+    givenUp = true;
+    close();
   }
 
   /** Runs statements, and returns the values of their rows, one after another. NULL is empty. */
@@ -144,9 +182,14 @@ public final class WireConnection implements AutoCloseable {
       while (messages.hasArrived()) {
         receive();
       }
-      messages.send('d', data);
+      step();
+      try {
+        messages.send('d', data);
+      } finally {
+        step();
+      }
     } catch (IOException e) {
-      throw lost(gateway, e);
+      throw lost(e);
     }
   }
 
@@ -166,14 +209,18 @@ public final class WireConnection implements AutoCloseable {
   }
 
   private void send(char type, String body) throws SQLException {
+    step();
     try {
       messages.send(type, body.getBytes(UTF_8));
     } catch (IOException e) {
-      throw lost(gateway, e);
+      throw lost(e);
+    } finally {
+      step();
     }
   }
 
   private char receive() throws SQLException {
+    step();
     try {
       char type = messages.receive();
       if (type == 'S' && messages.string().equals("stream_order")) {
@@ -182,8 +229,15 @@ public final class WireConnection implements AutoCloseable {
       return type;
     } catch (NumberFormatException e) {
       throw SqlState.PROTOCOL_VIOLATION.error("the server's stream_order is not a number", e);
+    } catch (ServerError e) {
+      if (ServerError.is(e, SqlState.UNAVAILABLE)) {
+        whenUnavailable.run();
+      }
+      throw e;
     } catch (IOException e) {
-      throw lost(gateway, e);
+      throw lost(e);
+    } finally {
+      step();
     }
   }
 

@@ -7,6 +7,7 @@ import io.isochron.client.Gateways;
 import io.isochron.client.Sql;
 import io.isochron.client.wire.Connections;
 import io.isochron.client.wire.Login;
+import io.isochron.client.wire.Retries;
 import io.isochron.client.wire.ShardRange;
 import io.isochron.client.wire.WireConnection;
 import io.isochron.client.wire.WireConnection.Field;
@@ -14,22 +15,14 @@ import io.isochron.client.wire.WorkerGroup;
 import io.isochron.config.TextFiles;
 import io.isochron.core.error.SqlState;
 import io.isochron.loader.input.TableColumns;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.UUID;
 
 /**
  * What to export. The rows come in no particular order.
@@ -63,21 +56,14 @@ public record Export(
   }
 
   /**
-   * Returns the delta that was written. A regular file appears whole or not at all.
+   * Returns the delta that was written. A regular file appears whole or not at all, and is begun
+   * again if a gateway fails.
    *
    * @param file {@code -} for standard output
    */
   public long to(Path file, ConnectionSettings settings) throws SQLException {
-    try {
-      if (file.toString().equals("-")) {
-        return write(new FileOutputStream(FileDescriptor.out), settings);
-      }
-      if (Files.exists(file) && !Files.isRegularFile(file)) {
-        try (OutputStream pipe = Files.newOutputStream(file)) {
-          return write(pipe, settings);
-        }
-      }
-      return replace(Files.exists(file) ? file.toRealPath() : file, settings);
+    try (Destination destination = Destination.open(file)) {
+      return write(destination, new Connections(new Gateways(settings), new Login(settings)));
     } catch (IOException e) {
       throw TextFiles.failure("write", file, e);
     } catch (UncheckedIOException e) {
@@ -85,55 +71,63 @@ public record Export(
     }
   }
 
-  private long replace(Path file, ConnectionSettings settings) throws IOException, SQLException {
-    Path partial = file.resolveSibling("." + file.getFileName() + "." + UUID.randomUUID());
-    partial.toFile().deleteOnExit();
-    try (FileChannel out =
-        FileChannel.open(partial, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      if (Files.exists(file)) {
-        Files.setPosixFilePermissions(partial, Files.getPosixFilePermissions(file));
+  private long write(Destination destination, Connections gateways)
+      throws IOException, SQLException {
+    if (destination instanceof Destination.Stream) {
+      gateways.review(); // There will be no second try.
+    }
+    Retries retries = new Retries(gateways, Duration.ZERO);
+    String fixed = delta;
+    for (int turn = 0; ; turn++) {
+      boolean connected = false;
+      boolean begun = false;
+      try (Connections connections = gateways.another()) {
+        WireConnection first = connections.open(turn, Duration.ZERO);
+        connected = true;
+        fixed = first.run("SET delta = " + Sql.literal(fixed) + "; SELECT read_delta()").getFirst();
+        String setUp = "SET TimeZone = 'UTC'; SET delta = " + Sql.literal(fixed) + "; ";
+        first.run(setUp);
+        List<Field> fields = first.describe("SELECT * FROM " + Sql.identifier(Sql.name(table)));
+        begun = true;
+        copy(connections, turn, setUp, fields, destination.out());
+        if (destination instanceof Destination.Replacement file) {
+          file.complete();
+        }
+        return Long.parseLong(fixed);
+      } catch (SQLException e) {
+        if (destination instanceof Destination.Replacement file) {
+          file.empty();
+        } else if (begun) {
+          throw e;
+        }
+        retries.awaitNext(e, connected);
       }
-      long written = write(Channels.newOutputStream(out), settings);
-      out.force(false);
-      Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
-      return written;
-    } finally {
-      Files.deleteIfExists(partial);
     }
   }
 
-  private long write(OutputStream out, ConnectionSettings settings)
+  private void copy(
+      Connections connections, int turn, String setUp, List<Field> fields, OutputStream out)
       throws IOException, SQLException {
-    try (Connections connections = new Connections(new Gateways(settings), new Login(settings))) {
-      WireConnection first = connections.open(0, Duration.ZERO);
-      String fixed =
-          first.run("SET delta = " + Sql.literal(delta) + "; SELECT read_delta()").getFirst();
-      String setUp = "SET TimeZone = 'UTC'; SET delta = " + Sql.literal(fixed) + "; ";
-      first.run(setUp);
-      List<Field> fields = first.describe("SELECT * FROM " + Sql.identifier(Sql.name(table)));
-
-      // After a failure it is not closed, so that what has gone down a pipe does not look whole.
-      TableFile file =
-          format == Format.PARQUET
-              ? new ParquetTableFile(out, fields)
-              : new CsvTableFile(out, format, fields, forSpreadsheet);
-      String selectList =
-          forSpreadsheet
-              ? String.join(", ", fields.stream().map(Spreadsheets::values).toList())
-              : Sql.identifiers(TableColumns.names(fields));
-      WorkerGroup workers = new WorkerGroup(connections::close);
-      for (ShardRange shards : ShardRange.split(streams)) {
-        String copy = setUp + shards.copy(Sql.name(table), selectList, file.copyFormat());
-        workers.start(
-            () -> {
-              TableFile.Part part = file.newPart();
-              connections.open(shards.part(), Duration.ZERO).copyOut(copy, part);
-              part.finish();
-            });
-      }
-      workers.finish();
-      file.close();
-      return Long.parseLong(fixed);
+    // After a failure it is not closed, so that what has gone down a pipe does not look whole.
+    TableFile file =
+        format == Format.PARQUET
+            ? new ParquetTableFile(out, fields)
+            : new CsvTableFile(out, format, fields, forSpreadsheet);
+    String selectList =
+        forSpreadsheet
+            ? String.join(", ", fields.stream().map(Spreadsheets::values).toList())
+            : Sql.identifiers(TableColumns.names(fields));
+    WorkerGroup workers = new WorkerGroup(connections::close);
+    for (ShardRange shards : ShardRange.split(streams)) {
+      String copy = setUp + shards.copy(Sql.name(table), selectList, file.copyFormat());
+      workers.start(
+          () -> {
+            TableFile.Part part = file.newPart();
+            connections.open(turn + shards.part(), Duration.ZERO).copyOut(copy, part);
+            part.finish();
+          });
     }
+    workers.finish();
+    file.close();
   }
 }

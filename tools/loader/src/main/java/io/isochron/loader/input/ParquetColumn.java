@@ -101,6 +101,9 @@ final class ParquetColumn {
       notation.witness(field, value, () -> "the same column");
       return tidyMoment(value);
     }
+    if (TableColumns.isWhole(field) && value.endsWith("0") && value.matches("-?\\d+\\.0+")) {
+      return numbers.tidyWhole(value, field);
+    }
     // No pass over the file looks for its decimal mark, so only a stated one is made use of.
     return dialect.decimal() == null
         ? value

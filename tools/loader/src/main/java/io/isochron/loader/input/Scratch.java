@@ -1,6 +1,7 @@
 package io.isochron.loader.input;
 
 import io.isochron.config.TextFiles;
+import io.isochron.core.error.IsochronException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -36,13 +37,18 @@ public final class Scratch implements AutoCloseable {
     return file;
   }
 
+  /** Never fails, since the load may have been saved. */
   @Override
   public synchronized void close() {
     if (folder != null) {
-      for (long file = 0; file < files; file++) {
-        TextFiles.delete(folder.resolve(String.valueOf(file)));
+      try {
+        for (long file = 0; file < files; file++) {
+          TextFiles.delete(folder.resolve(String.valueOf(file)));
+        }
+        TextFiles.delete(folder);
+      } catch (IsochronException e) {
+        System.err.println("isochron: " + e.getMessage());
       }
-      TextFiles.delete(folder);
       folder = null;
     }
   }

@@ -9,6 +9,9 @@ import io.isochron.client.Gateways;
 import io.isochron.client.Sql;
 import io.isochron.client.wire.Connections;
 import io.isochron.client.wire.Login;
+import io.isochron.client.wire.Retries;
+import io.isochron.client.wire.ServerError;
+import io.isochron.client.wire.WireConnection;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.loader.input.Inputs;
@@ -19,7 +22,6 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -28,19 +30,10 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** Loads files as one write. It retries under one label, so they are saved at most once. */
 public final class Loader {
-  /**
-   * How long the cluster gets to recover from a failure. It needs 10 s to notice a dead gateway.
-   */
-  private static final Duration RECOVERY = Duration.ofSeconds(45);
-
-  private static final Duration PAUSE = Duration.ofMillis(200);
-  private static final int MOST_SETBACKS = 5;
-
   private static final int LEAST_STREAMS = 8;
   private static final int MOST_STREAMS = 128;
 
@@ -53,8 +46,11 @@ public final class Loader {
   private final Consumer<String> notes;
   private int turn = ThreadLocalRandom.current().nextInt(1 << 20);
 
-  /** Attempts that reached a gateway and were then cut short, rather than turned away. */
-  private int setbacks;
+  /** The last attempt reached a gateway and was then cut short, rather than turned away. */
+  private boolean setBack;
+
+  /** An earlier run may have committed the label, for all that this one has been told. */
+  private boolean labelUnchecked;
 
   /** A COMMIT was sent, and nothing has shown since that it failed. */
   private boolean inDoubt;
@@ -72,6 +68,7 @@ public final class Loader {
           }
         };
     labelGiven = given.label() != null;
+    labelUnchecked = labelGiven;
     label = given.label() != null ? given.label() : "load-" + UUID.randomUUID();
     load = given.labelled(label);
     int pieces =
@@ -122,8 +119,10 @@ public final class Loader {
         delta = new Loader(gateways, load.labelled(label), sources.subList(from, to), notes).run();
       } catch (SQLException e) {
         String advice =
-            "\n  This was %s. The %d files before it are saved; the same command goes on from there."
-                .formatted(label, from);
+            is(e, SqlState.UNIQUE_VIOLATION)
+                ? "\n  The %d files before %s are saved.".formatted(from, label)
+                : "\n  This was %s. The %d files before it are saved; the same command goes on from there."
+                    .formatted(label, from);
         throw new SQLException(e.getMessage() + advice, e.getSQLState(), e);
       }
       notes.accept(
@@ -150,7 +149,13 @@ public final class Loader {
 
   private SQLException verdict(SQLException failure) {
     if (!inDoubt) {
-      return failure;
+      return labelUnchecked && (isPassing(failure) || is(failure, SqlState.UNAVAILABLE))
+          ? new SQLException(
+              "nothing was loaded now, but whether another run has committed the label %s is unknown; run the load again. The last error was: %s"
+                  .formatted(label, Sql.message(failure)),
+              SqlState.OUTCOME_UNKNOWN.code(),
+              failure)
+          : failure;
     }
     return new SQLException(
         "the outcome is unknown; to learn it, run the load again%s. The last error was: %s"
@@ -160,28 +165,20 @@ public final class Loader {
   }
 
   private long retry() throws SQLException {
-    long giveUpAt = System.nanoTime() + load.patience().toNanos();
+    Retries retries = new Retries(gateways, load.patience());
     for (String noted = ""; ; turn++) {
-      int before = setbacks;
       try {
         return tryOnce();
       } catch (Piece.NotPlain e) {
         tidy = true;
         // Its own first write may hold the table for a moment yet.
-        giveUpAt = Math.max(giveUpAt, System.nanoTime() + RECOVERY.toNanos());
+        retries.allowRecovery();
       } catch (SQLException e) {
-        long now = System.nanoTime();
-        if (setbacks > before) {
-          giveUpAt = Math.max(giveUpAt, now + RECOVERY.toNanos());
-        }
-        if (!isPassing(e) || now >= giveUpAt || setbacks == MOST_SETBACKS) {
-          throw e;
-        }
+        retries.awaitNext(e, setBack);
         if (!noted.equals(e.getSQLState())) {
           noted = String.valueOf(e.getSQLState());
           notes.accept("trying again under the label " + label + ": " + Sql.describe(e));
         }
-        LockSupport.parkNanos(PAUSE.toNanos());
       }
     }
   }
@@ -191,30 +188,43 @@ public final class Loader {
     try (attempt) {
       return attempt.run(tidy, notes);
     } catch (SQLException e) {
-      if (attempt.wasOpened() || (attempt.connected() && !is(e, SqlState.TABLE_BUSY))) {
-        setbacks++;
+      setBack = attempt.wasOpened() || (attempt.connected() && !is(e, SqlState.TABLE_BUSY));
+      // The catalog looks at the label first, and names a table only if that is what is held.
+      if (is(e, SqlState.TABLE_BUSY) && e instanceof ServerError busy) {
+        labelUnchecked &= busy.table().isEmpty();
       }
       if (attempt.wasOpened()) {
         inDoubt =
             attempt.commitSent()
                 && (Gateways.isGatewayTrouble(e) || is(e, SqlState.OUTCOME_UNKNOWN));
       } else if (is(e, SqlState.UNIQUE_VIOLATION)) {
+        labelUnchecked = labelGiven;
         return earlierDelta();
       }
       throw e;
     } catch (IsochronException e) {
       inDoubt &= !attempt.wasOpened();
       throw e;
+    } finally {
+      labelUnchecked &= !attempt.wasOpened();
     }
   }
 
-  /** The delta at which the label has committed, provided that it was for the same input. */
+  /**
+   * The delta at which the label has committed, provided that it was for the same input and table.
+   */
   private long earlierDelta() throws SQLException {
     List<String> row;
+    List<String> created;
     try (Connections own = gateways.another()) {
+      WireConnection connection = own.open(turn, Retries.RECOVERY);
       row =
-          own.open(turn, RECOVERY)
-              .run("SELECT delta, fingerprint FROM sys.deltas WHERE label = " + Sql.literal(label));
+          connection.run(
+              "SELECT delta, fingerprint FROM sys.deltas WHERE label = " + Sql.literal(label));
+      created =
+          connection.run(
+              "SELECT created_delta FROM sys.tables WHERE table_name = "
+                  + Sql.literal(load.tableName()));
     }
     long delta = Long.parseLong(row.getFirst());
     if (labelGiven
@@ -227,6 +237,12 @@ public final class Loader {
           SqlState.UNIQUE_VIOLATION.code());
     }
     if (!inDoubt) {
+      if (created.isEmpty() || Long.parseLong(created.getFirst()) > delta) {
+        throw new SQLException(
+            "the label %s was committed as delta %d to a table \"%s\" that has since been dropped; use a new label"
+                .formatted(label, delta, load.tableName()),
+            SqlState.UNIQUE_VIOLATION.code());
+      }
       notes.accept(
           "nothing was loaded now: the label %s committed these files as delta %d, which later deltas may have changed or reverted; to load them again, use a new label"
               .formatted(label, delta));

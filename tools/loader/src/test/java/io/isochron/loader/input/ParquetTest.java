@@ -81,6 +81,9 @@ class ParquetTest {
     assertThat(read(LogicalType.decimal(5, 2), 300L, DataType.INTEGER)).isEqualTo("3");
     assertThat(read(LogicalType.decimal(5, 2), 300L, DataType.TEXT)).isEqualTo("3.00");
     assertThat(read(LogicalType.string(), new byte[0], DataType.INTEGER)).isNull();
+    assertThat(read(LogicalType.string(), "3.00".getBytes(UTF_8), DataType.INTEGER)).isEqualTo("3");
+    assertThatThrownBy(() -> read(LogicalType.string(), "3.000".getBytes(UTF_8), DataType.INTEGER))
+        .hasMessageContaining("--decimal");
     mark = Dialect.DecimalMark.COMMA;
     assertThat(read(LogicalType.string(), " 1.234".getBytes(UTF_8), DataType.DOUBLE))
         .isEqualTo("1234");
