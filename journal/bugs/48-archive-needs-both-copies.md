@@ -9,8 +9,15 @@ That checks the files but not the writer's engine, so the range is recorded as `
 files with its own (`LateWitness`). If they differ it keeps its history, and `CHECK TABLE` shows the difference.
 
 **Tests.** `ArchivingTest.aMoveGoesOnWithOneCopyUpAndTheOthersDropTheirHistoryLater` and `aCopyThatWasDownForAMoveKeepsTheHistoryThatTheFilesGotWrong`. Both failed before.
-`ScrubTest.historyIsNotArchivedOnTheWordOfTwoEnginesThatShareABug` had demanded this very refusal, with the right copy dead. It now has that copy up, and a new test beside it
-shows that a dead one keeps its history when it returns.
+`ScrubTest.theRightCopyDropsNoHistoryThatAnEngineWithABugArchivedInItsAbsence` shows the same for a writer that stores wrong values.
+
+**A first fix went too far.** It let a node stand in for any absent witness, and changed `ScrubTest.historyIsNotArchivedOnTheWordOfTwoEnginesThatShareABug`,
+which demands a refusal when `row` and `memory` are up and the one `column` copy is dead. A model reviewer judged the changed test weaker. It is back as it was, and
+failed until `Move.guardsAgainstKin` ruled out a stand-in for a shard that two engines of the writer's family hold. The changed one stays as
+`historyIsNotArchivedWhileTheRightEngineContradictsTwoThatShareABug`. The test of the late witness had used those three engines, and now uses `row` and `column`.
+
+**What remains.** A table in `row,memory,column` cannot be archived while a shard's `column` copy is down, as in format 1. A table in `row,column` can, on the word of one
+engine. If that engine is wrong, the right history is only in the copy that was away, and is lost if that never returns.
 
 **Cost.** Such a range crosses the network once more, and each copy reads its files once. Format 2 has a new field.
 

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.ColdRange;
+import io.isochron.catalog.state.ColdRoom;
 import io.isochron.cold.ColdName;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.core.batch.Shards;
@@ -205,6 +208,47 @@ class ArchivingTest {
           scene.archive(delta);
           assertThat(scene.table().history().epoch()).isEqualTo(10);
         });
+  }
+
+  @Test
+  void aFullListOfColdFilesIsRewrittenSoThatThePolicyCanGoOn() {
+    Scene.play(
+        TWO,
+        scene -> {
+          scene.supervised = false;
+          scene.restart(scene.holder("row"), new Scene.Setup(256 << 20, 0, Plant.NONE, 400_000));
+          scene.upsert(KEYS, 10);
+          for (int move = 0; move < 8; move++) {
+            scene.archive(scene.upsert(KEYS, 10));
+          }
+          fillTheListOfColdFiles(scene);
+          long delta = scene.upsert(KEYS, 10);
+          assertThatThrownBy(() -> scene.archive(delta)).hasMessageContaining("has no room");
+          scene.catalog.submit(
+              new Command.SetPolicies(scene.table().id(), Age.parse("0 deltas"), null),
+              scene.clock.deadline(Scene.WAIT));
+
+          scene.supervised = true;
+          scene.clock.sleep(Duration.ofMinutes(1));
+
+          assertThat(scene.table().history().horizon()).isEqualTo(delta);
+          assertThat(scene.table().history().cold()).hasSize(2);
+          assertThat(coldRows(scene)).isEqualTo(9L * KEYS.size());
+        });
+  }
+
+  /** Gives another table a few records of files, so heavy that they just take up all the room. */
+  private static void fillTheListOfColdFiles(Scene scene) {
+    int other = scene.create("other", TWO).id();
+    ColdFile.Extent index = new ColdFile.Extent(0, 0, 0);
+    for (int move = 0; move < 5; move++) {
+      ColdRoom list = ColdRoom.of(scene.catalog.state());
+      byte[] key = new byte[(int) (list.room() - list.used()) / (5 - move) / 2];
+      ColdFile file = new ColdFile("heavy" + move, 0, 1, 1, 0, index, key, key, 0, true);
+      scene.catalog.submit(
+          new Command.Archive(other, move, new ColdRange(move, move + 1, List.of(file))),
+          scene.clock.deadline(Scene.WAIT));
+    }
   }
 
   @Test

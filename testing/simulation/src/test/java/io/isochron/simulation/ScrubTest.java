@@ -59,17 +59,34 @@ class ScrubTest {
           scene.upsert(KEYS, PAYLOAD_BYTES);
           long last = scene.upsert(KEYS, PAYLOAD_BYTES);
           scene.awaitApplied();
+          scene.kill(scene.holder("column"));
+          assertThatThrownBy(() -> scene.archive(last)).hasMessageContaining("shard 0");
+          assertThat(scene.table().history().horizon()).isZero();
+        });
+  }
+
+  @Test
+  void historyIsNotArchivedWhileTheRightEngineContradictsTwoThatShareABug() {
+    Scene.play(
+        List.of("row", "memory", "column"),
+        scene -> {
+          plant(scene, Plant.SHARED_STORAGE_BUG, "row", "memory");
+          scene.upsert(KEYS, PAYLOAD_BYTES);
+          long last = scene.upsert(KEYS, PAYLOAD_BYTES);
+          scene.awaitApplied();
           assertThatThrownBy(() -> scene.archive(last)).hasMessageContaining("differ");
           assertThat(scene.table().history().horizon()).isZero();
         });
   }
 
   @Test
-  void theRightCopyDropsNoHistoryThatTwoEnginesWithABugArchivedInItsAbsence() {
+  void theRightCopyDropsNoHistoryThatAnEngineWithABugArchivedInItsAbsence() {
     Scene.play(
-        List.of("row", "memory", "column"),
+        List.of("row", "column"),
         scene -> {
-          plant(scene, Plant.SHARED_STORAGE_BUG, "row", "memory");
+          Scene.Setup buggy = new Scene.Setup(256 << 20, 0, Plant.SHARED_STORAGE_BUG);
+          Stream.of("row-1", "row-2").forEach(node -> scene.restart(node, buggy));
+          scene.clock.sleep(Duration.ofSeconds(5));
           scene.upsert(KEYS, PAYLOAD_BYTES);
           long last = scene.upsert(KEYS, PAYLOAD_BYTES);
           scene.await(

@@ -38,7 +38,8 @@ import java.util.stream.IntStream;
  * One try at getting a range of a table's history into cold files. Each shard's versions are cut by
  * key into pieces. For each piece one copy writes the files, and a copy on another machine, of
  * another family if there is one, reads them back and compares them with its own versions. If all
- * those copies are down, another node reads the files back, and they compare when they return.
+ * those copies are down, another node reads the files back, and they compare when they return; but
+ * if another engine of the writer's family holds the shard, the move waits for the other family.
  */
 final class Move {
   private static final Codec<Program.Files> FILES = Codec.of(Program.Files.class);
@@ -156,15 +157,28 @@ final class Move {
     return files.files();
   }
 
-  /** The witnesses; or while all are down, the other engine nodes on other machines. */
+  /** The witnesses; or while all are down and need not be awaited, other machines' engine nodes. */
   private List<Node> readers(Route witnesses, Node writer) {
     List<Node> readers = witnesses.candidates(peers);
-    if (readers.stream().noneMatch(Node::up)) {
+    if (readers.stream().noneMatch(Node::up)
+        && !guardsAgainstKin(readers, witnesses.copy(), writer)) {
       peers.catalog().state().nodes().values().stream()
           .filter(node -> node.isEngine() && node.up() && !node.machine().equals(writer.machine()))
           .forEach(readers::add);
     }
     return readers;
+  }
+
+  /**
+   * Whether the witnesses are the one check on several engines that share code. Those would agree
+   * on a wrong file, and would all drop their versions for it.
+   */
+  private boolean guardsAgainstKin(List<Node> witnesses, CopyId id, Node writer) {
+    Predicate<Node> kin = node -> Families.areKin(node.role(), writer.role());
+    return witnesses.stream().anyMatch(kin.negate())
+        && Peers.holders(peers.catalog().state(), id).stream()
+            .filter(kin)
+            .anyMatch(node -> !node.role().equals(writer.role()));
   }
 
   private boolean isHolder(Node node, CopyId id) {

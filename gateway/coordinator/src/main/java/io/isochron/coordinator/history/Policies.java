@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -107,8 +108,7 @@ public final class Policies {
       return;
     }
     try {
-      archive(table);
-      rewrite(archiver.table(table.id()));
+      move(table);
       resting.remove(table.id());
     } catch (IsochronException e) {
       Backoff backoff = rest != null ? rest.backoff : new Backoff(TICK, Duration.ofMinutes(10));
@@ -122,6 +122,19 @@ public final class Policies {
     }
   }
 
+  /** A full list of cold files refuses all moves but the rewrites, which may make room in it. */
+  private void move(Table table) {
+    try {
+      archive(table);
+    } catch (IsochronException e) {
+      if (e.state() == SqlState.OUT_OF_MEMORY && rewrite(archiver.table(table.id()))) {
+        return;
+      }
+      throw e;
+    }
+    rewrite(archiver.table(table.id()));
+  }
+
   private void archive(Table table) {
     long horizon = Math.min(deltaAgo(table.history().hotFor()), table.lastDelta());
     long overdue = horizon - Math.max(table.history().oldestHot(), table.createdAt());
@@ -130,13 +143,16 @@ public final class Policies {
     }
   }
 
-  private void rewrite(Table table) {
+  /** Returns whether a rewrite was due, and did not fail. */
+  private boolean rewrite(Table table) {
     unrewritable.values().removeIf(Deadline::hasPassed);
     if (unrewritable.containsKey(table.id())) {
-      return;
+      return false;
     }
     try {
-      Rewrites.due(table.history()).ifPresent(step -> archiver.move(table, step, pace()));
+      Optional<Step> due = Rewrites.due(table.history());
+      due.ifPresent(step -> archiver.move(table, step, pace()));
+      return due.isPresent();
     } catch (IsochronException e) {
       if (e.state() != SqlState.DAMAGED) {
         throw e;
@@ -144,6 +160,7 @@ public final class Policies {
       unrewritable.put(table.id(), scheduler.deadline(AFTER_DAMAGE));
       LOG.warn(
           "the cold files of table {} are not rewritten for a day: {}", table.id(), e.getMessage());
+      return false;
     }
   }
 
