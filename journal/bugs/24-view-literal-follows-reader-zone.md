@@ -18,4 +18,5 @@ case `zone-in-array-literal` showed it, and a line of `queries.sql` now holds it
 **Cost.** A new component in format 2, and a cached plan for each zone. A format 1 view did not record its zone, and nothing can
 recover it. Following the reader's let them move a bound and see hidden rows, and assuming UTC would silently change answers. So
 where the zone matters, a reader who is not its owner or a superuser is refused outside UTC until the view is replaced
-(`aReaderCannotMoveTheTimesInAViewOfFormat1`, seen to fail first). One written in another zone is still off by that offset in UTC.
+(`aReaderCannotMoveTheTimesInAViewOfFormat1`, seen to fail first). One written in another zone is still off by that offset in UTC
+(`aTimeInAViewOfFormat1IsInItsWritersZone`, expected to fail).

@@ -11,4 +11,7 @@ statement that used a large view 60 times.
 
 **Test.** `PlanCacheTest`. It needs the new parameters, so it was not run on the old code. The find passes on real processes.
 
-**Cost.** The plan that a named prepared statement keeps still counts only for that statement's text.
+**Named statements** kept plans that counted only for their text. They now count for their views too, also when planned again
+(`ViewsTest.namedStatementsCountForTheViewsInTheirPlans`, seen to fail first).
+
+**Cost.** Each named statement counts in full, though several may share one plan, so 53200 can come while the heap has room.

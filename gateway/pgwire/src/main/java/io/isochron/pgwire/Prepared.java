@@ -3,6 +3,7 @@ package io.isochron.pgwire;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.schema.DataType;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,9 @@ public interface Prepared {
   default CompletableFuture<Prepared> boundTo(IntFunction<Vector> parameters) {
     return CompletableFuture.completedFuture(this);
   }
+
+  /** From now on, adds to a hold whatever it keeps beyond what its text counts for. */
+  default void countIn(Hold memory) {}
 
   /** Runs the statement with one vector of one row for each parameter. */
   CompletableFuture<Result> execute(Vector[] parameters);

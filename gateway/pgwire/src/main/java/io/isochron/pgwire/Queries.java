@@ -250,6 +250,9 @@ final class Queries {
                 session.prepare(sql, types),
                 prepared -> {
                   held.add(PARAMETER_BYTES * beyondFew(prepared.parameterTypes().size()));
+                  if (!name.isEmpty()) {
+                    prepared.countIn(held);
+                  }
                   names.addStatement(name, ParsedStatement.of(prepared, declared, held));
                   pending = null;
                   replies.parseComplete();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.isochron.core.batch.Vector;
+import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.schema.DataType;
 import io.isochron.gateway.change.Undo;
 import io.isochron.gateway.read.CompiledPlan;
@@ -49,6 +50,7 @@ final class PreparedSql implements Prepared {
   private final @Nullable Long typedAt;
 
   private @Nullable CompiledPlan plan;
+  private @Nullable Hold memory;
 
   private PreparedSql(
       SessionState session,
@@ -168,6 +170,12 @@ final class PreparedSql implements Prepared {
     return columns;
   }
 
+  @Override
+  public void countIn(Hold memory) {
+    memory.add(plan == null ? 0 : plan.viewBytes());
+    this.memory = memory;
+  }
+
   /** At another delta a table may have had other columns, which give the parameters other types. */
   @Override
   public CompletableFuture<Prepared> boundTo(IntFunction<Vector> given) {
@@ -246,6 +254,9 @@ final class PreparedSql implements Prepared {
             session.cancellation()::check);
     if (!next.columns().equals(last.columns())) {
       throw Prepared.columnsChanged();
+    }
+    if (memory != null) {
+      memory.add(next.viewBytes() - last.viewBytes());
     }
     plan = next;
     return next;

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The definitions of one query take effect together or not at all. */
 class DefinitionsTest extends GatewayTest {
@@ -335,6 +336,37 @@ class DefinitionsTest extends GatewayTest {
       assertThat(two.run("TABLE #_other")).isEqualTo("1");
 
       two.run("DROP TABLE #_other PURGE");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it took effect early, and only new things are taken back",
+      withExceptions = AssertionError.class)
+  void anOptionIsTakenBackThoughALaterStatementNeededRealDeltas() throws SQLException {
+    var _ =
+        one.warning(
+            "ALTER TABLE # SET (hot_history = '1 day'); SELECT last_commit_delta(); SELECT 1 / 0");
+    assertThat(
+            one.run(
+                "SELECT count(*) FROM sys.tables WHERE table_name = '#' AND hot_history = '1 day'"))
+        .isEqualTo("0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing keeps a table's columns from changing between Parse and Execute",
+      withExceptions = SQLException.class)
+  void anUnnamedStatementIsAnsweredThoughAColumnIsAddedJustAfterItsParse() throws SQLException {
+    Sql extended = open(0, "prepareThreshold=0");
+    // Several times, since the gateway's own work may be the one to get the earlier state.
+    for (int round = 0; round < 5; round++) {
+      CatalogState atParse = catalogOfOne.state();
+      one.run("ALTER TABLE # ADD extra" + round + " INT");
+      extended.run("BEGIN"); // Outside a block, this driver would hide the error by trying again.
+      catalogOfOne.showOnce(atParse);
+      assertThat(extended.run("SELECT * FROM # WHERE n = 10")).startsWith("1,a,10");
+      extended.run("COMMIT");
     }
   }
 

@@ -67,6 +67,24 @@ class OutcomesTest extends GatewayTest {
     }
   }
 
+  @Test
+  void aJoinedConnectionMayHaveOnlyTheLabelOfItsWrite() throws SQLException {
+    String change = "UPSERT INTO # VALUES (3, 'c', 30)";
+    String label = "SET LOCAL label = '#'";
+    for (String joined : List.of(label + "; " + change, change + "; " + label + "; COMMIT")) {
+      two.run("SET write = '" + one.run("BEGIN; SELECT write_id()") + "'");
+      two.refuses(SqlState.NOT_SUPPORTED, "BEGIN; " + joined);
+      two.run("ROLLBACK");
+      one.refuses(SqlState.ROLLED_BACK, "COMMIT");
+      assertThat(one.rows()).isEqualTo(UNCHANGED);
+    }
+
+    two.run("SET write = '" + one.run("BEGIN; " + label + "; SELECT write_id()") + "'");
+    two.run("BEGIN; " + label + "; " + change + "; COMMIT");
+    one.run("COMMIT");
+    assertThat(one.run("SELECT row_count FROM sys.deltas WHERE label = '#'")).isEqualTo("1");
+  }
+
   private String joinAndChange() throws SQLException {
     String id = one.run("BEGIN; SELECT write_id()");
     two.run("SET write = '" + id + "'");

@@ -1,5 +1,7 @@
 package io.isochron.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.state.Node;
@@ -7,6 +9,7 @@ import io.isochron.catalog.state.User;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.disk.LocalDisk;
+import io.isochron.core.run.Done;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.run.SystemScheduler;
 import io.isochron.engine.EngineProvider;
@@ -14,6 +17,7 @@ import io.isochron.executor.ShardFragments;
 import io.isochron.host.Host;
 import io.isochron.host.HostSettings;
 import io.isochron.memorycatalog.MemoryLog;
+import io.isochron.nodeapi.HistoryHolds;
 import io.isochron.pgwire.Seats;
 import io.isochron.rpc.Address;
 import io.isochron.rpc.Credentials;
@@ -25,11 +29,13 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -39,6 +45,8 @@ final class SmallCluster {
 
   /** What each gateway knows of the catalog. */
   static final List<LaggingCatalog> CATALOGS = new CopyOnWriteArrayList<>();
+
+  private static final List<Network> NETWORKS = new CopyOnWriteArrayList<>();
 
   static final String USER = User.ADMIN;
   static final Scheduler SCHEDULER = new SystemScheduler(2, SmallCluster::halt);
@@ -54,6 +62,17 @@ final class SmallCluster {
     int port = GATEWAYS.get(gateway).address().getPort();
     return DriverManager.getConnection(
         "jdbc:postgresql://localhost:" + port + "/db?socketTimeout=60&" + options, USER, "secret");
+  }
+
+  /** The ids of the tables whose history the first gateway's statements hold. */
+  static Set<Integer> heldTables() {
+    String address = requireNonNull(CATALOGS.getFirst().state().nodes().get("gateway-1")).address();
+    return NETWORKS
+        .getLast()
+        .call(address, HistoryHolds.OLDEST, Done.DONE, Duration.ofMinutes(1))
+        .join()
+        .byTable()
+        .keySet();
   }
 
   private static List<Gateway> start() {
@@ -82,6 +101,7 @@ final class SmallCluster {
           } else {
             var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
             GatewaySettings settings = GatewaySettings.of(address, null, "secret", "db");
+            NETWORKS.add(network);
             CATALOGS.add(new LaggingCatalog(catalog));
             gateways.add(
                 Gateway.start(

@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A view shows the rows that its writer meant, and no others. */
 class ViewsTest extends WithUsers {
@@ -176,6 +177,32 @@ class ViewsTest extends WithUsers {
     ann.run("SET TimeZone = 'Pacific/Honolulu'");
     ann.refuses(SqlState.NOT_PERMITTED, "TABLE #_bare");
     assertThat(ann.run("TABLE #_offset")).isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail(value = "format 1 did not store the zone", withExceptions = AssertionError.class)
+  void aTimeInAViewOfFormat1IsInItsWritersZone() throws SQLException {
+    one.run("SET TimeZone = 'Europe/Oslo'");
+    shareAsInFormat1("#_v", "SELECT TIMESTAMPTZ '2027-01-05 12:00' AS noon");
+    ann.run("SET TimeZone = 'UTC'");
+    assertThat(ann.run("TABLE #_v")).isEqualTo("2027-01-05 11:00:00+00");
+  }
+
+  @Test
+  void namedStatementsCountForTheViewsInTheirPlans() throws SQLException {
+    one.run("CREATE VIEW #_v AS SELECT false FROM (SELECT 1 IN (" + "2, ".repeat(20_000) + "3)) s");
+    Sql sql = open(0, "prepareThreshold=1");
+    String query = "TABLE " + table + "_v";
+    // Each stays open, so the driver gives the next a name of its own.
+    Sql.refused(
+        SqlState.OUT_OF_MEMORY,
+        () -> {
+          for (long left = Runtime.getRuntime().maxMemory(); left > 0; left -= 8 << 20) {
+            sql.connection().prepareStatement(query).execute();
+          }
+        });
+    sql.run("DEALLOCATE ALL");
+    assertThat(sql.run(query)).isEqualTo("f");
   }
 
   @Test

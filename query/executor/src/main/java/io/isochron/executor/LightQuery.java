@@ -96,6 +96,7 @@ public final class LightQuery {
                       case Expr.SessionCall call -> quickSessionCalls.test(call.name());
                       case Expr.Call call ->
                           hasFixedSize(call.type())
+                              && !call.type().equals(DataType.NUMERIC)
                               && call.arguments().stream().allMatch(it -> hasFixedSize(it.type()));
                       default -> true;
                     });

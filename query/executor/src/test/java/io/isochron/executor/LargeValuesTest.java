@@ -19,7 +19,9 @@ import io.isochron.core.schema.Elements;
 import io.isochron.executor.function.ArrayFunctions;
 import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Plan;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -65,6 +67,26 @@ class LargeValuesTest {
       cluster.checksUntilCancelled = 10;
       assertThat(cluster.failure(select(Plan.Values.ONE_ROW, slow))).isEqualTo("57014");
     }
+  }
+
+  @Test
+  void aFewRowsOfVeryLongNumbersCanBeCancelled() {
+    Plan few = Sql.rowsOf(List.of(DataType.NUMERIC), Collections.nCopies(20, "7".repeat(50_000)));
+    Expr number = column(few, 0);
+    for (Expr slow :
+        List.of(
+            call("sqrt", number), call("/", number, number), Exprs.cast(number, DataType.TEXT))) {
+      cluster.checksUntilCancelled = 10;
+      assertThat(cluster.failure(select(few, slow))).isEqualTo("57014");
+    }
+  }
+
+  @Test
+  void arithmeticOnNumbersOfAnyLengthIsKeptOffTheNetworkThreads() {
+    Plan row = where(scan, Sql.equal(column(scan, 1), integer(1)));
+    Expr number = Exprs.cast(column(scan, 1), DataType.NUMERIC);
+    assertThat(LightQuery.of(select(row, number), _ -> false)).isNotNull();
+    assertThat(LightQuery.of(select(row, call("power", number, number)), _ -> false)).isNull();
   }
 
   @Test

@@ -221,13 +221,19 @@ final class TableWriter {
     stream.add(table().id(), sharded);
   }
 
-  /** The table's versions since a delta. Refuses if the write has changed it, as they lack that. */
+  /**
+   * The table's versions since a delta, whose history the caller holds. Refuses if the write has
+   * changed it, as they lack that.
+   */
   TableAccess since(long delta) {
     if (!overlay.of(table()).isEmpty()) {
       throw SqlState.NOT_SUPPORTED.error(
           "this write has already changed \"" + table().name() + "\"; restore or revert first");
     }
-    table().requireRetained(delta);
+    // A policy may have raised the floor since the statement began, but has deleted nothing held.
+    if (delta < table().history().kept()) {
+      table().requireRetained(delta);
+    }
     return new TableAccess(session, table(), delta, committed.last(), committed.options());
   }
 

@@ -26,6 +26,7 @@ import io.isochron.gateway.read.TableAccess;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.session.Transaction;
+import io.isochron.nodeapi.HistoryHolds;
 import io.isochron.pgwire.Result;
 import io.isochron.pgwire.ResultColumn;
 import io.isochron.sql.statement.Operand;
@@ -38,6 +39,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** RESTORE TABLE and REVERT DELTA: ordinary writes, whose changes come from history. They block. */
@@ -81,9 +83,11 @@ public final class Undo {
           "tag \"%s\" is not for table \"%s\"; see sys.tags, or restore TO DELTA"
               .formatted(tag, table.name()));
     }
-    long rows = undo.stage(table, delta, Long.MAX_VALUE);
-    undo.describe("restore_table", table.name(), "to delta " + delta);
-    return new Result.Completed("RESTORE " + rows);
+    try (var _ = session.cluster().reads().holdHistory(Stream.of(table))) {
+      long rows = undo.stage(table, delta, Long.MAX_VALUE);
+      undo.describe("restore_table", table.name(), "to delta " + delta);
+      return new Result.Completed("RESTORE " + rows);
+    }
   }
 
   /** Stages every change first. The result then lists the keys that were skipped. */
@@ -91,13 +95,19 @@ public final class Undo {
     Undo undo = new Undo(session);
     long delta = statement.delta();
     List<Table> tables = undo.changedBy(delta);
-    session.transaction().lock(tables.stream().map(Table::id).toList(), session.settings());
-    tables.forEach(table -> undo.stage(table, delta - 1, delta));
-    undo.describe(
-        "revert_delta",
-        tables.stream().map(Table::name).collect(Collectors.joining(",")),
-        "delta " + delta);
-    return Queries.result(session, SKIPPED_COLUMNS, undo.new SkippedKeys());
+    HistoryHolds.Held history = session.cluster().reads().holdHistory(tables.stream());
+    try {
+      session.transaction().lock(tables.stream().map(Table::id).toList(), session.settings());
+      tables.forEach(table -> undo.stage(table, delta - 1, delta));
+      undo.describe(
+          "revert_delta",
+          tables.stream().map(Table::name).collect(Collectors.joining(",")),
+          "delta " + delta);
+    } catch (RuntimeException e) {
+      history.close();
+      throw e;
+    }
+    return Queries.result(session, SKIPPED_COLUMNS, undo.new SkippedKeys(history));
   }
 
   private void describe(String kind, String object, String detail) {
@@ -207,7 +217,12 @@ public final class Undo {
 
   /** There may be too many to remember, so it reads the shards that have any once more. */
   private final class SkippedKeys implements RowCursor {
+    private final HistoryHolds.Held history;
     private @Nullable Inverse inverse;
+
+    SkippedKeys(HistoryHolds.Held history) {
+      this.history = history;
+    }
 
     @Override
     public @Nullable Rows next() {
@@ -217,7 +232,7 @@ public final class Undo {
         inverse = inverse == null ? part.open() : inverse;
         Inverse.Step step = inverse.next();
         if (step == null) {
-          close();
+          closeShard();
           withSkippedKeys.remove();
         } else if (step.skipped().size() > 0) {
           return rows(part.history.table(), step);
@@ -242,6 +257,11 @@ public final class Undo {
 
     @Override
     public void close() {
+      history.close();
+      closeShard();
+    }
+
+    private void closeShard() {
       if (inverse != null) {
         inverse.close();
         inverse = null;

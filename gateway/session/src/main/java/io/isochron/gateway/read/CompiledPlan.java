@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param returned see {@link Planned.Change#returned}
  * @param light the same query, if it may be run on the event loop
  * @param columns of a query's result; for a change, those of its RETURNING
+ * @param viewBytes what the views in it count for, beside its statement's own text
  */
 public record CompiledPlan(
     Planned planned,
@@ -28,13 +29,24 @@ public record CompiledPlan(
     @Nullable Query namedKeys,
     @Nullable Query returned,
     @Nullable LightQuery light,
-    List<ResultColumn> columns) {
+    List<ResultColumn> columns,
+    long viewBytes) {
   public static CompiledPlan of(Planned planned) {
+    return of(planned, 0);
+  }
+
+  static CompiledPlan of(Planned planned, long viewBytes) {
     Query query = Query.prepare(planned.plan());
     return switch (planned) {
       case Planned.Select select ->
           new CompiledPlan(
-              planned, query, null, null, light(select), columns(select.names(), query.types()));
+              planned,
+              query,
+              null,
+              null,
+              light(select),
+              columns(select.names(), query.types()),
+              viewBytes);
       case Planned.Change change -> {
         Query returned = change.returned() == null ? null : Query.prepare(change.returned());
         yield new CompiledPlan(
@@ -43,7 +55,8 @@ public record CompiledPlan(
             change.namedKeys() == null ? null : Query.prepare(change.namedKeys()),
             returned,
             null,
-            columns(change.returning(), (returned == null ? query : returned).types()));
+            columns(change.returning(), (returned == null ? query : returned).types()),
+            viewBytes);
       }
     };
   }

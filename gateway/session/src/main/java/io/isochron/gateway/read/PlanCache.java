@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.isochron.core.run.MemoryBudget.Account;
 import io.isochron.core.schema.DataType;
+import io.isochron.sql.Planned;
 import io.isochron.sql.Planner;
 import io.isochron.sql.Tables;
 import io.isochron.sql.statement.Statement;
@@ -55,7 +56,8 @@ public final class PlanCache {
       return kept.plan;
     }
     try (Expansions views = new Expansions(tables, memory, checkCancelled)) {
-      CompiledPlan plan = CompiledPlan.of(Planner.plan(statement, declared, zone, views));
+      Planned planned = Planner.plan(statement, declared, zone, views);
+      CompiledPlan plan = CompiledPlan.of(planned, views.bytes());
       long weight =
           BASE_WEIGHT + key.text.length() + declared.size() + views.bytes() / CHARACTER_BYTES;
       if (key.text.length() <= MAX_STATEMENT_CHARACTERS && weight <= MAX_WEIGHT / 2) {

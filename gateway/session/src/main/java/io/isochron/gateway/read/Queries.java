@@ -145,7 +145,10 @@ public final class Queries {
     LongSupplier clock = session.cluster().scheduler()::nanoTime;
     long began = clock.getAsLong();
     Run run = begin(plan);
-    List<String> lines = new ArrayList<>(plan.query().analyze(run, clock));
+    List<String> lines;
+    try (var _ = holdHistory(session, snapshot, plan)) {
+      lines = new ArrayList<>(plan.query().analyze(run, clock));
+    }
     double millis = (clock.getAsLong() - began) / 1e6;
     tables(plan, table -> run.answerers().engines(table.id())).forEach(lines::add);
     lines.addAll(run.answerers().lines());
@@ -201,12 +204,14 @@ public final class Queries {
     TableCheck check = new TableCheck();
     Map<String, CompletableFuture<Map<Integer, TableCheck.Totals>>> sums = new LinkedHashMap<>();
     snapshot.noteRead();
-    for (String engine : table.engines()) {
-      RowCursor shards = checksum.run(run(session.settings().with(Setting.ENGINE, engine)));
-      sums.put(engine, session.cluster().scheduler().spawn(() -> TableCheck.byShard(shards)));
+    try (var _ = session.cluster().reads().holdHistory(Stream.of(table))) {
+      for (String engine : table.engines()) {
+        RowCursor shards = checksum.run(run(session.settings().with(Setting.ENGINE, engine)));
+        sums.put(engine, session.cluster().scheduler().spawn(() -> TableCheck.byShard(shards)));
+      }
+      // Every engine's read ends before the statement does, also when one fails.
+      Futures.join(CompletableFuture.allOf(sums.values().toArray(CompletableFuture<?>[]::new)));
     }
-    // Every engine's read ends before the statement does, also when one fails.
-    Futures.join(CompletableFuture.allOf(sums.values().toArray(CompletableFuture<?>[]::new)));
     sums.forEach((engine, sum) -> check.add(engine, Futures.join(sum)));
     session.cluster().progress().scrub(table.id(), check.disputed());
     Rows rows = Cells.rows(CHECK_COLUMNS, check.rows(delta));

@@ -319,7 +319,27 @@ public final class Transaction {
         inTurn(
             List.of(), () -> cluster.writes().join(id, user, table, snapshot, settings.maxWait()));
     joinedAfter = before;
+    try {
+      requireLabelOfJoined(settings);
+    } catch (IsochronException e) {
+      stream.fail();
+      throw e;
+    }
     return stream;
+  }
+
+  /** A label that the write lacks would not keep a repeat from committing, nor show that it has. */
+  private void requireLabelOfJoined(Settings settings) {
+    String label = settings.ifSet(Setting.LABEL);
+    if (joined == null || label == null) {
+      return;
+    }
+    OpenWrite open = Futures.join(cluster.fresh(settings)).writes().get(joined);
+    if (open != null && !label.equals(open.label())) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "write %d does not have the label \"%s\"; set it first on the connection that commits, or RESET label here"
+              .formatted(joined, label));
+    }
   }
 
   private <T> T inTurn(List<Integer> tables, Supplier<T> attempt) {
@@ -414,6 +434,11 @@ public final class Transaction {
    */
   @Nullable Long commit(
       Settings settings, Function<Table, WholeRows> rules, Runnable requireClient) {
+    try {
+      requireLabelOfJoined(settings);
+    } catch (IsochronException e) {
+      throw releaseAfter(e, settings);
+    }
     joined = null;
     if (!holdsWrite()) {
       return null;

@@ -86,7 +86,17 @@ public record Arguments(
   }
 
   BigDecimal decimal(int argument, int row) {
+    if (vector(argument) instanceof BytesVector numbers) {
+      spendOnNumber(numbers.length(row));
+    }
     return Decimals.get(types.get(argument), vector(argument), row);
+  }
+
+  /** Work on a number takes time by the square of its length. */
+  void spendOnNumber(long bytes) {
+    if (bytes > SHORT_BYTES) {
+      allowance.spend(bytes * bytes / Long.BYTES);
+    }
   }
 
   Interval span(int argument, int row) {
@@ -169,6 +179,7 @@ public record Arguments(
           boolean isSmall = next.scale() == 0 && next.precision() <= DataType.MAX_LONG_DIGITS;
           if (!isSmall || !SmallDecimals.tryAppend(result, next.longValue(), 0, out)) {
             Decimals.append(result, Numerics.checked(next), out);
+            spendOnNumber(next.precision() / 2);
           }
         });
   }

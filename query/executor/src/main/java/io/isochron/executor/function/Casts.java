@@ -113,6 +113,9 @@ public final class Casts {
         format.write(in.vector(0), row, out);
         in.grow(out.size());
         offsets[row + 1] = out.size();
+        if (from.kind() == Kind.DECIMAL) {
+          in.spendOnNumber((offsets[row + 1] - offsets[row]) / 2);
+        }
       }
       texts = new BytesVector(out.array(), offsets, in.count());
     }
@@ -128,7 +131,12 @@ public final class Casts {
   private static Vector parse(Arguments in, BytesVector texts) {
     ValueFormat format = ValueFormats.text(in.result(), in.zone());
     return in.build(
-        (row, out) -> format.parse(texts.data(), texts.start(row), texts.end(row), out));
+        (row, out) -> {
+          if (in.result().kind() == Kind.DECIMAL) {
+            in.spendOnNumber(texts.length(row) / 2);
+          }
+          format.parse(texts.data(), texts.start(row), texts.end(row), out);
+        });
   }
 
   /** Throws ArithmeticException if the value is no long. Doubles round to even, decimals away. */
