@@ -99,6 +99,9 @@ public final class CatalogMember implements AutoCloseable {
   private volatile Phase phase;
   private volatile String waitingFor = FIRST_LOOK;
 
+  /** A recovery may have replaced any log that ends in an earlier term, so none such is resumed. */
+  private volatile long termOfRecovery;
+
   private CatalogMember(MemberSettings settings, Network network, Scheduler scheduler) {
     this.settings = settings;
     this.network = network;
@@ -125,6 +128,7 @@ public final class CatalogMember implements AutoCloseable {
     member.obey(MemberMethods.INHERIT, member::inherit);
     member.obey(MemberMethods.INHERIT_STATE, member::inheritState);
     member.obey(MemberMethods.RESTORE, member::formFrom);
+    member.obey(MemberMethods.ENLIST, term -> member.termOfRecovery = term);
     member.obey(MemberMethods.FORCE, member::force);
     member.obey(MemberMethods.ADD, node -> member.membership().add(node));
     member.obey(MemberMethods.REMOVE, name -> member.membership().remove(name));
@@ -258,10 +262,11 @@ public final class CatalogMember implements AutoCloseable {
     try {
       return gate.pass(status(waiting), waiting.stored().image());
     } catch (IsochronException e) {
-      if (e.state() != SqlState.UNAVAILABLE || waiting.resumable() == null) {
+      RaftImage own = waiting.resumable();
+      if (e.state() != SqlState.UNAVAILABLE || own == null || own.last().term() < termOfRecovery) {
         throw e;
       }
-      return waiting.resumable();
+      return own;
     }
   }
 

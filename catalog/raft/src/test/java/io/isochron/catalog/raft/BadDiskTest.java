@@ -3,6 +3,7 @@ package io.isochron.catalog.raft;
 import static io.isochron.catalog.raft.Members.THREE;
 import static io.isochron.catalog.raft.Members.without;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchIOException;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
@@ -190,6 +191,32 @@ class BadDiskTest {
         members.start(dead);
       }
       members.assertHolds(catalog, deltas);
+    }
+  }
+
+  @Test
+  void membersThatRanOutOfRoomDoNotResumeTheLogThatARecoveryReplaces() {
+    try (Members members = new Members(root, THREE, 200).form()) {
+      long deltas = members.commit(members.join("gateway-1"), 5);
+      members.stop("gateway-1");
+      THREE.forEach(name -> members.cut(name, THREE));
+      members.await("nobody leads", () -> THREE.stream().noneMatch(members::leads));
+      Recovery plan = members.admin().planRecovery();
+      assertThatThrownBy(
+          () -> members.admin().recover(plan, members.nodes(), members.within(Duration.ZERO)));
+      assertThat(members.status(plan.source()).orElseThrow().term())
+          .isGreaterThan(Integer.MAX_VALUE);
+      members.stop(plan.source());
+
+      List<String> full = without(THREE, plan.source());
+      IOException noRoom = catchIOException(() -> Files.write(Path.of("/dev/full"), new byte[1]));
+      full.forEach(name -> members.member(name).running().fail(noRoom));
+      full.forEach(name -> members.awaitWaitingFor(name, "to answer"));
+      members.heal();
+      full.forEach(name -> members.awaitWaitingFor(name, "[" + plan.source() + "] to answer"));
+
+      members.start(plan.source());
+      members.assertHolds(members.join("gateway-1"), deltas);
     }
   }
 

@@ -19,7 +19,9 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -228,6 +230,60 @@ class RecoveryTest {
   void aTableThatLostEntriesArchivedPastTheLastKeptDeltaStaysReadable() {
     try (Members members = new Members(root, THREE, 20).form()) {
       assertThat(loseAMove(members, 23, true).tablesAtRisk()).isEmpty();
+    }
+  }
+
+  /** Recovers a stopped cluster from one member's folder. */
+  private static Catalog recoverFrom(Members members, String survivor) {
+    members.start(survivor);
+    members.awaitWaitingFor(survivor, "cluster recover");
+    CatalogAdmin admin = members.adminThrough(survivor);
+    admin.recover(admin.planRecovery(), members.nodes(), members.deadline());
+    return members.join("gateway-1");
+  }
+
+  /** An engine node looks for lost deltas only after recoveries past the count that it stored. */
+  @Test
+  @ExpectedToFail("recoveries are told apart only by their count, which an older folder sets back")
+  void nodesCanTellASecondRecoveryFromAFolderThatWasCopiedBeforeTheFirst() throws IOException {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      members.stopAll(THREE);
+      members.copyFolder("catalog-1", "copy");
+      Catalog first = recoverFrom(members, "catalog-1");
+      members.commit(first, 1);
+      members.stop("gateway-1");
+      members.stop("catalog-1");
+      members.copyFolder("copy", "catalog-1");
+
+      assertThat(recoverFrom(members, "catalog-1").state().recoveries())
+          .hasSizeGreaterThan(first.state().recoveries().size());
+    }
+  }
+
+  /** An engine node keeps whatever it has applied up to the delta that a recovery names. */
+  @Test
+  @ExpectedToFail("a recovery vouches for the end of its log, though that may never have committed")
+  void aRecoveryDoesNotVouchForADeltaWhoseNumberAnotherWriteTook() {
+    try (Members members = new Members(root, THREE, 200).form()) {
+      Catalog catalog = members.join("gateway-1");
+      Command.Claim claim = new Command.Claim(List.of(), null, "never committed", false);
+      long write = catalog.submit(new Command.Open("ada", claim), members.deadline()).index();
+      String old = members.leaderAmong(THREE);
+      List<String> others = without(THREE, old);
+      members.cut("gateway-1", others);
+      members.cut(old, others);
+      Command commit = new Command.Commit(write, List.of(), List.of(), null);
+      assertThatThrownBy(() -> catalog.submit(commit, members.within(Duration.ofSeconds(2))));
+      members.stop("gateway-1");
+      members.stop(old);
+      members.heal();
+      long taken = members.commit(members.join("gateway-1"), 1);
+      members.stop("gateway-1");
+      members.stopAll(others);
+
+      CatalogState state = recoverFrom(members, old).state();
+      assertThat(state.lastDelta()).as("the log that is kept has that number").isEqualTo(taken);
+      assertThat(state.recoveries().getLast()).isLessThan(taken);
     }
   }
 
