@@ -51,6 +51,17 @@ final class Dates {
   private static final Pattern MIDNIGHT = Pattern.compile("(?i)[0:.]+(?:\\s*am)?|12[0:.]+\\s*am");
   private static final Pattern NO_OFFSET = Pattern.compile("(?i)(?:z|utc|gmt|[-+]\\s*[0:]+)?");
 
+  private static final Pattern ISO_DAY = Pattern.compile("\\d{4,}-\\d\\d-\\d\\d");
+
+  /** A time, a dash, and either an offset or a second time. After a T it is always an offset. */
+  private static final Pattern SPAN =
+      Pattern.compile(
+          "(?i)[\\s,]+(?<from>\\d\\d?)(?<colon>:?)\\d\\d(?<seconds>:?\\d\\d(?:\\.\\d*)?)?(?:\\s*[ap]m)?(?<gap>\\s*)"
+              + "[-\u2212](?<end>(?<to>\\d\\d?)(?<minutes>:?\\d\\d)?)(?<endSeconds>:\\d\\d)?\\s*(?<half>[ap]m\\b)?(?:\\s*[a-z].*)?");
+
+  private static final Pattern WESTERN_OFFSET =
+      Pattern.compile("(?:0\\d|1[0-2])(?::?00)?|0[2349]:?30");
+
   private Dates() {}
 
   /** The order, if the date can be read in only one. */
@@ -98,6 +109,9 @@ final class Dates {
       throw ambiguous(value);
     }
     String rest = DASH_BEFORE_TIME.matcher(text.substring(date.end())).replaceFirst(" ");
+    if (mayBeSpan(ISO_DAY.matcher(value).lookingAt(), rest)) {
+      throw timeOrZone(value);
+    }
     Matcher offset = UTC_BEFORE_OFFSET.matcher(rest.replace('\u2212', '-'));
     if (offset.find()) {
       boolean hasTime = rest.substring(0, offset.start()).chars().anyMatch(Character::isDigit);
@@ -105,6 +119,36 @@ final class Dates {
     }
     requireRoomFor(rest, kind, value);
     return date.group() + rest;
+  }
+
+  /** Whether what follows a date may be from one time to another, as 08:00-12:00 is. */
+  private static boolean mayBeSpan(boolean afterIsoDay, String rest) {
+    Matcher span = SPAN.matcher(rest);
+    if (!span.matches()) {
+      return false;
+    }
+    if (span.group("half") != null || ":00".equals(span.group("endSeconds"))) {
+      return true;
+    }
+    if (span.group("seconds") != null) {
+      return false;
+    }
+    String minutes = span.group("minutes");
+    if (afterIsoDay && (minutes != null || span.group("to").length() == 2)) {
+      return !WESTERN_OFFSET.matcher(span.group("end")).matches();
+    }
+    boolean later = Integer.parseInt(span.group("to")) >= Integer.parseInt(span.group("from"));
+    if (minutes == null) {
+      return later;
+    }
+    boolean writtenAlike = minutes.startsWith(":") != span.group("colon").isEmpty();
+    return writtenAlike && (later || span.group("gap").isEmpty());
+  }
+
+  private static IsochronException timeOrZone(String value) {
+    return SqlState.INVALID_DATETIME.error(
+        "what follows the dash in \"%s\" may be a time or a zone; write it as 2027-01-25 10:30, or with a zone as 2027-01-25 10:30-05"
+            .formatted(value));
   }
 
   /** Refuses what follows a date if the column would drop it, or if it may be meant otherwise. */
@@ -115,9 +159,7 @@ final class Dates {
     String zone = parts.group("zone");
     boolean shifts = !NO_OFFSET.matcher(zone).matches();
     if (shifts && (zone.startsWith("- ") || time == null && zone.startsWith("-"))) {
-      throw SqlState.INVALID_DATETIME.error(
-          "what follows the dash in \"%s\" may be a time or a zone; write it as 2027-01-25 10:30, or with a zone as 2027-01-25 10:30-05"
-              .formatted(value));
+      throw timeOrZone(value);
     }
     if (kind == DataType.Kind.DATE && time != null && !MIDNIGHT.matcher(time).matches()) {
       throw SqlState.INVALID_DATETIME.error(

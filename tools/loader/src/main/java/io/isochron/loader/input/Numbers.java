@@ -170,12 +170,25 @@ final class Numbers {
     if (point == null || comma == null || point.equals(comma)) {
       return point == null ? comma : point;
     }
-    // Most of those who put the currency last also put a point between thousands.
-    DecimalMark mark = notation.markFor(column, digits, around.group(7) == null);
+    DecimalMark mark = notation.markFor(column, digits, currencyAllowsPoint(around, column));
     if (mark == null) {
       throw ambiguous(value);
     }
     return mark == DecimalMark.POINT ? point : comma;
+  }
+
+  /**
+   * Most currencies are written with a point between thousands somewhere. A leading pound is not. A
+   * leading dollar may be a peso, so it needs a column that has room for three decimals.
+   */
+  private static boolean currencyAllowsPoint(Matcher around, Field column) {
+    return around.group(7) == null
+        && switch (around.group(3)) {
+          case null -> true;
+          case "\u00A3" -> true;
+          case "$" -> column.type().kind() == DataType.Kind.DOUBLE || column.type().scale() >= 3;
+          default -> false;
+        };
   }
 
   private static IsochronException ambiguous(String value) {

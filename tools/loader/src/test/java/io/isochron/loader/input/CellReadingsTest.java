@@ -73,6 +73,17 @@ class CellReadingsTest {
       id,sent   !     ! 1^2027-01-25 10:30 Etc/GMT+2    ! 1^2027-01-25 12:30:00+00
       id,seen   !     ! 1^2027-01-25 10:30 GMT+00:00    ! 1^2027-01-25 10:30:00
       id,seen   !     ! 1^2027-01-25 10:30:00.123456000 ! 1^2027-01-25 10:30:00.123456
+      id,sent   !     ! 1^2027-01-25 08:00-10:00        ! 1^2027-01-25 18:00:00+00
+      id,sent   !     ! 1^2027-01-25 08:00-03:30        ! 1^2027-01-25 11:30:00+00
+      id,sent   !     ! 1^2027-01-25T08:00-11:30        ! 1^2027-01-25 19:30:00+00
+      id,sent   !     ! 1^25/01/2027 08:00:00-05:00     ! 1^2027-01-25 13:00:00+00
+      id,sent   !     ! 1^25/01/2027 08:00 -05:00       ! 1^2027-01-25 13:00:00+00
+      id,sent   !     ! 1^25/01/2027 08:00-0500         ! 1^2027-01-25 13:00:00+00
+      id,sent   !     ! 1^25/01/2027 08:00-05           ! 1^2027-01-25 13:00:00+00
+      id,sent   !     ! 1^25/01/2027 08:00 GMT-10:00    ! 1^2027-01-25 18:00:00+00
+      id,rate   !     ! 1^\u20ac 1.250~2^\u20ac 0.50    ! 1^1.25~2^0.50
+      id,rate   !     ! 1^\u20ac 1.250~2^0,50~3^0,75    ! 1^1250.00~2^0.50~3^0.75
+      id,rate   !     ! 1,\u00a31.250                   ! 1^1.25
       id,day    ! DMY ! 1^Sat,03/04/2027                ! 1^2027-04-03
       id,day    ! DMY ! 1^Sat,  03/04/2027              ! 1^2027-04-03
       id,day    ! DMY ! 1^03/04/2027Z                   ! 1^2027-04-03
@@ -108,6 +119,21 @@ class CellReadingsTest {
       id,day    !     ! 1^25/01/2027 -10:30             ! a time or a zone
       id,sent   !     ! 1^25/01/2027 -10:30             ! a time or a zone
       id,sent   !     ! 1^25/01/2027 10:30 - 11:30      ! a time or a zone
+      id,sent   !     ! 1^25/01/2027 08:00-12:00        ! a time or a zone
+      id,sent   !     ! 1^25/01/2027 22:00-06:00        ! a time or a zone
+      id,sent   !     ! 1^25/01/2027 08:00 -10:00       ! a time or a zone
+      id,sent   !     ! 1^25/01/2027 8:00-10            ! a time or a zone
+      id,sent   !     ! 1^25/01/2027 0800-1000          ! a time or a zone
+      id,sent   !     ! 1^Jan 25, 2027 1:00-3:00 PM     ! a time or a zone
+      id,sent   !     ! 1^25/01/2027 08:00:00-10:00:00  ! a time or a zone
+      id,sent   !     ! 1^2027-01-25 10:30-11:30        ! a time or a zone
+      id,sent   !     ! 1^2027-01-25 13:00-15:00        ! a time or a zone
+      id,sent   !     ! 1^2027-01-25 08:00:00-10:00:00  ! a time or a zone
+      id,sent   !     ! 1^2027-01-25 8:00-9:00          ! a time or a zone
+      id,sent   !     ! 1^2027/01/25 08:00-10:00        ! a time or a zone
+      id,rate   !     ! 1,\u20ac 25.000~2,\u20ac 950    ! --decimal
+      id,rate   !     ! 1,-\u20ba1.255                  ! --decimal
+      id,rate   !     ! 1,$25.000~2,$950                ! --decimal
       id,seen   !     ! 1^2027-01-25 +01                ! a TIMESTAMP would drop
       id,seen   !     ! 1^2027-01-25 CET                ! a TIMESTAMP would drop
       id,seen   !     ! 1^2027-01-25 10:30 UTC+2        ! a TIMESTAMP would drop
