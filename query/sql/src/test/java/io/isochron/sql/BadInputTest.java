@@ -86,6 +86,12 @@ final class BadInputTest {
   }
 
   @Test
+  void aStarIsNoFunctionsName() {
+    assertThat(state("select pg_catalog.*(a) from t")).isEqualTo("42601");
+    assertThat(state("select * from pg_catalog.*(1)")).isEqualTo("42601");
+  }
+
+  @Test
   void errorsPointAtTheirCauseInCharactersFromTheStartOfTheMessage() {
     assertThat(position("select '😀'; select id, nothing from t")).isEqualTo("24");
     assertThat(position("select id\nfrom t where where")).isEqualTo("24");

@@ -37,6 +37,9 @@ import java.util.stream.IntStream;
 
 /** The least of a gateway: the planner and the executor over tables in memory. */
 final class MemoryDatabase implements Tables, QueryContext {
+  /** A generated statement can rightly ask for billions of rows. */
+  private static final int MOST_ROWS = 1_000_000;
+
   private final Map<String, MemoryTable> tables = new HashMap<>();
   private final List<Vector> parameters = new ArrayList<>();
   private int nextId;
@@ -116,7 +119,12 @@ final class MemoryDatabase implements Tables, QueryContext {
     Query.prepare(plan)
         .run(this)
         .drain(
-            rows -> IntStream.range(0, rows.count()).forEach(i -> all.add(rows.slice(i, i + 1))));
+            rows -> {
+              if (all.size() > MOST_ROWS) {
+                throw SqlState.OUT_OF_MEMORY.error("the answer is too long for a test to keep");
+              }
+              IntStream.range(0, rows.count()).forEach(i -> all.add(rows.slice(i, i + 1)));
+            });
     return all;
   }
 

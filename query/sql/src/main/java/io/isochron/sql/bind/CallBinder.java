@@ -48,7 +48,11 @@ final class CallBinder {
 
   /** A function's name, with its schema unless that is PostgreSQL's own. */
   static String name(SqlCall call) {
-    List<String> path = call.getOperator().getNameAsId().names;
+    SqlIdentifier name = call.getOperator().getNameAsId();
+    if (name.isStar()) {
+      throw SqlState.SYNTAX_ERROR.error("a function cannot be named \"*\"");
+    }
+    List<String> path = name.names;
     return String.join(
         ".", path.getFirst().equals("pg_catalog") && path.size() == 2 ? path.subList(1, 2) : path);
   }
