@@ -192,8 +192,6 @@ public final class CatalogAdmin {
     Set<String> givenUp = new TreeSet<>();
     leaderless().values().forEach(status -> givenUp.addAll(status.acquaintances().keySet()));
     givenUp.removeAll(plan.voters().keySet());
-    long term = InitialRaftStates.termOfRecovery(plan.highestTerm());
-    plan.voters().values().forEach(address -> peers.call(address, MemberMethods.ENLIST, term));
     peers.call(
         requireNonNull(plan.voters().get(plan.source())),
         MemberMethods.FORCE,

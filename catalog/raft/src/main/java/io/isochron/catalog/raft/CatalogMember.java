@@ -56,20 +56,11 @@ public final class CatalogMember implements AutoCloseable {
 
   private sealed interface Phase {}
 
-  /**
-   * Raft is off, and the disk holds {@code stored}.
-   *
-   * @param resumable what it may start with unaided, as it only ran out of room in this process
-   */
-  private record Waiting(
-      RaftFolder.Contents stored, MemberStatus.@Nullable Log log, @Nullable RaftImage resumable)
+  /** Raft is off, and the disk holds {@code stored}. */
+  private record Waiting(RaftFolder.Contents stored, MemberStatus.@Nullable Log log)
       implements Phase {
     static Waiting with(RaftFolder.Contents stored) {
-      return new Waiting(stored, stored.image() == null ? null : stored.image().describe(), null);
-    }
-
-    Waiting resuming(@Nullable RaftImage image) {
-      return new Waiting(stored, log, image);
+      return new Waiting(stored, stored.image() == null ? null : stored.image().describe());
     }
   }
 
@@ -99,9 +90,6 @@ public final class CatalogMember implements AutoCloseable {
   private volatile Phase phase;
   private volatile String waitingFor = FIRST_LOOK;
 
-  /** A recovery may have replaced any log that ends in an earlier term, so none such is resumed. */
-  private volatile long termOfRecovery;
-
   private CatalogMember(MemberSettings settings, Network network, Scheduler scheduler) {
     this.settings = settings;
     this.network = network;
@@ -128,7 +116,6 @@ public final class CatalogMember implements AutoCloseable {
     member.obey(MemberMethods.INHERIT, member::inherit);
     member.obey(MemberMethods.INHERIT_STATE, member::inheritState);
     member.obey(MemberMethods.RESTORE, member::formFrom);
-    member.obey(MemberMethods.ENLIST, term -> member.termOfRecovery = term);
     member.obey(MemberMethods.FORCE, member::force);
     member.obey(MemberMethods.ADD, node -> member.membership().add(node));
     member.obey(MemberMethods.REMOVE, name -> member.membership().remove(name));
@@ -243,7 +230,7 @@ public final class CatalogMember implements AutoCloseable {
     Gate gate = new Gate(settings.name(), peers);
     while (phase instanceof Waiting waiting) {
       try {
-        RaftImage image = pass(gate, waiting);
+        RaftImage image = gate.pass(status(waiting), waiting.stored().image());
         exclusively(() -> run(waiting, image));
       } catch (IsochronException e) {
         if (e.state() == SqlState.BAD_CONFIGURATION || e.state() == SqlState.NOT_SUPPORTED) {
@@ -255,18 +242,6 @@ public final class CatalogMember implements AutoCloseable {
         }
         scheduler.sleep(BETWEEN_ATTEMPTS);
       }
-    }
-  }
-
-  private RaftImage pass(Gate gate, Waiting waiting) {
-    try {
-      return gate.pass(status(waiting), waiting.stored().image());
-    } catch (IsochronException e) {
-      RaftImage own = waiting.resumable();
-      if (e.state() != SqlState.UNAVAILABLE || own == null || own.last().term() < termOfRecovery) {
-        throw e;
-      }
-      return own;
     }
   }
 
@@ -291,7 +266,7 @@ public final class CatalogMember implements AutoCloseable {
               scheduler,
               cause -> scheduler.start(() -> backToGate(cause)));
     } catch (IsochronException noRoom) {
-      phase = Waiting.with(folder.read()).resuming(image);
+      phase = Waiting.with(folder.read());
       throw noRoom;
     }
     new CatalogServer(settings.name(), replica, log, clock, scheduler).serve(network);
@@ -313,20 +288,16 @@ public final class CatalogMember implements AutoCloseable {
     exclusively(
         () -> {
           if (phase instanceof Running(RatisLog log) && log.isStopped()) {
-            stopRaft(
-                log,
-                AFTER_BAD_DISK,
-                !(cause instanceof IsochronException e && e.state() == SqlState.DAMAGED));
+            stopRaft(log, AFTER_BAD_DISK);
           }
         });
   }
 
-  private void stopRaft(RatisLog log, Duration rest, boolean mayResume) {
+  private void stopRaft(RatisLog log, Duration rest) {
     phase = new Silent();
     log.close();
     waitingFor = FIRST_LOOK;
-    RaftFolder.Contents stored = folder.read();
-    phase = Waiting.with(stored).resuming(mayResume ? log.ifComplete(stored.image()) : null);
+    phase = Waiting.with(folder.read());
     scheduler.start(
         () -> {
           scheduler.sleep(rest);
@@ -475,7 +446,7 @@ public final class CatalogMember implements AutoCloseable {
         () -> {
           requireUnchanged(force);
           if (phase instanceof Running(RatisLog log)) {
-            stopRaft(log, Duration.ZERO, false);
+            stopRaft(log, Duration.ZERO);
             requireUnchanged(force);
           }
           Salvage kept = salvage(image());

@@ -52,7 +52,7 @@ final class InitialRaftStates {
     Replica replica = kept.replica();
     Position position =
         new Position(
-            termOfRecovery(force.highestTerm()),
+            force.highestTerm() + RECOVERY_GAP,
             Math.max(force.expected().index(), force.keptIndex()) + RECOVERY_GAP);
     Request recover =
         new Request.Recover(
@@ -62,10 +62,6 @@ final class InitialRaftStates {
             kept.moved());
     replica.apply(position.index(), Entry.untimed(recover).encode()).accepted();
     return seed(position, force.voters(), replica);
-  }
-
-  static long termOfRecovery(long highestTerm) {
-    return highestTerm + RECOVERY_GAP;
   }
 
   static Map<String, String> members(List<Node> nodes) {

@@ -51,12 +51,6 @@ final class MemberMethods {
   static final Method<Done, Preview> PREVIEW =
       Method.of("member.preview", Lane.CONTROL, Done.class, Preview.class);
 
-  /**
-   * Tells a member that a recovery counts on it, and in which term the recovered log will begin.
-   */
-  static final Method<Long, Done> ENLIST =
-      Method.of("member.enlist", Lane.CONTROL, Long.class, Done.class);
-
   static final Method<Force, Done> FORCE =
       Method.of("member.force", Lane.CONTROL, Force.class, Done.class);
 
