@@ -1,0 +1,75 @@
+# Every bug of the round of correctness
+
+The round started from commit a243c91. That commit takes in format 2 as it had been left, with the fixes for parts A and B of the known bugs. Every later
+commit is this round's. Each file here is one bug, and begins with the bug's number, or with `new-` if a tester found it during the round.
+
+## Where each stands
+
+| State | Bugs |
+| --- | --- |
+| Fixed | 1, 3, 5, 6, 9, 10, 12 to 19, 21 to 23, 25 to 27, 29 to 34, 36 to 50, D6 to D8, E1, E2 (as 44), part H's first four leads, and the `new-` files unless they say otherwise |
+| Fixed but for a case in the README's known issues | 7 and D2, 8, 11, 20 and D1, 24, 28, 35, D4 |
+| New and open, in the README's known issues | Two faults of `cluster recover`; a follower's early acknowledgement; an unnamed statement beside `ALTER TABLE` |
+| Fixed, for any node that runs or starts beside the old members | 2 |
+| Right at a243c91 already | A1 to A12, B1 to B11, 4, C1 to C3, most of C5, C7's formulas, D12, E6, the catalog's untrimmed history |
+| Tried, and no safe fix exists | D10 |
+| Loses nothing, and unchanged | D9's placement; E8's `memory_mb`, which is no container limit |
+| Not reached | E3 at a billion versions; D5's and E5's seeds for thirty minutes; D9's rebuild that outlasts the stage budget; D3, D11 and E4, which are about speed; E9 |
+| Features, so left as they were | C4, C6, `--version`, resuming a backup |
+
+E7: the change to `MovesTest` is not in this history, and `LimitsTest` has only gained cases.
+
+## Checks from outside
+
+| Code | Testers | New bugs | The record of clients' requests |
+| --- | --- | --- | --- |
+| a243c91 | Core, clients, operator's tools | In every part | 18,321 commits and 77 faults broke only the rules of known bugs |
+| 1c9bbdd | The same three parts, with new testers | 21 | Seed 70107, 15 minutes: 20,814 commits, 72,509 reads and 65 faults broke no promise. The one case flagged was a read that `TRUNCATE HISTORY` may cut off |
+| 37732c3, ccc1a71 | Core and operator's tools, on the fixes since. The tester of clients only read code | 8, one of them a lost delta that a fix had caused | Seed 90210377, 15 minutes: 29,291 commits, 91,867 reads and 80 faults broke no rule |
+
+No tester has seen the commits after ccc1a71, or run 90bf3c1, 2e5b053 and 4c9c5c5.
+
+At befbc03, 75 of the 83 scripts from before the round were right, three were cut off for time, and four could not set their trigger up (`failed-install-wedges-follower`,
+`damaged-length-in-data-file`, `rebuild-restarts-as-floor-rises`, `leader-snapshot-stops-follower`). `like-ignores-timeout` timed out rightly but found the gateway busy
+afterwards, at a load average of 150. A second run passed, with the gateway as busy as in the control. Warming up is the likely cause.
+
+The tester of the operator's tools also read every change to a fault test. All were as strict or stricter but one, in `ScrubTest`, which is now back as it was
+([bug 48](48-archive-needs-both-copies.md)). The later changes to `ScrubTest`'s late witness and to `BadDiskTest` have had no such check.
+
+## Generated tests on more seeds
+
+| Test | Size | Failures |
+| --- | --- | --- |
+| `PostgresOracleTest` | 81 seeds from 459834069 early in the round, and 83 from 600736563 at ccc1a71; the suite draws 4 | None |
+| `BadInputTest` | 50 runs early; 50 runs and 2.4 million more mutations at ccc1a71 | Bug 32; [a star as a name](new-star-as-function-name.md), and the test's own heap |
+| `PostgresAgreementTest`'s two generated cases, `PartialChangesTest` | 50 runs | None |
+| `StatementFuzzTest`, `CopyAgreementTest` | 75,000 and 7,500 rounds | None |
+| `HttpServerTest`, `PackerTest`, `WireFuzzTest` | 50 runs, 50 runs and 100,000 rounds, early | None |
+| `RealEnginesTest`, and each fault test five times | Not reached | |
+
+One fault test failed. `moves` (seed 716672749) found that "the readers fell too far behind" while the suite shared 32 cores with seven other clusters and builds, at a load
+average of 200. No answer was wrong. On an idle machine the same seed's longest read took 461 ms. The test is unchanged.
+
+## What the fixes cost
+
+`./isochron bench --ahead`, three times alternately on an idle machine of 32 cores. Every read and total was right.
+
+| | a243c91 | ccc1a71 |
+| --- | --- | --- |
+| Seconds until applied, for each GB | 2.38, 2.16, 2.27 | 2.42, 2.71, 2.41 |
+| Worst delta of ten, s | 2.7, 3.1, 2.7 | 3.2, 3.2, 3.7 |
+| Its acknowledgement, s | 1.9, 2.2, 1.7 | 2.6, 2.4, 3.0 |
+| Worst read p99 within a delta, ms | 20, 13, 11 | 675, 7, 8 |
+| CPU seconds of the whole run | 2,776, 2,024, 2,246 | 2,142, 2,123, 2,196 |
+
+A usual delta takes about 2 s in both. With the fixes, some deltas of each run were acknowledged about a second later, and reads stalled once for 0.7 s. The cause was not found, and nothing was tuned.
+
+## Leads that nobody has tried
+
+- A sync slower than the 2 s timeout of an append may make a follower acknowledge early too. `NetworkRpc.takeAppend` could refuse a success beyond the flush index.
+- `PendingDefinitions.over` may move a transaction's snapshot when another connection defines something.
+- A label may be dropped by `CREATE ...; BEGIN; SAVEPOINT s; INSERT ...; ROLLBACK TO s; COMMIT`.
+- `rehearseAgain` compares only ids and schemas, so it may miss a concurrent index, change of engines or `REVOKE`.
+- Table ids set aside for an aborted `CREATE; COPY` are given out again, and such a stage may lie on nodes that hold no copy.
+- `KnownMembers` counts recoveries, so it may refuse a healthy node after two of them.
+- `load`: `10:30:00Z` in a TIMESTAMP column ignores `--time-zone`; `CST` is guessed; a label loads twice with and without `--delta-size`. `export` of a view fails with a misleading message.
