@@ -134,6 +134,7 @@ public final class Restore {
       admin.inherit(state, List.of(), List.of(), operator.scheduler().deadline(PATIENCE));
     } catch (IsochronException e) {
       if (e.state() == SqlState.DUPLICATE_OBJECT && formation.hasBegun()) {
+        calls.awaitCatalog();
         CatalogState formed = Backup.latest(calls);
         if (formation.isOf(formed.clusterId(), contents.state())
             && formed.lastDelta() == state.lastDelta()) {

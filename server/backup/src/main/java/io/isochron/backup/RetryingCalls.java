@@ -63,11 +63,20 @@ record RetryingCalls(Operator operator) {
     return operator.call(node.address(), method, request, ANSWER);
   }
 
+  /** Waits until the catalog answers, which takes an election after its members have started. */
+  void awaitCatalog() {
+    persist(List.of("the catalog"), name -> name, _ -> operator.members());
+  }
+
   <R> R persist(List<Node> nodes, Function<Node, R> attempt) {
+    return persist(nodes, Node::name, attempt);
+  }
+
+  private <N, R> R persist(List<N> nodes, Function<N, String> name, Function<N, R> attempt) {
     Deadline deadline = operator.scheduler().deadline(PATIENCE);
     Backoff pauses = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
     for (int turn = 1; ; turn++) {
-      Node node = nodes.get((turn - 1) % nodes.size());
+      N node = nodes.get((turn - 1) % nodes.size());
       try {
         return attempt.apply(node);
       } catch (IsochronException e) {
@@ -75,7 +84,7 @@ record RetryingCalls(Operator operator) {
         boolean passing = Refusals.isRefusal(e) || e.state() == SqlState.HISTORY_GONE;
         boolean triedAll = turn % nodes.size() == 0;
         if (!passing || triedAll && deadline.hasPassed()) {
-          throw e.state().error(node.name() + ": " + e.getMessage(), e);
+          throw e.state().error(name.apply(node) + ": " + e.getMessage(), e);
         }
         if (triedAll) {
           operator.scheduler().sleep(pauses.next());

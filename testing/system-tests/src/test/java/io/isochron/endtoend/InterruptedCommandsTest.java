@@ -11,15 +11,18 @@ import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.cli.kestrel.FreePorts;
 import io.isochron.client.Operator;
 import io.isochron.client.OperatorMethods;
+import io.isochron.client.Roster;
 import io.isochron.config.ClusterConfig;
 import io.isochron.config.ColdConfig;
 import io.isochron.config.ConfigFile;
+import io.isochron.config.NodeConfig;
 import io.isochron.testkit.tools.Tools;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
@@ -68,7 +71,13 @@ class InterruptedCommandsTest {
   }
 
   private static ClusterConfig small() {
-    ClusterConfig config = ClusterConfig.local(port, SMALL);
+    return small(Map.of());
+  }
+
+  private static ClusterConfig small(Map<String, Integer> changes) {
+    Map<String, Integer> shape = new HashMap<>(SMALL);
+    shape.putAll(changes);
+    ClusterConfig config = ClusterConfig.local(port, shape);
     return new ClusterConfig(
         false, config.cold(), config.nodes().stream().map(it -> it.withMemoryMb(500)).toList());
   }
@@ -139,6 +148,16 @@ class InterruptedCommandsTest {
   }
 
   @Test
+  void aRerunFinishesARestoreWhoseNodesHaveStoppedToo() throws Exception {
+    LocalCluster cluster = create("rebooted", small(Map.of("catalog", 3)));
+    interruptRestore(cluster, new Restore(backup, cluster.config())::form);
+    cluster.down();
+
+    cluster.restore(new Restore(backup, cluster.config())::form);
+    assertWhole(cluster);
+  }
+
+  @Test
   void upStartsTheClusterThatARestoreHadFormedAndNoOther() throws Exception {
     LocalCluster cluster = create("formed", small());
     interruptRestore(cluster, _ -> {});
@@ -194,6 +213,51 @@ class InterruptedCommandsTest {
       assertThatThrownBy(command::run).hasMessageContaining("another copy of this cluster");
     }
     assertThat(copy.pids()).isEmpty();
+  }
+
+  private static void interruptAdd(LocalCluster cluster, String role, Consumer<NodeConfig> done) {
+    try (Operator operator = new Operator(ConfigFile.in(cluster.folder()))) {
+      assertThatThrownBy(
+              () ->
+                  new Roster(operator)
+                      .add(
+                          (config, used) -> config.next(role, null, used).withMemoryMb(500),
+                          null,
+                          done.andThen(
+                              _ -> {
+                                throw new CancellationException();
+                              }),
+                          Duration.ofMinutes(4)))
+          .isInstanceOf(CancellationException.class);
+    }
+  }
+
+  @Test
+  void aRerunOfAddFinishesANodeThatHadAlreadyStarted() throws Exception {
+    LocalCluster cluster = copyOfSource("grown");
+    cluster.up();
+    interruptAdd(
+        cluster,
+        "row",
+        node -> {
+          cluster.start(node.name());
+          cluster.awaitServing(node.name());
+        });
+
+    assertThat(cluster.add("row", it -> it.withMemoryMb(500))).isEqualTo("row-2");
+  }
+
+  @Test
+  void upDoesNotWaitForAMemberThatWasNeverSeated() throws Exception {
+    LocalCluster cluster = copyOfSource("unseated");
+    cluster.up();
+    interruptAdd(cluster, "catalog", _ -> {});
+    cluster.down();
+
+    cluster.up();
+
+    assertWhole(cluster);
+    assertThat(cluster.add("catalog", it -> it.withMemoryMb(500))).isEqualTo("catalog-2");
   }
 
   @Test

@@ -65,6 +65,11 @@ public record Roster(Operator operator) {
     }
   }
 
+  /** Whether a command is adding this node, or was interrupted while it did. */
+  public boolean isBeingAdded(String name) {
+    return Addition.isUnfinished(file(), name);
+  }
+
   private Begun begin(
       BiFunction<ClusterConfig, Predicate<String>, NodeConfig> plan, @Nullable String url) {
     try (var _ = file().lock()) {
@@ -76,8 +81,8 @@ public record Roster(Operator operator) {
               name -> members.former().contains(name) || members.byName().containsKey(name));
       for (NodeConfig earlier : config.nodes()) {
         if (isLike(earlier, fresh)
-            && Addition.isUnfinished(file(), earlier.name())
-            && hasYetToRun(earlier.name(), members)) {
+            && isBeingAdded(earlier.name())
+            && isWanted(earlier.name(), members)) {
           Optional<Addition> abandoned = Addition.take(file(), earlier.name());
           if (abandoned.isPresent()) {
             return writeDown(config, earlier, url, abandoned.get());
@@ -97,11 +102,9 @@ public record Roster(Operator operator) {
             || one.machine().equals(one.name()) && other.machine().equals(other.name()));
   }
 
-  private static boolean hasYetToRun(String name, Members members) {
+  private static boolean isWanted(String name, Members members) {
     Node member = members.byName().get(name);
-    return member == null
-        ? !members.former().contains(name)
-        : member.boot() == 0 && !member.leaving();
+    return member == null ? !members.former().contains(name) : !member.leaving();
   }
 
   private Begun writeDown(

@@ -195,11 +195,13 @@ public final class LocalCluster {
       if (Files.exists(unformed())) {
         form(operator, members);
       }
-      awaitServing(operator, members);
+      // A node whose addition was interrupted may not serve until that command is run again.
+      Predicate<String> added = Predicate.not(new Roster(operator)::isBeingAdded);
+      awaitServing(operator, members.stream().filter(added).toList());
       if (!allAtOnce) {
         start(config().names());
       }
-      awaitServing(operator, config().names());
+      awaitServing(operator, config().names().stream().filter(added).toList());
     }
   }
 
@@ -466,7 +468,13 @@ public final class LocalCluster {
                           config.next(
                               role, null, used.or(name -> Files.exists(process(name).folder())))),
                   url,
-                  added -> start(added.name()),
+                  added -> {
+                    start(added.name());
+                    // A catalog member serves only once it has been given its vote.
+                    if (!role.equals(Node.CATALOG)) {
+                      awaitServing(operator, List.of(added.name()));
+                    }
+                  },
                   START_PATIENCE);
       awaitServing(operator, List.of(node.name()));
       return node.name();
