@@ -8,8 +8,8 @@
 
 **Fix.** That part is undone: such a member needs a leader or every other member, as at any start. A first fix, in which `recover` told each member not to resume, cured only the second way, and went with it.
 
-**Still open.** The acknowledgement of an entry that is not on the disk was not traced or changed. The gate makes up for it while the leader's disk survives.
+The false acknowledgement itself is in `new-follower-acknowledges-from-memory.md`.
 
-**Test.** `BadDiskTest.membersThatRanOutOfRoomDoNotResumeTheLogThatARecoveryReplaces`, which failed before. It shows that they wait; no test makes the false acknowledgement.
+**Test.** `BadDiskTest.membersThatRanOutOfRoomDoNotResumeTheLogThatARecoveryReplaces`, which failed before. It shows that they wait.
 
 **Cost.** With one member dead and another's disk full, the catalog waits for the dead one or for `cluster recover`.

@@ -20,6 +20,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -119,7 +120,8 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   private final Map<String, FollowerInfo> followers = new ConcurrentHashMap<>();
   private final List<Ballot> ballots = new CopyOnWriteArrayList<>();
 
-  private final Inbox inbox = new Inbox();
+  private final Appends appends;
+  private final Inbox inbox;
 
   private volatile @Nullable RaftServer server;
   private volatile long followedTerm = -1;
@@ -131,13 +133,16 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
       RatisMachine machine,
       Installs installs,
       ElectionTimeouts pace,
-      PatientVotes votes) {
+      PatientVotes votes,
+      BooleanSupplier isStopped) {
     this.network = network;
     this.scheduler = scheduler;
     this.machine = machine;
     this.installs = installs;
     this.pace = pace;
     this.votes = votes;
+    appends = new Appends(machine);
+    inbox = new Inbox(isStopped);
   }
 
   /**
@@ -204,7 +209,8 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
         () -> {
           abandonBallotsBefore(term + 1);
           long began = System.nanoTime();
-          return raft.appendEntriesAsync(request)
+          return appends
+              .take(raft, request)
               .thenApply(
                   reply -> {
                     pace.appended(began);

@@ -114,7 +114,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
     ElectionTimeouts pace = new ElectionTimeouts(properties);
     installs = new Installs(machine);
     PatientVotes votes = new PatientVotes(scheduler, stopped::get, this::fail);
-    rpc = new NetworkRpc(network, scheduler, machine, installs, pace, votes);
+    rpc = new NetworkRpc(network, scheduler, machine, installs, pace, votes, stopped::get);
     try {
       server =
           RaftServer.newBuilder()

@@ -324,11 +324,11 @@ final class Members implements AutoCloseable {
   Standing probe(String name, long committed) {
     UUID cluster = Futures.join(member(name).clusterId());
     return Futures.join(
-        operator.call(
-            address(name),
-            CatalogMethods.PROBE,
-            new CatalogMethods.Probe(cluster, committed),
-            PATIENCE));
+        call(name, CatalogMethods.PROBE, new CatalogMethods.Probe(cluster, committed)));
+  }
+
+  <Q, R> CompletableFuture<R> call(String name, Method<Q, R> method, Q request) {
+    return operator.call(address(name), method, request, PATIENCE);
   }
 
   /**

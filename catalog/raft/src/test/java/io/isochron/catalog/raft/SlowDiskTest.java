@@ -5,10 +5,6 @@ import static io.isochron.catalog.raft.Members.without;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Catalog;
-import io.isochron.core.disk.Disk;
-import java.lang.reflect.Field;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -16,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.util.CodeInjectionForTesting;
-import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,34 +44,16 @@ class SlowDiskTest {
   }
 
   @Test
-  void aLeaderWhoseDiskAloneIsSlowHandsOver() throws ReflectiveOperationException {
-
+  void aLeaderWhoseDiskAloneIsSlowHandsOver() {
     try (Members members = new Members(root, THREE, 1000).form()) {
       Catalog catalog = members.join("gateway-1");
       String slow = members.leaderAmong(THREE);
-      slowDown(members.member(slow));
+      LogFaults.beforeEachUseOfItsFolder(members.member(slow), _ -> slowSync());
 
       members.commit(catalog, 5);
       assertThat(members.leaderAmong(THREE)).isNotEqualTo(slow);
       members.assertHolds(catalog, 5);
     }
-  }
-
-  /** Ratis has no hook where it syncs its log, but that thread first looks at this disk. */
-  private static void slowDown(CatalogMember member) throws ReflectiveOperationException {
-    Object folder =
-        FieldSupport.EXTRACTION.fieldValue("phase.log.machine.folder", Object.class, member);
-    Field field = RatisFolder.class.getDeclaredField("disk");
-    field.setAccessible(true);
-    Object disk = field.get(folder);
-    InvocationHandler slowly =
-        (_, method, arguments) -> {
-          slowSync();
-          return method.invoke(disk, arguments);
-        };
-    field.set(
-        folder,
-        Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, slowly));
   }
 
   private static boolean slowSync() {
