@@ -1,13 +1,21 @@
-# A failed query can leave a harmless definition behind (open)
+# A failed query left an option, a right or a password behind
 
-**Found by** the model that fixed [bug 7](07-refused-drop-purges.md), as what that fix leaves.
+**Found by** the model that fixed [bug 7](07-refused-drop-purges.md), as what that fix left.
 
-**How it shows.** `ALTER TABLE t SET (hot_history = '1 day'); SELECT last_commit_delta(); SELECT 1 / 0` keeps the option, and warns of that.
+**How it showed.** `ALTER TABLE t SET (hot_history = '1 day'); SELECT last_commit_delta(); SELECT 1 / 0` kept the option, with a warning. So did
+`GRANT`, `REVOKE`, `OWNER TO`, `ALTER USER`, a change of engines and `DROP INDEX`.
 
-**Cause.** The second statement needs real deltas, so the definition takes effect early. Only new things are taken back, and only if nobody
-else has used them.
+**Cause.** The second statement made the definition take effect early, and only new things were taken back.
 
-**Why it is open.** Taking back what another connection has built on would lose its work, and restoring an old option or right could overwrite
-a later change. Refusing all such queries would break scripts that format 1 ran.
+**Fix.** `last_commit_delta()` leaves definitions pending unless they make a delta. Every definition that may take effect early has an inverse, made
+from the state that it was rehearsed on. The inverses are rehearsed too, and where the user would no longer have the right to them, as after giving a
+table away, the statement gets 25001 before anything has changed.
 
-**Test.** `DefinitionsTest.anOptionIsTakenBackThoughALaterStatementNeededRealDeltas`, expected to fail.
+**What stays, by design.** Once another connection has written to a new table, or named the same object in a definition, taking it back would lose
+that connection's work. It then stays, with the warning, as it does if the catalog is away. Only refusing all such queries would avoid that, and
+format 1 ran them.
+
+**Test.** `DefinitionsTest.anOptionIsTakenBack...` was expected to fail, and did; it now covers nine kinds. `definitionsThatMakeNoDelta...` was seen to fail first.
+`anOptionIsNotTakenBackOver...` and `whatItsUserCouldNotTakeBack...` guard the undo. The trigger passes with psql on real processes.
+
+**Cost.** That 25001. An index that is put back is built again.

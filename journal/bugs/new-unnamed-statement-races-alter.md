@@ -1,15 +1,21 @@
-# An unnamed statement that races with ALTER TABLE gets 0A000 (open)
+# An unnamed statement that raced with ALTER TABLE got 0A000
 
 **Found by** a model tester, as a lead.
 
-**How it shows.** `SELECT * FROM t WHERE n = $1`, never prepared by name, now and then gets "cached plan must not change result type" while a column
-is being added. It has changed nothing. pgJDBC tries again by itself outside a transaction block.
+**How it showed.** `SELECT * FROM t WHERE n = $1`, never prepared by name, now and then got "cached plan must not change result type" while a column
+was being added.
 
-**Cause.** Parse describes the columns of one delta, and Execute reads at a later one. PostgreSQL holds a lock from the one to the other, and
+**Cause.** Parse and Describe gave the columns of one delta, and Execute read at a later one. PostgreSQL holds a lock from the one to the other, and
 readers here take none.
 
-**Why it is open.** No fix was tried. The description may have been sent by then, so Execute cannot just plan again. It would have to read at Parse's
-delta, which is right only if the client sent both before it could know of a later write. That changes how reads choose their delta, and there was no
-time to test it.
+**Fix.** The description of an unnamed statement's portal waits for the next message. If that is its Execute, the statement is planned again where
+need be, and the client is told of the columns that the result really has. Reading at Parse's delta was not taken: it cannot serve `RETURNING`, and
+is stale unless Execute had already arrived.
 
-**Test.** `DefinitionsTest.anUnnamedStatementIsAnsweredThoughAColumnIsAddedJustAfterItsParse`, expected to fail.
+**What stays, by design.** A client that has been sent a description before its Execute, by a Flush or by describing the statement itself, still gets
+0A000, as a named statement does. Its rows cannot have both the described columns and the latest delta.
+
+**Test.** `DefinitionsTest.anUnnamedStatementIsAnswered...` was expected to fail, and did; it now also checks the columns, and `RETURNING`.
+`ProtocolTest.aPortalsDescription...` guards the order of the replies. On real processes, psycopg reads beside a stream of `ALTER TABLE` with no error.
+
+**Cost.** None.

@@ -23,8 +23,12 @@ record FormatCodes(boolean[] binary) {
     return new FormatCodes(binary);
   }
 
+  boolean fitAny() {
+    return binary.length <= 1;
+  }
+
   boolean fit(int count) {
-    return binary.length <= 1 || binary.length == count;
+    return fitAny() || binary.length == count;
   }
 
   void requireFit(int count, String what) {

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +19,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param oids of the parameters: as the client declared them, or else as the statement has them
  * @param told the columns that the client last had described, for it or for a portal of it
+ * @param unseen whether it is the unnamed statement, and has been neither described nor run. Its
+ *     columns are then those that it has when it runs.
  */
 record ParsedStatement(
     Prepared prepared,
     int[] oids,
     AtomicReference<@Nullable List<ResultColumn>> told,
+    AtomicBoolean unseen,
     Hold memory) {
   private static final int UNSPECIFIED = 0;
   private static final int UNKNOWN = 705;
@@ -37,12 +41,17 @@ record ParsedStatement(
   /** Where a parameter lies in its message. The length of NULL is -1. */
   private record Sent(byte[] body, int from, int length, boolean binary) {}
 
-  static ParsedStatement of(Prepared prepared, int[] declared, Hold memory) {
+  static ParsedStatement of(Prepared prepared, boolean unnamed, int[] declared, Hold memory) {
     int[] oids = prepared.parameterTypes().stream().mapToInt(PgTypes::oid).toArray();
     for (int i = 0; i < Math.min(oids.length, declared.length); i++) {
       oids[i] = declaredType(declared[i]) == null ? oids[i] : declared[i];
     }
-    return new ParsedStatement(prepared, oids, new AtomicReference<>(prepared.columns()), memory);
+    return new ParsedStatement(
+        prepared,
+        oids,
+        new AtomicReference<>(prepared.columns()),
+        new AtomicBoolean(unnamed),
+        memory);
   }
 
   /** The type that a client declared for a parameter, or null if it left that to the server. */
@@ -101,18 +110,26 @@ record ParsedStatement(
     }
     Session.Step step =
         () -> {
+          if (unseen.getAndSet(false) && formats.fitAny()) {
+            return bound.executeUndescribed(values);
+          }
           if (!Objects.equals(columns, told.get())) {
             throw Prepared.columnsChanged();
           }
           return bound.execute(values);
         };
-    return new Portal(step, columns, formats, () -> told.set(columns), held);
+    return new Portal(step, columns, formats, this::noteTold, unseen::get, held);
+  }
+
+  private void noteTold(@Nullable List<ResultColumn> columns) {
+    told.set(columns);
+    unseen.set(false);
   }
 
   void describe(Replies replies) {
     replies.parameterDescription(oids);
     replies.rowDescription(prepared.columns(), FormatCodes.TEXT);
-    told.set(prepared.columns());
+    noteTold(prepared.columns());
   }
 
   /** A parameter in the type that {@code bound} has for it. */

@@ -6,14 +6,17 @@ import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.pgvalues.ValueFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a statement, whose rows the client may fetch a few at a time. */
 final class Portal {
-  private final @Nullable List<ResultColumn> columns;
+  private @Nullable List<ResultColumn> columns;
   private final FormatCodes codes;
-  private final Runnable onDescribed;
+  private final Consumer<@Nullable List<ResultColumn>> onDescribed;
+  private final BooleanSupplier unseen;
   private final Hold memory;
   private long blockBytes;
 
@@ -31,10 +34,12 @@ final class Portal {
       Session.Step step,
       @Nullable List<ResultColumn> columns,
       FormatCodes codes,
-      Runnable onDescribed,
+      Consumer<@Nullable List<ResultColumn>> onDescribed,
+      BooleanSupplier unseen,
       Hold memory) {
     this.memory = memory;
     this.onDescribed = onDescribed;
+    this.unseen = unseen;
     this.unstarted = step;
     this.columns = columns;
     this.codes = codes;
@@ -42,7 +47,14 @@ final class Portal {
 
   void describe(Replies replies) {
     replies.rowDescription(columns, codes);
-    onDescribed.run();
+    onDescribed.accept(columns);
+  }
+
+  /**
+   * Whether its columns will be those that it finds when it starts, unless it is described first.
+   */
+  boolean mayGetOtherColumns() {
+    return columns != null && codes.fitAny() && unseen.getAsBoolean();
   }
 
   boolean returnsRows() {
@@ -60,6 +72,7 @@ final class Portal {
   }
 
   void open(Result.Rows rows, Session session) {
+    columns = columns == null ? null : rows.columns();
     source = rows.source();
     tags = rows.source()::tag;
     formats = new ValueFormat[rows.columns().size()];

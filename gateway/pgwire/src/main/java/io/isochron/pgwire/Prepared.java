@@ -38,4 +38,9 @@ public interface Prepared {
 
   /** Runs the statement with one vector of one row for each parameter. */
   CompletableFuture<Result> execute(Vector[] parameters);
+
+  /** The same for a client that has heard of no columns, so that the result may have others. */
+  default CompletableFuture<Result> executeUndescribed(Vector[] parameters) {
+    return execute(parameters);
+  }
 }

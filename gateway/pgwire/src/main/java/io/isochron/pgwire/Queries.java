@@ -47,6 +47,12 @@ final class Queries {
   /** The portal that the latest message runs, which cannot go on if that fails. */
   private @Nullable String executing;
 
+  /**
+   * A portal whose description waits for the next message. If that runs it, the client is told of
+   * the columns that it then has.
+   */
+  private @Nullable Portal undescribed;
+
   private boolean atRest;
 
   /** Whether a message has come since the session last knew it to be the client's turn. */
@@ -83,7 +89,8 @@ final class Queries {
               script.next(),
               null,
               FormatCodes.TEXT,
-              () -> {},
+              _ -> {},
+              () -> false,
               conversation.memory().hold("a result"));
       names.addPortal("", portal);
       run(portal, ALL_ROWS);
@@ -97,6 +104,9 @@ final class Queries {
     char type = message.type();
     if (mode == Mode.SKIPPING && type != 'S' && type != 'X') {
       return;
+    }
+    if (type != 'E') {
+      describeNow();
     }
     switch (type) {
       case 'Q' -> query(message);
@@ -122,6 +132,7 @@ final class Queries {
   }
 
   void fail(IsochronException error) {
+    describeNow();
     dropPending();
     if (executing != null) {
       names.closePortal(executing);
@@ -253,7 +264,8 @@ final class Queries {
                   if (!name.isEmpty()) {
                     prepared.countIn(held);
                   }
-                  names.addStatement(name, ParsedStatement.of(prepared, declared, held));
+                  names.addStatement(
+                      name, ParsedStatement.of(prepared, name.isEmpty(), declared, held));
                   pending = null;
                   replies.parseComplete();
                 }));
@@ -289,10 +301,19 @@ final class Queries {
     List<ResultColumn> ofCursor = isPortal ? session.cursorColumns(name) : null;
     if (ofCursor != null) {
       replies.rowDescription(ofCursor, FormatCodes.TEXT);
+    } else if (isPortal && names.portal(name).mayGetOtherColumns()) {
+      undescribed = names.portal(name);
     } else if (isPortal) {
       names.portal(name).describe(replies);
     } else {
       names.statement(name).describe(replies);
+    }
+  }
+
+  private void describeNow() {
+    if (undescribed != null) {
+      undescribed.describe(replies);
+      undescribed = null;
     }
   }
 
@@ -321,6 +342,9 @@ final class Queries {
     int maxRows = message.readInt();
     message.end();
     Portal portal = names.portal(name);
+    if (!portal.equals(undescribed)) {
+      describeNow();
+    }
     if (portal.isStarted() && session.status() == Session.Status.FAILED) {
       throw Session.aborted();
     }
@@ -341,9 +365,13 @@ final class Queries {
   }
 
   private void deliver(Result result, Portal portal, long limit) {
+    if (!(result instanceof Result.Rows)) {
+      describeNow();
+    }
     switch (result) {
       case Result.Rows rows -> {
         portal.open(rows, session);
+        describeNow();
         if (rows.warning() != null) {
           replies.warning(rows.warning());
         }

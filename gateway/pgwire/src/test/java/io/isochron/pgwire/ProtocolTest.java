@@ -69,6 +69,25 @@ class ProtocolTest extends ServerTest {
   }
 
   @Test
+  void aPortalsDescriptionComesInItsTurnWhateverFollowsIt() throws IOException {
+    try (RawClient client = loggedIn()) {
+      assertThat(described(client, "count 1").send('E', "", 0).send('S').untilReady())
+          .isEqualTo("1 2 T D C(SELECT 1) Z(I)");
+      assertThat(described(client, "count 1").send('E', "absent", 0).send('S').untilReady())
+          .isEqualTo("1 2 T E(34000) Z(I)");
+      assertThat(described(client, "count 1").send('C', 'P', "").send('S').untilReady())
+          .isEqualTo("1 2 T 3 Z(I)");
+      described(client, "count 1").send('H');
+      assertThat(List.of(client.receive(), client.receive(), client.receive()))
+          .containsExactly("1", "2", "T");
+    }
+  }
+
+  private static RawClient described(RawClient client, String sql) throws IOException {
+    return client.send('P', "", sql, NONE).send('B', "", "", NONE, NONE, NONE).send('D', 'P', "");
+  }
+
+  @Test
   void aClientThatFallsSilentBeforeItsSyncIsIdle() throws IOException {
     try (RawClient client = loggedIn()) {
       client.send('P', "", "count 1", NONE);

@@ -41,8 +41,14 @@ final class Dispatch {
     CompiledPlan plan(Statement.Plannable statement, Tables tables);
   }
 
-  private static final Set<SqlState> GONE =
+  /** What a statement may get only because its own first try has committed. */
+  private static final Set<SqlState> SUPERSEDED =
       EnumSet.of(
+          SqlState.DUPLICATE_TABLE,
+          SqlState.DUPLICATE_OBJECT,
+          SqlState.DEPENDED_ON,
+          SqlState.INVALID_TABLE_DEFINITION,
+          SqlState.NOT_PERMITTED,
           SqlState.UNDEFINED_TABLE,
           SqlState.UNDEFINED_COLUMN,
           SqlState.UNDEFINED_OBJECT,
@@ -127,10 +133,10 @@ final class Dispatch {
           define(last, () -> ViewDefinitions.create(session, create));
       case Statement.DropView drop -> define(last, () -> ViewDefinitions.drop(session, drop));
       case Statement.CreateTag create ->
-          blocking(
+          writing(
               () -> {
                 var _ = session.definitions().catchUp(); // Its delta is the latest.
-                return session.definitions().run(() -> Tags.create(session, create), last);
+                return session.definitions().run(Tags.creation(session, create), last);
               });
       case Statement.CreateIndex create ->
           define(last, () -> IndexDefinitions.create(session, create));
@@ -173,7 +179,7 @@ final class Dispatch {
   }
 
   private CompletableFuture<Result> define(boolean last, Supplier<Result> statement) {
-    return blocking(() -> session.definitions().run(statement, last));
+    return writing(() -> session.definitions().run(statement, last));
   }
 
   private CompletableFuture<Result> changing(Supplier<Result> statement) {
@@ -186,7 +192,7 @@ final class Dispatch {
 
   /**
    * Runs a part of a write. One that is repeated under its label must hear that it has committed,
-   * even if what it names has gone since.
+   * even if what it names has come or gone since.
    */
   <T> CompletableFuture<T> writing(Supplier<T> work) {
     return blocking(
@@ -194,7 +200,7 @@ final class Dispatch {
           try {
             return work.get();
           } catch (IsochronException e) {
-            if (GONE.contains(e.state())) {
+            if (SUPERSEDED.contains(e.state())) {
               requireFreeLabel(e);
             }
             throw e;
@@ -208,7 +214,7 @@ final class Dispatch {
     if (label != null
         && settings.write() == null
         && !session.transaction().holdsWrite()
-        && !session.definitions().arePending()) {
+        && !session.definitions().holdsLabel(label)) {
       Writes writes = session.cluster().writes();
       try {
         writes.letGo(writes.holdLabel(session.user(), label, settings.maxWait()));

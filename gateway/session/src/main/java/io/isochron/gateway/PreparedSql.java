@@ -224,13 +224,28 @@ final class PreparedSql implements Prepared {
 
   @Override
   public CompletableFuture<Result> execute(Vector[] values) {
+    return execute(values, false);
+  }
+
+  @Override
+  public CompletableFuture<Result> executeUndescribed(Vector[] values) {
+    return execute(values, true);
+  }
+
+  private CompletableFuture<Result> execute(Vector[] values, boolean anyColumns) {
     if (statement == null) {
       return completedFuture(new Result.Empty());
     }
     Statement toRun = statement;
     Parameters parameters = new Parameters(parameterTypes, values);
     Supplier<CompletableFuture<Result>> general =
-        () -> dispatch.run(toRun, false, false, parameters, this::currentPlan);
+        () ->
+            dispatch.run(
+                toRun,
+                false,
+                false,
+                parameters,
+                (it, tables) -> currentPlan(it, tables, anyColumns));
     if (!(toRun instanceof Statement.Query)) {
       return general.get();
     }
@@ -239,7 +254,8 @@ final class PreparedSql implements Prepared {
     return KeyLookup.run(session, requireNonNull(plan), parameters, general);
   }
 
-  private CompiledPlan currentPlan(Statement.Plannable plannable, Tables tables) {
+  private CompiledPlan currentPlan(
+      Statement.Plannable plannable, Tables tables, boolean anyColumns) {
     CompiledPlan last = requireNonNull(plan);
     if (last.holdsFor(tables)) {
       return last;
@@ -253,6 +269,9 @@ final class PreparedSql implements Prepared {
             session.memory(),
             session.cancellation()::check);
     if (!next.columns().equals(last.columns())) {
+      if (anyColumns) {
+        return next; // For this run alone.
+      }
       throw Prepared.columnsChanged();
     }
     if (memory != null) {

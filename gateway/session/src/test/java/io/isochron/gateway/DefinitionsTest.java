@@ -9,10 +9,10 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The definitions of one query take effect together or not at all. */
 class DefinitionsTest extends GatewayTest {
@@ -340,32 +340,216 @@ class DefinitionsTest extends GatewayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it took effect early, and only new things are taken back",
-      withExceptions = AssertionError.class)
-  void anOptionIsTakenBackThoughALaterStatementNeededRealDeltas() throws SQLException {
-    var _ =
-        one.warning(
-            "ALTER TABLE # SET (hot_history = '1 day'); SELECT last_commit_delta(); SELECT 1 / 0");
-    assertThat(
-            one.run(
-                "SELECT count(*) FROM sys.tables WHERE table_name = '#' AND hot_history = '1 day'"))
-        .isEqualTo("0");
+  void aCommitInAQueryKeepsTheDefinitionsBeforeItWhateverFollows() throws SQLException {
+    one.run("ALTER TABLE # DROP n; COMMIT; UPSERT INTO # VALUES (3, 'c')");
+    assertThat(one.rows()).isEqualTo("1,a;2,b;3,c");
+    two.refuses(
+        SqlState.DIVISION_BY_ZERO,
+        "ALTER TABLE # DROP name; COMMIT; UPSERT INTO # VALUES (4); SELECT 1 / 0");
+    assertThat(one.rows()).isEqualTo("1;2;3");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing keeps a table's columns from changing between Parse and Execute",
-      withExceptions = SQLException.class)
+  void aTransactionKeepsItsDeltaWhenAnotherConnectionDefinesSomething() throws SQLException {
+    one.run(CREATE + "; BEGIN; TABLE #");
+    two.run("CREATE TABLE #_other (id INT PRIMARY KEY); UPDATE # SET n = 1");
+    assertThat(one.rows()).isEqualTo(UNCHANGED);
+    one.refuses(SqlState.ROLLED_BACK, "UPDATE # SET n = n + 1");
+  }
+
+  @Test
+  void aTransactionKeepsItsDeltaAcrossItsOwnDefinitions() throws SQLException {
+    // A labelled definition sends a command, before which another connection can commit.
+    String script = "TABLE #; SET LOCAL label = '#'; " + CREATE + "; CREATE VIEW #_v AS TABLE #;";
+    beforeFirst(Command.HoldLabel.class, "UPDATE # SET n = n + 1");
+    assertThat(one.run(script + "TABLE #_v ORDER BY id; BEGIN; TABLE # ORDER BY id"))
+        .isEqualTo(UNCHANGED);
+    one.run("ROLLBACK");
+    beforeFirst(Command.HoldLabel.class, "UPDATE # SET n = n + 1");
+    one.refuses(SqlState.ROLLED_BACK, script + "UPDATE # SET n = 0");
+    assertThat(one.run("TABLE #; " + CREATE + "; SELECT last_commit_delta(); TABLE #_new"))
+        .isEmpty();
+  }
+
+  @Test
+  void aPendingTagKeepsItsDeltaThoughOthersWriteAndDefine() throws SQLException {
+    one.run("CREATE TAG #_tag FOR TABLE #; BEGIN");
+    String atTag = "SELECT * FROM # FOR SYSTEM_TIME AS OF TAG #_tag ORDER BY id";
+    assertThat(one.run(atTag)).isEqualTo(UNCHANGED);
+    two.run(CREATE + "; UPDATE # SET n = 1");
+    one.run("COMMIT");
+    assertThat(two.run(atTag)).isEqualTo(UNCHANGED);
+  }
+
+  @Test
+  void aViewAtAPendingTagIsMadeThoughOthersWrite() throws SQLException {
+    beforeFirst(Command.class, "UPDATE # SET n = 1");
+    one.run(
+        CREATE
+            + "; CREATE TAG #_tag FOR TABLE #_new; CREATE VIEW #_view AS SELECT * FROM #_new FOR SYSTEM_TIME AS OF TAG #_tag");
+    assertThat(two.run("TABLE #_view")).isEmpty();
+  }
+
+  @Test
+  void definitionsKeepTheirLabelWhenTheRowsAfterThemGoWithoutIt() throws SQLException {
+    int round = 0;
+    for (List<String> steps :
+        List.of(
+            List.of("INSERT INTO # VALUES (3)", "ROLLBACK TO s"),
+            List.of("INSERT INTO # VALUES (1)", "ROLLBACK TO s"),
+            List.of("REVERT DELTA " + Long.MAX_VALUE, "ROLLBACK TO s"),
+            List.of("COPY # FROM STDIN (FORMAT nonsense)", "ROLLBACK TO s"),
+            List.of("LOCK TABLE #", "ROLLBACK TO s; RESET label; INSERT INTO # VALUES (3)"),
+            List.of("INSERT INTO # VALUES (4)", "SET LOCAL label = '#-other'"))) {
+      String name = "#_" + round++;
+      one.run(
+          "SET LOCAL label = '%s'; CREATE TABLE %1$s (id INT PRIMARY KEY); BEGIN; SAVEPOINT s"
+              .formatted(name));
+      var _ = catchThrowable(() -> one.run(steps.getFirst()));
+      one.run(steps.getLast() + "; COMMIT");
+      assertThat(two.run("SELECT tables FROM sys.deltas WHERE label = '" + name + "'"))
+          .as("%s", steps)
+          .isEqualTo(name.replace("#", table));
+    }
+  }
+
+  @Test
+  void aRepeatHearsOfItsLabelThoughItsFirstDefinitionTakesNone() throws SQLException {
+    int round = 0;
+    for (String script :
+        List.of(
+            "CREATE TAG #_tag FOR TABLE #; UPDATE # SET n = 1",
+            "CREATE INDEX #_n ON # (n); UPDATE # SET n = 2",
+            "GRANT SELECT ON # TO isochron; CREATE VIEW #_view AS TABLE #; UPDATE # SET n = 3",
+            "CREATE USER #_ann; UPDATE # SET n = 4",
+            "DROP TAG #_tag; UPDATE # SET n = 5",
+            "DROP VIEW #_view; DROP TABLE #")) {
+      String labelled = "SET LOCAL label = '#-" + round++ + "'; " + script;
+      one.run(labelled);
+      for (Sql sql : List.of(one, two)) {
+        assertThat(sql.refuses(SqlState.UNIQUE_VIOLATION, labelled).getConstraint())
+            .isEqualTo("label");
+      }
+    }
+    one.refuses(SqlState.UNDEFINED_TABLE, "SET LOCAL label = '#'; DROP VIEW #_view");
+  }
+
+  @Test
+  void pendingRowsMeetAnotherConnectionsIndexEnginesAndRevoke() throws SQLException {
+    String fill = "; BEGIN; UPSERT INTO # SELECT g, 'c', g FROM generate_series(3, 30000) g";
+    one.run("ALTER TABLE # ADD x INT DEFAULT 5" + fill);
+    two.run("CREATE INDEX #_n ON # (n); ALTER TABLE # SET (engines = 'column, row')");
+    one.run("COMMIT; SELECT await_applied(last_commit_delta())");
+    assertThat(two.run("SET engine = 'row'; SELECT * FROM # WHERE n = 29000"))
+        .isEqualTo("29000,c,29000,5");
+
+    one.run(
+        "CREATE USER #_ann PASSWORD 'secret'; GRANT CREATE ON SCHEMA public TO #_ann; GRANT WRITE ON # TO #_ann");
+    Sql ann = open(0, "preferQueryMode=simple&user=" + table + "_ann&password=secret");
+    for (String right : List.of("WRITE ON #", "CREATE ON SCHEMA public")) {
+      ann.run(CREATE + "; BEGIN; UPSERT INTO # VALUES (0, 'z', 0, 0)");
+      two.run("REVOKE " + right + " FROM #_ann");
+      assertThatThrownBy(() -> ann.run("COMMIT")).isInstanceOf(SQLException.class);
+      two.run("GRANT " + right + " TO #_ann");
+      assertThat(two.run("SELECT * FROM # WHERE id = 0")).isEmpty();
+      two.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_new");
+    }
+  }
+
+  @Test
+  void aTableThatGetsTheIdOfOneThatWasNeverMadeSharesNothingWithIt() throws SQLException {
+    String fill = "; BEGIN; UPSERT INTO #_new SELECT g FROM generate_series(1, 100000) g";
+    one.run(CREATE + "; BEGIN; DECLARE c CURSOR FOR TABLE #_new");
+    two.run("CREATE TABLE #_a (id INT PRIMARY KEY); INSERT INTO #_a VALUES (1)");
+    assertThat(one.run("FETCH ALL c")).isEmpty();
+    one.run("ROLLBACK; " + CREATE + fill);
+    two.run("SELECT cancel_write(write_id) FROM sys.writes");
+    two.run("CREATE TABLE #_b (id TEXT PRIMARY KEY); INSERT INTO #_b VALUES ('b')");
+    one.refuses(SqlState.ROLLED_BACK, "COMMIT");
+    assertThat(two.run("SELECT await_applied(last_commit_delta()); TABLE #_b")).isEqualTo("b");
+    assertThat(two.run("CHECK TABLE #_b")).doesNotContain(",f;").endsWith(",t");
+  }
+
+  @Test
+  void anOptionIsTakenBackThoughALaterStatementNeededRealDeltas() throws SQLException {
+    one.run(
+        "CREATE USER #_ann PASSWORD 'secret'; CREATE USER #_bob; GRANT SELECT ON # TO #_ann; CREATE INDEX #_n ON # (n, name); ALTER TABLE # SET (retain_history = '9 days')");
+    List<String> questions =
+        List.of(
+            "SELECT table_name, engines, hot_history, retain_history FROM sys.tables WHERE table_name = '#'",
+            "SELECT * FROM sys.grants WHERE object_name = '#' ORDER BY 1, 2, 3, 4",
+            "SELECT * FROM sys.users WHERE user_name LIKE '#\\_%' ORDER BY 1",
+            "SELECT indexdef FROM pg_indexes WHERE tablename = '#' ORDER BY 1");
+    List<String> before = answers(questions);
+    for (String definition :
+        List.of(
+            "ALTER TABLE # SET (hot_history = '1 day')",
+            "ALTER TABLE # RESET (retain_history)",
+            "ALTER TABLE # SET (engines = 'column, row')",
+            "GRANT SELECT, WRITE ON # TO #_ann, #_bob",
+            "REVOKE ALL ON # FROM #_ann, #_bob",
+            "ALTER TABLE # OWNER TO #_bob",
+            "CREATE USER #_eve; ALTER TABLE # OWNER TO #_eve",
+            "ALTER USER #_ann SUPERUSER PASSWORD 'other'",
+            "DROP INDEX #_n")) {
+      for (String needing : List.of("SELECT last_commit_delta()", "TABLE sys.events LIMIT 1")) {
+        assertThat(one.warning(definition + "; " + needing + "; SELECT 1 / 0")).isNull();
+        assertThat(answers(questions)).as(definition).isEqualTo(before);
+      }
+    }
+    assertThat(open(1, "user=" + table + "_ann&password=secret").rows()).isEqualTo(UNCHANGED);
+  }
+
+  @Test
+  void definitionsThatMakeNoDeltaStayPendingWhenADeltaIsAskedFor() throws SQLException {
+    String events = one.run("SELECT count(*) FROM sys.events");
+    one.refuses(
+        SqlState.DIVISION_BY_ZERO,
+        "GRANT SELECT ON # TO PUBLIC; SELECT last_commit_delta(); SELECT 1 / 0");
+    assertThat(one.run("SELECT count(*) FROM sys.events")).isEqualTo(events);
+  }
+
+  @Test
+  void anOptionIsNotTakenBackOverAnotherConnectionsChoice() throws SQLException {
+    one.run("ALTER TABLE # SET (hot_history = '1 day'); TABLE sys.events LIMIT 1; BEGIN");
+    two.run("ALTER TABLE # SET (hot_history = '2 days')");
+    assertThat(one.warning("ROLLBACK")).contains("not undone");
+    assertThat(one.run("SELECT hot_history FROM sys.tables WHERE table_name = '#'"))
+        .isEqualTo("2 days");
+  }
+
+  @Test
+  void whatItsUserCouldNotTakeBackDoesNotTakeEffectEarly() throws SQLException {
+    one.run("CREATE USER #_ann PASSWORD 'secret'; ALTER TABLE # OWNER TO #_ann");
+    Sql ann = open(0, "user=" + table + "_ann&password=secret");
+    ann.refuses(
+        SqlState.ACTIVE_TRANSACTION,
+        "ALTER TABLE # ADD x INT; ALTER TABLE # OWNER TO isochron; SELECT last_commit_delta() / 0");
+    assertThat(ann.rows()).isEqualTo(UNCHANGED);
+  }
+
+  private List<String> answers(List<String> questions) throws SQLException {
+    List<String> answers = new ArrayList<>();
+    for (String question : questions) {
+      answers.add(two.run(question));
+    }
+    return answers;
+  }
+
+  @Test
   void anUnnamedStatementIsAnsweredThoughAColumnIsAddedJustAfterItsParse() throws SQLException {
     Sql extended = open(0, "prepareThreshold=0");
     // Several times, since the gateway's own work may be the one to get the earlier state.
     for (int round = 0; round < 5; round++) {
       CatalogState atParse = catalogOfOne.state();
-      one.run("ALTER TABLE # ADD extra" + round + " INT");
+      one.run("ALTER TABLE # ADD extra" + round + " INT DEFAULT " + round);
       extended.run("BEGIN"); // Outside a block, this driver would hide the error by trying again.
       catalogOfOne.showOnce(atParse);
-      assertThat(extended.run("SELECT * FROM # WHERE n = 10")).startsWith("1,a,10");
+      String query =
+          round % 2 == 0
+              ? "SELECT * FROM # WHERE n = 10"
+              : "UPDATE # SET n = 10 WHERE id = 1 RETURNING *";
+      assertThat(extended.run(query)).isEqualTo("1,a,10,0,1,2,3,4".substring(0, 8 + 2 * round));
       extended.run("COMMIT");
     }
   }

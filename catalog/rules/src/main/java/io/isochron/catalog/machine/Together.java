@@ -99,10 +99,7 @@ public final class Together {
       case Command.CreateTag it ->
           new Command.CreateTag(it.name(), real.applyAsLong(it.delta()), it.tables(), it.user());
       case Command.CreateView it ->
-          new Command.CreateView(
-              it.view().withMadeAt(real.applyAsLong(it.view().madeAt())),
-              it.replace(),
-              it.planned());
+          new Command.CreateView(it.view().renumbered(real), it.replace(), it.planned());
       case Command.ChangeColumns it
           when it.change() instanceof ColumnChange.Add add && add.emptyAt() != null ->
           new Command.ChangeColumns(

@@ -4,6 +4,8 @@ import io.isochron.core.bytes.Since;
 import io.isochron.core.schema.Column;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +40,11 @@ public record View(
     return Stream.concat(tables.values().stream(), pastTables.stream());
   }
 
-  public View withMadeAt(long delta) {
-    return new View(id, name, query, columns, delta, tables, used, views, pastTables, zone, tags);
+  /** With other numbers for the deltas that it names. */
+  public View renumbered(LongUnaryOperator delta) {
+    Map<String, Long> tagged = new TreeMap<>(tags);
+    tagged.replaceAll((_, it) -> delta.applyAsLong(it));
+    long made = delta.applyAsLong(madeAt);
+    return new View(id, name, query, columns, made, tables, used, views, pastTables, zone, tagged);
   }
 }

@@ -1,5 +1,7 @@
 package io.isochron.gateway.change;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.core.error.SqlState;
@@ -9,12 +11,24 @@ import io.isochron.gateway.settings.Setting;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.statement.Statement;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** CREATE TAG and DROP TAG, which take no delta. They block. */
 public final class Tags {
   private Tags() {}
 
-  public static Result create(SessionState session, Statement.CreateTag statement) {
+  /**
+   * It may run several times, but keeps to a real delta, at which its transaction may have read.
+   */
+  public static Supplier<Result> creation(SessionState session, Statement.CreateTag statement) {
+    AtomicReference<@Nullable Long> fixed = new AtomicReference<>(statement.delta());
+    return () -> create(session, statement, fixed);
+  }
+
+  private static Result create(
+      SessionState session, Statement.CreateTag statement, AtomicReference<@Nullable Long> fixed) {
     String what = "CREATE TAG";
     Definitions.requireOwnWrite(session, what);
     if (!Setting.namesTag(statement.name())) {
@@ -26,13 +40,16 @@ public final class Tags {
     if (statement.delta() != null) {
       session.definitions().requireCommitted(statement.delta());
     }
-    long delta = statement.delta() == null ? state.lastDelta() : statement.delta();
+    long delta = requireNonNullElse(fixed.get(), state.lastDelta());
     List<Integer> tables =
         statement.tables().stream()
             .map(name -> ReadRules.table(state, ReadRules.storedName(name), delta).id())
             .toList();
     Definitions.submit(
         session, new Command.CreateTag(statement.name(), delta, tables, session.user()));
+    if (session.definitions().arePending() && session.definitions().isCommitted(delta)) {
+      fixed.set(delta);
+    }
     return new Result.Completed(what);
   }
 

@@ -46,7 +46,6 @@ public final class ViewDefinitions {
       throw SqlState.LIMIT_EXCEEDED.error(
           "a view's query can have at most " + MAX_CHARACTERS + " characters; split it up");
     }
-    session.transaction().forgetSnapshot();
     Snapshot snapshot = new Snapshot(session, Parameters.NONE);
     ZoneId zone = session.settings().zone();
     Planned.Select query;

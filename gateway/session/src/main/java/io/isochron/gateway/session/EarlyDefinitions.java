@@ -5,10 +5,16 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.Premise;
+import io.isochron.catalog.machine.Together;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.EventRecord;
+import io.isochron.catalog.state.Index;
+import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.TableHistory;
+import io.isochron.catalog.state.User;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
@@ -38,7 +44,6 @@ final class EarlyDefinitions {
   private final List<Command.Definition> rehearsedInverses = new ArrayList<>();
   private final Set<Integer> rehearsedTables = new HashSet<>();
   private boolean destructive;
-  private boolean irreversible;
 
   // Of those that have taken effect.
   private final List<Command.Definition> inverses = new ArrayList<>();
@@ -46,9 +51,7 @@ final class EarlyDefinitions {
   private @Nullable Long lastEvent;
   private final Set<Securable> kept = new HashSet<>();
 
-  /** Whether some of them will stay whatever happens, and whether all will. */
-  private boolean stay;
-
+  /** Whether they will stay whatever happens. */
   private boolean frozen;
 
   /** What the transaction has made, whose rights go with it. */
@@ -89,13 +92,26 @@ final class EarlyDefinitions {
       case Command.CreateTag it -> rehearsedInverses.add(new Command.DropTag(it.name()));
       case Command.CreateUser it ->
           rehearsedInverses.add(new Command.DropUsers(List.of(it.name()), false));
-      case Command.Grant it -> irreversible |= !made.containsAll(it.things());
-      case Command.SetOwner it -> irreversible |= !made.contains(it.thing());
-      case Command.SetEngines it -> irreversible |= !made.contains(Securable.table(it.table()));
+      case Command.Grant it -> undoGrant(it, before, after);
+      case Command.SetOwner it ->
+          rehearsedInverses.add(
+              new Command.SetOwner(it.thing(), before.access().on(it.thing()).owner(), it.names()));
+      case Command.SetEngines it ->
+          rehearsedInverses.add(
+              new Command.SetEngines(it.table(), table(before, it.table()).copies()));
       case Command.SetPolicies it
-          when it.retainFor() == null || made.contains(Securable.table(it.table())) ->
-          irreversible |= !made.contains(Securable.table(it.table()));
-      case Command.AlterUser _, Command.DropIndexes _ -> irreversible = true;
+          when it.retainFor() == null || made.contains(Securable.table(it.table())) -> {
+        TableHistory old = table(before, it.table()).history();
+        rehearsedInverses.add(new Command.SetPolicies(it.table(), old.hotFor(), old.retainFor()));
+      }
+      case Command.AlterUser it -> {
+        User old = before.access().user(it.name());
+        Boolean superuser = it.superuser() == null ? null : old.superuser();
+        rehearsedInverses.add(
+            new Command.AlterUser(it.name(), superuser, it.setsPassword(), old.verifier()));
+      }
+      case Command.DropIndexes it ->
+          it.names().stream().distinct().forEach(name -> undoDropIndex(name, before.indexed(name)));
       case Command.DropTable _,
           Command.SetPolicies _,
           Command.RaiseFloor _,
@@ -115,6 +131,60 @@ final class EarlyDefinitions {
     }
   }
 
+  private static Table table(CatalogState state, int id) {
+    return requireNonNull(state.tables().get(id));
+  }
+
+  /** Gives back, or takes back, only what a user's rights have really lost or gained. */
+  private void undoGrant(Command.Grant grant, CatalogState before, CatalogState after) {
+    for (String user : grant.users()) {
+      for (Right right : grant.rights()) {
+        List<Securable> changed =
+            grant.things().stream()
+                .filter(it -> gives(before, it, user, right) != gives(after, it, user, right))
+                .toList();
+        if (!changed.isEmpty()) {
+          rehearsedInverses.add(
+              new Command.Grant(!grant.revoke(), List.of(right), changed, List.of(user), Map.of()));
+        }
+      }
+    }
+  }
+
+  private static boolean gives(CatalogState state, Securable thing, String user, Right right) {
+    return state.access().on(thing).given().getOrDefault(user, List.of()).contains(right);
+  }
+
+  private void undoDropIndex(String name, Table table) {
+    for (Index index : table.indexes()) {
+      if (index.name().equals(name) && !made.contains(Securable.table(table.id()))) {
+        List<String> columns =
+            index.columns().stream().map(id -> table.schema().column(id).name()).toList();
+        rehearsedInverses.add(new Command.CreateIndex(table.id(), name, columns));
+      }
+    }
+  }
+
+  /** Whether, once the pending ones have made a state, their user has the rights to undo all. */
+  boolean userCouldUndo(CatalogState after) {
+    CatalogState state = after;
+    try {
+      for (Command.As part :
+          asUser(Stream.concat(inverses.stream(), rehearsedInverses.stream()).toList(), after)) {
+        state = Together.rehearse(state, session.cluster().catalog().boot(), part, 0);
+      }
+      return true;
+    } catch (IsochronException e) {
+      return e.state() != SqlState.NOT_PERMITTED;
+    }
+  }
+
+  private List<Command.As> asUser(List<Command.Definition> undoing, CatalogState known) {
+    return undoing.reversed().stream()
+        .map(it -> new Command.As(session.user(), it, known.stampedAt()))
+        .toList();
+  }
+
   /** Whether the pending ones destroy nothing. */
   boolean areHarmless() {
     return !destructive;
@@ -128,20 +198,16 @@ final class EarlyDefinitions {
   void applied(CatalogState before, CatalogState after, long delta, boolean forGood) {
     boolean overtaken = lastEvent != null && lastEvent != before.audit().lastEvent();
     lastEvent = after.audit().lastEvent();
-    stay |= irreversible;
     inverses.addAll(rehearsedInverses);
     rehearsedTables.forEach(table -> unchangedSince.putIfAbsent(table, delta));
     kept.addAll(made);
-    if (forGood || overtaken) {
-      stay = true;
-      frozen = true;
-    }
+    frozen |= forGood || overtaken;
   }
 
   /** Returns a warning if any stay. */
   @Nullable IsochronException undo(boolean allowed) {
     boolean undone = inverses.isEmpty() || (allowed && !frozen && sendInverses());
-    boolean warns = stay || !undone;
+    boolean warns = frozen || !undone;
     forget();
     return warns
         ? SqlState.ACTIVE_TRANSACTION.error(
@@ -175,10 +241,7 @@ final class EarlyDefinitions {
 
   /** Returns false if yet another definition has come since this state. */
   private boolean send(CatalogState state) {
-    List<Command.As> parts =
-        inverses.reversed().stream()
-            .map(it -> new Command.As(session.user(), it, state.stampedAt()))
-            .toList();
+    List<Command.As> parts = asUser(inverses, state);
     Premise premise = Premise.of(state, unchangedSince, 0);
     try {
       session
@@ -196,20 +259,40 @@ final class EarlyDefinitions {
 
   /** Whether another's definition names something that would be taken back. */
   private boolean mayConcern(Deed deed, CatalogState state) {
-    return inverses.stream()
-        .flatMap(
-            inverse ->
-                switch (inverse) {
-                  case Command.DropTable it -> Stream.of(state.nameOf(Securable.table(it.table())));
-                  case Command.ChangeColumns it ->
-                      Stream.of(state.nameOf(Securable.table(it.table())));
-                  case Command.DropViews it -> it.names().stream();
-                  case Command.DropIndexes it -> it.names().stream();
-                  case Command.DropUsers it -> it.names().stream();
-                  case Command.DropTag it -> Stream.of(it.name());
-                  default -> throw new IllegalStateException(inverse + " undoes nothing");
-                })
-        .anyMatch(name -> deed.object().equals(name) || deed.detail().contains(name));
+    return inverses.stream().flatMap(EarlyDefinitions::grantees).anyMatch(deed.object()::equals)
+        || inverses.stream()
+            .flatMap(
+                inverse ->
+                    switch (inverse) {
+                      case Command.DropTable it ->
+                          Stream.of(state.nameOf(Securable.table(it.table())));
+                      case Command.ChangeColumns it ->
+                          Stream.of(state.nameOf(Securable.table(it.table())));
+                      case Command.DropViews it -> it.names().stream();
+                      case Command.DropIndexes it -> it.names().stream();
+                      case Command.DropUsers it -> it.names().stream();
+                      case Command.DropTag it -> Stream.of(it.name());
+                      case Command.Grant it -> it.things().stream().map(state::nameOf);
+                      case Command.SetOwner it -> Stream.of(state.nameOf(it.thing()));
+                      case Command.SetEngines it ->
+                          Stream.of(state.nameOf(Securable.table(it.table())));
+                      case Command.SetPolicies it ->
+                          Stream.of(state.nameOf(Securable.table(it.table())));
+                      case Command.CreateIndex it ->
+                          Stream.of(state.nameOf(Securable.table(it.table())));
+                      case Command.AlterUser it -> Stream.of(it.name());
+                      default -> throw new IllegalStateException(inverse + " undoes nothing");
+                    })
+            .anyMatch(name -> deed.object().equals(name) || deed.detail().contains(name));
+  }
+
+  /** Their names may have passed to other users. */
+  private static Stream<String> grantees(Command.Definition inverse) {
+    return switch (inverse) {
+      case Command.Grant it -> it.users().stream();
+      case Command.SetOwner it -> Stream.of(it.owner());
+      default -> Stream.empty();
+    };
   }
 
   void forgetRehearsal() {
@@ -217,7 +300,6 @@ final class EarlyDefinitions {
     rehearsedTables.clear();
     made.retainAll(kept);
     destructive = false;
-    irreversible = false;
   }
 
   void forget() {
@@ -225,7 +307,6 @@ final class EarlyDefinitions {
     unchangedSince.clear();
     kept.clear();
     lastEvent = null;
-    stay = false;
     frozen = false;
     forgetRehearsal();
   }

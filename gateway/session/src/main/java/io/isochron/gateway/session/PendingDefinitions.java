@@ -84,6 +84,16 @@ public final class PendingDefinitions {
     return !parts.isEmpty() || failure != null;
   }
 
+  /** Whether any of those make a delta. */
+  public boolean makeDeltas() {
+    return parts.stream().map(Command.As::command).anyMatch(PendingDefinitions::makesDelta);
+  }
+
+  /** Whether one is being run. It sees the latest state, whatever delta its transaction reads. */
+  boolean isRunning() {
+    return running;
+  }
+
   /** Whether ending the transaction may take a call to the catalog. */
   public boolean needEnding() {
     return arePending() || early.hasAny();
@@ -96,7 +106,7 @@ public final class PendingDefinitions {
    */
   public Result run(Supplier<Result> statement, boolean last) {
     if (!session.transaction().holdsWrite() && !session.transaction().isExplicit()) {
-      session.forgetSnapshot();
+      session.transaction().beginsDefinition();
     }
     if (parts.size() >= MOST_COMMANDS || bytes >= MOST_BYTES) {
       applyEarly();
@@ -147,6 +157,12 @@ public final class PendingDefinitions {
       failingForGood(this::rehearseAgain);
     }
     return behind;
+  }
+
+  /** Whether a delta that a definition sees is a real one, and so keeps its number. */
+  public boolean isCommitted(long delta) {
+    var _ = rehearsal();
+    return delta <= requireNonNull(base).lastDelta();
   }
 
   /** Refuses a delta's number that a definition gives, unless it is that of a real one. */
@@ -244,13 +260,28 @@ public final class PendingDefinitions {
    */
   public void holdLabel() {
     String label = session.settings().ifSet(Setting.LABEL);
-    if (label != null && !heldLabels.containsKey(label) && writeId() == 0) {
-      heldLabels.put(
-          label,
-          session
-              .cluster()
-              .writes()
-              .holdLabel(session.user(), label, session.settings().maxWait()));
+    if (label != null && writeId() == 0) {
+      hold(label);
+    }
+  }
+
+  public boolean holdsLabel(String label) {
+    return heldLabels.containsKey(label);
+  }
+
+  private void hold(String label) {
+    Writes writes = session.cluster().writes();
+    heldLabels.computeIfAbsent(
+        label, _ -> writes.holdLabel(session.user(), label, session.settings().maxWait()));
+  }
+
+  /** Takes back any label that passed to a write which has since ended, or taken another. */
+  private void reclaimLabels() {
+    for (Command.As part : parts) {
+      String label = labelOf(part.command());
+      if (label != null && (writeId() == 0 || requireNonNull(write).lacksLabel(label))) {
+        hold(label);
+      }
     }
   }
 
@@ -281,7 +312,6 @@ public final class PendingDefinitions {
         forget();
       }
     }
-    session.forgetSnapshot();
   }
 
   /** Runs an action once they have taken effect, with an index of the catalog that has them. */
@@ -326,9 +356,12 @@ public final class PendingDefinitions {
     if (parts.stream().anyMatch(part -> labelOf(part.command()) != null)) {
       return "they have a label";
     }
-    return transaction.holdsWrite() || transaction.snapshot() != null
-        ? "it has read or changed rows since"
-        : null;
+    if (transaction.holdsWrite() || transaction.hasReadSinceDefinition()) {
+      return "it has read or changed rows since";
+    }
+    return rehearsed == null || early.userCouldUndo(rehearsed)
+        ? null
+        : "they take away the right to undo them";
   }
 
   /** Has them take effect ahead of a last statement that cannot fail, unless rows go with them. */
@@ -399,6 +432,7 @@ public final class PendingDefinitions {
     }
     while (arePending()) {
       check.run(); // A new rehearsal may find something to drop.
+      reclaimLabels();
       CatalogState from = requireNonNull(base);
       Premise premise = Premise.of(from, unchangedSince, rehearsedFor);
       Accepted accepted;
@@ -424,6 +458,7 @@ public final class PendingDefinitions {
     CatalogState made = requireNonNull(rehearsed);
     if (made.lastDelta() > from.lastDelta()) {
       session.noteCommit(accepted.delta());
+      session.forgetSnapshot();
     }
     boolean mayFail = early.areHarmless() && !withRows && heldLabels.isEmpty();
     early.applied(from, made, accepted.delta(), !mayFail);

@@ -47,7 +47,7 @@ public record Prospect(CatalogState real, CatalogState state) {
             new Tag(
                 name, moved.applyAsLong(tag.delta()), tag.tables(), tag.user(), tag.createdAt()));
     Map<String, View> views = new TreeMap<>(rehearsed.views());
-    views.replaceAll((_, view) -> view.withMadeAt(moved.applyAsLong(view.madeAt())));
+    views.replaceAll((_, view) -> view.renumbered(moved));
     long lastDelta = real.lastDelta() + rehearsed.lastDelta() - base.lastDelta();
     return new Prospect(real, real.withDefinitions(lastDelta, tables, tags, views, rehearsed));
   }

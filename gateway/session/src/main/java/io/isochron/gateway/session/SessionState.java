@@ -179,7 +179,7 @@ public final class SessionState {
   /** The delta that SET or the transaction has fixed for reads, or null if they get the latest. */
   public @Nullable Long fixedDelta() {
     Long named = settings().delta();
-    return named == null ? transaction().snapshot() : named;
+    return named == null && !definitions.isRunning() ? transaction().snapshot() : named;
   }
 
   /** A statement reads at this delta. Unless SET named it, so does the rest of the transaction. */

@@ -45,6 +45,7 @@ public final class Transaction {
   private boolean explicit;
   private boolean failed;
   private @Nullable Long snapshot;
+  private boolean readSinceDefinition;
   private @Nullable Write write;
 
   /** In place of that, while its only statement runs without a lock. */
@@ -127,11 +128,21 @@ public final class Transaction {
   /** Fixes the delta of its reads, unless that is fixed. */
   public void readAt(long delta) {
     snapshot = snapshot == null ? delta : snapshot;
+    readSinceDefinition = true;
+  }
+
+  void beginsDefinition() {
+    readSinceDefinition = false;
+  }
+
+  boolean hasReadSinceDefinition() {
+    return readSinceDefinition;
   }
 
   /** Lets the next read see a delta that this transaction has just made. */
   public void forgetSnapshot() {
     snapshot = null;
+    readSinceDefinition = false;
   }
 
   /** Whether ending it takes a call to the catalog. */

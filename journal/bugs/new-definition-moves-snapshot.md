@@ -1,0 +1,17 @@
+# A definition moved its transaction's delta
+
+**Found by** a model that tried a lead from reading. The lead, that another connection's definition moves it, was wrong.
+
+**How it showed.** In one query, `SELECT ... FROM t; CREATE TABLE c ...; SELECT ... FROM t` read at two deltas. An `UPDATE` in place of the second read
+overwrote a change that the first had not seen, with no 40001.
+
+**Cause.** Every definition made the transaction forget its delta, as it had to when each took effect at once.
+
+**Fix.** A definition sees the latest state, and the transaction keeps its delta. Only deltas that take effect early move it, as the manual now says.
+
+**Test.** `DefinitionsTest.aTransactionKeepsItsDeltaAcrossItsOwnDefinitions`, seen to fail first. The trigger passes with psycopg on real processes.
+
+**Other leads that were tried, and are no bugs.** Another connection's index, change of engines or `REVOKE` under pending rows (`pendingRowsMeet...`). A table
+id that is given out again (`aTableThatGetsTheId...`): stages are kept by write, and plans by id, name and schema.
+
+**Cost.** Such a query gets 40001 where it lost an update.
