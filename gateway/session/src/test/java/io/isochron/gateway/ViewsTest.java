@@ -140,6 +140,10 @@ class ViewsTest extends WithUsers {
             "SELECT id, name::int % 10 AS digit FROM # WHERE id > 1",
             "SELECT name::int AS digit FROM # ORDER BY id DESC",
             "SELECT max(name)::int AS digit FROM #",
+            "SELECT * FROM (VALUES (1), ((SELECT sum(name::int) FROM # WHERE id > 1))) v (digit)",
+            "SELECT * FROM generate_series(1, (SELECT name::int FROM # WHERE id = 2)) s (digit)",
+            "SELECT length(current_setting(name)) AS digit FROM # WHERE id = 2",
+            "SELECT name::regclass::oid::bigint AS digit FROM # WHERE id = 2",
             "SELECT (SELECT name::int FROM # WHERE id = 2) AS digit",
             "SELECT (SELECT o.name FROM # o WHERE o.id = s.i)::int AS digit FROM generate_series(2, 2) s (i)")) {
       String view = "#_v" + round++;

@@ -126,7 +126,7 @@ TABLE summit
 select quote_ident('numeric'), quote_ident('between'), quote_ident('value'), quote_ident('left')
 delete from sales where id in (with policy as (select 1 as keep) select id from sales order by id desc offset (select keep * 2 from policy)) returning id
 -- Only the rows that are written reach RETURNING, and a key that was written cannot come again.
-create table loads (id int primary key, kg int, code text default 007, size text default +1.50e1, part text default -.5)
+create table loads (id int primary key, kg int, code text default 007, size text default +1.50e1, part text default -.5, n int default 1.5, m bigint default -2.5, o smallint default 1.0)
 insert into loads (id, kg) values (1, 50) returning *
 insert into loads (id, kg) values (1, 0), (2, 25), (2, 0) on conflict do nothing returning id, 1000 / kg, (select count(*) from loads l where l.kg = loads.kg)
 insert into loads (id, kg) values (1, 0), (2, 20) on conflict (id) do update set kg = 100 / excluded.kg where excluded.kg > 0 returning id, 1000 / kg

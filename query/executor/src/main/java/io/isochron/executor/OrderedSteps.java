@@ -150,7 +150,7 @@ final class OrderedSteps {
           try {
             return rows.next();
           } catch (IsochronException e) {
-            throw RowErrors.isAboutData(e)
+            throw RowErrors.mayQuoteValue(e)
                 ? e.state()
                     .error("a view's query has failed on a row; the view's owner can see why")
                 : e;

@@ -25,6 +25,11 @@ select id from t order by id using <
 select generate_series(1, 2)
 select from t
 select * from (t join u using (id)) x
+select 1 from t join u join v on u.a = v.a on t.a = u.a
+select 1 from t left join u cross join v on t.a = u.a
+select 1 from t left join u natural left join v using (id)
+select at at time zone interval '2 hours' from u
+select timezone(interval '2 hours', at::timestamp) from u
 select * from t, generate_series(1, t.b)
 select (array[1])[1:2]
 select array[array[1]]

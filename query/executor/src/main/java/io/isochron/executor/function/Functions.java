@@ -79,6 +79,12 @@ public final class Functions {
     if (OVERLOADS.signatures(name).isEmpty()) {
       MissingFunctions.refuse(name);
     }
+    if (name.equals("timezone")
+        && given.size() == 2
+        && given.getFirst().type().equals(DataType.INTERVAL)) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "an interval as a time zone is not supported; give the zone's name, or add the interval");
+    }
     Signature signature = Signature.best(name, OVERLOADS.signatures(name), given);
     List<Expr> coerced = signature.coerce(given);
     Expr call = new Expr.Call(name, coerced, signature.result().apply(coerced));

@@ -1,6 +1,7 @@
 package io.isochron.executor.rows;
 
 import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Set;
@@ -25,6 +26,14 @@ public final class RowErrors {
   /** Whether the same values would always give this error. */
   public static boolean isAboutData(IsochronException error) {
     return error.state().code().startsWith("21") || error.state().code().startsWith("22");
+  }
+
+  /** Whether its text may hold a value, as it does where that was taken for a name or a pattern. */
+  public static boolean mayQuoteValue(IsochronException error) {
+    String code = error.state().code();
+    return isAboutData(error)
+        || error.state() == SqlState.NOT_SUPPORTED
+        || code.startsWith("42") && error.state() != SqlState.NOT_PERMITTED;
   }
 
   /** See {@link RowCursor#map}. A batch that fails is tried again in halves. */

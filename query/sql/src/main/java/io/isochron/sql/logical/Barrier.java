@@ -3,6 +3,9 @@ package io.isochron.sql.logical;
 import io.isochron.executor.function.Casts;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
+import io.isochron.executor.plan.Plan;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Keeps a reader's conditions away from the rows that a view leaves out, since an error such as a
@@ -17,10 +20,18 @@ public final class Barrier {
   }
 
   private static boolean hidesNothing(Node node) {
-    return node instanceof Node.Leaf
+    return node instanceof Node.Leaf leaf && computed(leaf.plan()).allMatch(Barrier::lets)
         || node instanceof Node.Extend extend
             && extend.definitions().stream().map(Definition::value).allMatch(Barrier::lets)
             && hidesNothing(extend.input());
+  }
+
+  private static Stream<Expr> computed(Plan leaf) {
+    return switch (leaf) {
+      case Plan.Values values -> values.rows().stream().flatMap(List::stream);
+      case Plan.Series series -> Stream.of(series.start(), series.stop(), series.step());
+      default -> Stream.empty();
+    };
   }
 
   static boolean is(Node.Limit limit) {

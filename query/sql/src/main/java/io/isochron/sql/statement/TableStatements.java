@@ -7,12 +7,15 @@ import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
+import io.isochron.executor.plan.Types;
 import io.isochron.pgvalues.ValueFormat;
 import io.isochron.pgvalues.ValueFormats;
 import io.isochron.sql.lex.Keywords;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.lex.TypeNames;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -277,9 +280,13 @@ public final class TableStatements {
     if (value == null || first.is("null")) {
       return null;
     }
-    return first.kind() == Token.Kind.STRING || first.kind() == Token.Kind.WORD
-        ? value
-        : asPrinted(value);
+    if (first.kind() == Token.Kind.STRING || first.kind() == Token.Kind.WORD) {
+      return value;
+    }
+    String number = asPrinted(value);
+    return stated.equals(type) && Types.isInteger(type.kind())
+        ? new BigDecimal(number).setScale(0, RoundingMode.HALF_UP).toPlainString()
+        : number;
   }
 
   /** A number stands for its value, however it is spelt. */

@@ -74,6 +74,10 @@ final class QueryText {
     boolean lengthFirst;
     boolean inSelectList;
     boolean inFrom;
+    boolean nextJoinIsBare;
+
+    /** For each join that awaits its ON or USING, whether another join has followed it. */
+    final List<Boolean> openJoins = new ArrayList<>();
 
     Level(String opener) {
       this.opener = opener;
@@ -276,6 +280,7 @@ final class QueryText {
       }
       levels.element().inWindowClause |= token.is("window");
       supplyFrom(token);
+      followJoins(token);
       keyword();
     } else if (token.isName()) {
       name(tokens.next());
@@ -296,6 +301,26 @@ final class QueryText {
             || level.inFrom && !needsFrom && !keyword.is("select") && !keyword.is("order");
     level.inSelectList =
         keyword.is("select") || level.inSelectList && !needsFrom && !keyword.is("from");
+  }
+
+  /** Calcite knows no join as the right side of another, unless it is in parentheses. */
+  private void followJoins(Token keyword) {
+    Level level = level();
+    if (keyword.is("cross") || keyword.is("natural")) {
+      level.nextJoinIsBare = true;
+    } else if (keyword.is("join")) {
+      if (!level.openJoins.isEmpty()) {
+        level.openJoins.set(level.openJoins.size() - 1, true);
+      }
+      if (!level.nextJoinIsBare) {
+        level.openJoins.add(false);
+      }
+      level.nextJoinIsBare = false;
+    } else if ((keyword.is("on") || keyword.is("using"))
+        && !level.openJoins.isEmpty()
+        && level.openJoins.removeLast()) {
+      throw tokens.unsupported("a join within a join, without parentheses around it,");
+    }
   }
 
   boolean awaitsTable() {
