@@ -20,11 +20,15 @@ final class TimestampText implements ValueFormat, PlainNumbers {
   private final ZoneId zone;
   private final boolean strict;
 
+  /** Even UTC is refused, since the column's other times may be those of the session's zone. */
+  private final boolean dropsNoOffset;
+
   TimestampText(boolean zoned, ZoneId zone, boolean strict) {
     this.strict = strict;
     this.zoned = zoned;
-    session = zone;
-    this.zone = zone.normalized();
+    session = zoned ? zone : ZoneOffset.UTC;
+    this.zone = zoned ? zone.normalized() : ZoneOffset.UTC;
+    dropsNoOffset = strict && !zoned && !zone.normalized().equals(ZoneOffset.UTC);
   }
 
   @Override
@@ -50,10 +54,10 @@ final class TimestampText implements ValueFormat, PlainNumbers {
     }
     long local = day * Moments.DAY + time;
     if (timeEnd == to) {
-      return zoned ? toUtc(local, zone) : local;
+      return !zoned ? local : isInDoubt(local) ? NOT_PLAIN : toUtc(local, zone);
     }
     long offset = IsoDates.parseOffset(source, timeEnd, to);
-    if (offset == NOT_PLAIN || strict && !zoned && offset != 0) {
+    if (offset == NOT_PLAIN || dropsNoOffset || strict && !zoned && offset != 0) {
       return NOT_PLAIN;
     }
     return zoned ? local - offset * Moments.SECOND : local;
@@ -68,6 +72,9 @@ final class TimestampText implements ValueFormat, PlainNumbers {
     if (moment.day() >= Moments.FIRST_DAY - 1 && moment.day() <= Moments.LAST_TIMESTAMP_DAY + 1) {
       long local = moment.day() * Moments.DAY + moment.time();
       long micros = zoned ? toUtc(local, moment.zone(session, local)) : local;
+      if (zoned && isInDoubt(local)) {
+        throw DateText.notStrict(source, from, to);
+      }
       if (IsoDates.isTimestamp(micros)) {
         return micros;
       }
@@ -83,13 +90,22 @@ final class TimestampText implements ValueFormat, PlainNumbers {
         && IsoDates.parseDate(source, from) != NOT_PLAIN;
   }
 
+  private static LocalDateTime clock(long local) {
+    return LocalDateTime.ofEpochSecond(Math.floorDiv(local, Moments.SECOND), 0, ZoneOffset.UTC);
+  }
+
+  private boolean isInDoubt(long local) {
+    return strict
+        && !(zone instanceof ZoneOffset)
+        && zone.getRules().getTransition(clock(local)) != null;
+  }
+
   /** A time that the clocks skipped or showed twice takes the later of its two readings. */
   private static long toUtc(long local, ZoneId zone) {
     if (zone instanceof ZoneOffset fixed) {
       return local - fixed.getTotalSeconds() * Moments.SECOND;
     }
-    LocalDateTime time =
-        LocalDateTime.ofEpochSecond(Math.floorDiv(local, Moments.SECOND), 0, ZoneOffset.UTC);
+    LocalDateTime time = clock(local);
     ZoneOffsetTransition change = zone.getRules().getTransition(time);
     return toUtc(
         local,

@@ -2,7 +2,6 @@ package io.isochron.pgvalues;
 
 import io.isochron.core.schema.DataType;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.UUID;
 
 /** The text and binary format of every type, as PostgreSQL has them under DateStyle ISO, MDY. */
@@ -16,7 +15,7 @@ public final class ValueFormats {
 
   /**
    * If strict, it reads dates and times only in ISO's spelling, drops no part of them, refuses
-   * rounded numbers, and takes bytes only in hex.
+   * rounded numbers and times that the clocks skipped or repeated, and takes bytes only in hex.
    */
   static ValueFormat text(DataType type, ZoneId zone, boolean strict) {
     return switch (type.kind()) {
@@ -28,7 +27,7 @@ public final class ValueFormats {
       case DOUBLE -> new DoubleText(type);
       case VARCHAR, TEXT -> new CharacterString(type, strict);
       case DATE -> new DateText(strict);
-      case TIMESTAMP -> new TimestampText(false, ZoneOffset.UTC, strict);
+      case TIMESTAMP -> new TimestampText(false, zone, strict);
       case TIMESTAMPTZ -> new TimestampText(true, zone, strict);
       case UUID -> new UuidText();
       case BYTEA -> new ByteaText(strict);

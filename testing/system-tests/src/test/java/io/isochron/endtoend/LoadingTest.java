@@ -1,5 +1,6 @@
 package io.isochron.endtoend;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -225,6 +227,46 @@ class LoadingTest extends OnCluster {
             first.rows(
                 "SELECT label, row_count FROM sys.deltas WHERE label LIKE 'huge%' ORDER BY delta"))
         .containsExactly("huge/1,2", "huge/2,2", "huge/3,1");
+  }
+
+  @Test
+  void aLabelLoadsOnceWithAndWithoutADeltaSize(@TempDir Path folder) throws Exception {
+    first.run("CREATE TABLE once (id BIGINT PRIMARY KEY)");
+    Load whole = Load.of("once", List.of(Files.writeString(folder.resolve("a"), "1\n")));
+    Load inParts = new Load("once", whole.files(), whole.dialect(), "", Duration.ZERO, 0, false, 4);
+    load(cluster.connection(), whole.labelled("whole first"));
+    load(cluster.connection(), inParts.labelled("parts first"));
+    first.run("DELETE FROM once");
+
+    for (Load again : List.of(inParts.labelled("whole first"), whole.labelled("parts first"))) {
+      assertThatThrownBy(() -> load(cluster.connection(), again))
+          .hasMessageContaining("--delta-size");
+    }
+    assertThat(first.rows("SELECT * FROM once")).isEmpty();
+  }
+
+  @Test
+  void aPlainFilesDoubtfulTimeIsRefusedWithItsLine(@TempDir Path folder) throws Exception {
+    first.run("CREATE TABLE clocked (sent TIMESTAMPTZ PRIMARY KEY)");
+    Path file =
+        Files.writeString(folder.resolve("a"), "2027-10-31 01:30:00\n2027-10-31 02:30:00\n");
+    ZoneId oslo = ZoneId.of("Europe/Oslo");
+    Dialect dialect =
+        new Dialect(false, List.of(), 0, UTF_8, null, null, null, null, null, null, oslo, false);
+    Load load = new Load("clocked", List.of(file), dialect, null, Duration.ZERO, 0, false, 0);
+    assertThatThrownBy(() -> load(cluster.connection(), load))
+        .hasMessageContainingAll("line 2", "twice");
+  }
+
+  @Test
+  void anExportOfAViewIsRefusedAsThat(@TempDir Path folder) throws Exception {
+    first.run("CREATE VIEW shown AS SELECT 1 AS one");
+    assertThatThrownBy(
+            () ->
+                new Export("shown", "latest", Export.Format.CSV, 2, false)
+                    .to(folder.resolve("a.csv"), cluster.connection()))
+        .hasMessageContaining("is a view");
+    assertThat(folder).isEmptyDirectory();
   }
 
   private long load(ConnectionSettings settings, Load load) throws SQLException {

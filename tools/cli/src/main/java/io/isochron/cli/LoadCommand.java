@@ -55,7 +55,8 @@ final class LoadCommand {
         --null WORD        Stands for NULL, as an empty cell does.
         --empty AS         null or text: what "" is in a column of text.
         --trim, --no-trim  Whether blanks around unquoted text are dropped.
-        --as-written       Loads what looks like a total, a second header or a rounded number.
+        --as-written       Loads what looks like a total, a second header or a rounded number,
+                           and reads a doubtful local time as PostgreSQL does.
 
       Exits with 0 if saved, and then the last line is `delta N`; with 1 if nothing
       was saved; with 3 if the outcome is still unknown.

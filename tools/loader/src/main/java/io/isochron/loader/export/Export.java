@@ -88,6 +88,7 @@ public record Export(
         String setUp = "SET TimeZone = 'UTC'; SET delta = " + Sql.literal(fixed) + "; ";
         first.run(setUp);
         List<Field> fields = first.describe("SELECT * FROM " + Sql.identifier(Sql.name(table)));
+        requireTable(first);
         begun = true;
         copy(connections, turn, setUp, fields, destination.out());
         if (destination instanceof Destination.Replacement file) {
@@ -102,6 +103,20 @@ public record Export(
         }
         retries.awaitNext(e, connected);
       }
+    }
+  }
+
+  /** The rows are read by shard, and a view has none. */
+  private void requireTable(WireConnection connection) throws SQLException {
+    String name = Sql.name(table);
+    if (connection
+        .run(
+            "SELECT table_type FROM information_schema.tables WHERE table_schema = 'public' AND table_name = "
+                + Sql.literal(name))
+        .contains("VIEW")) {
+      throw SqlState.WRONG_OBJECT_TYPE.error(
+          "\"%s\" is a view, and export takes only tables; in psql, use \\copy (SELECT * FROM %s) TO FILE CSV HEADER"
+              .formatted(name, Sql.identifier(name)));
     }
   }
 

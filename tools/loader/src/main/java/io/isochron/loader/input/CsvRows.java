@@ -118,7 +118,9 @@ final class CsvRows implements Rows {
           ? text(row.get(index), row.quoted().get(index))
           : typed(Cells.strip(row.get(index)), field);
     } catch (IsochronException e) {
-      if (e.state() != SqlState.INVALID_TEXT && e.state() != SqlState.INVALID_DATETIME) {
+      if (e.state() != SqlState.INVALID_TEXT
+          && e.state() != SqlState.INVALID_DATETIME
+          && e.state() != SqlState.DATETIME_OUT_OF_RANGE) {
         throw e; // From the notation, and so with its own place.
       }
       throw e.state().error(file.source.at(place(), field.name(), e.getMessage()), e);
@@ -155,8 +157,7 @@ final class CsvRows implements Rows {
       case SMALLINT, INTEGER, BIGINT -> numbers.tidyWhole(value, field);
       case DECIMAL, DOUBLE -> numbers.tidy(value, field);
       case DATE, TIMESTAMP, TIMESTAMPTZ ->
-          Dates.tidy(
-              value, field.type().kind(), dialect.dateOrder(), () -> notation.orderFor(field));
+          Dates.tidy(value, field.type().kind(), dialect, () -> notation.orderFor(field));
       default -> value;
     };
   }

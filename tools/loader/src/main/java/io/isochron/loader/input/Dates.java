@@ -6,6 +6,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.loader.input.Dialect.DateOrder;
+import java.time.ZoneOffset;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -84,10 +85,8 @@ final class Dates {
 
   /** {@code settle} is asked about a date that could be read in either order. */
   static String tidy(
-      String value,
-      DataType.Kind kind,
-      @Nullable DateOrder stated,
-      Supplier<@Nullable DateOrder> settle) {
+      String value, DataType.Kind kind, Dialect dialect, Supplier<@Nullable DateOrder> settle) {
+    DateOrder stated = dialect.dateOrder();
     if (isIso(value) || value.chars().noneMatch(Character::isDigit)) {
       return value;
     }
@@ -117,7 +116,7 @@ final class Dates {
       boolean hasTime = rest.substring(0, offset.start()).chars().anyMatch(Character::isDigit);
       rest = offset.replaceFirst(hasTime ? " $1" : " 00:00$1");
     }
-    requireRoomFor(rest, kind, value);
+    requireRoomFor(date.group(), rest, kind, dialect, value);
     return date.group() + rest;
   }
 
@@ -152,7 +151,8 @@ final class Dates {
   }
 
   /** Refuses what follows a date if the column would drop it, or if it may be meant otherwise. */
-  private static void requireRoomFor(String rest, DataType.Kind kind, String value) {
+  private static void requireRoomFor(
+      String day, String rest, DataType.Kind kind, Dialect dialect, String value) {
     Matcher parts = AFTER_DATE.matcher(rest);
     invariant(parts.matches(), "every part after a date is optional");
     String time = parts.group("time");
@@ -166,7 +166,9 @@ final class Dates {
           "\"%s\" has a time, which a DATE would drop; remove it, or make the column a TIMESTAMP"
               .formatted(value));
     }
-    if (kind == DataType.Kind.TIMESTAMP && shifts) {
+    boolean utcIsForeign =
+        !dialect.asWritten() && !dialect.zone().normalized().equals(ZoneOffset.UTC);
+    if (kind == DataType.Kind.TIMESTAMP && (shifts || utcIsForeign && !zone.isEmpty())) {
       throw SqlState.INVALID_DATETIME.error(
           "\"%s\" has a zone, which a TIMESTAMP would drop; remove it, or make the column a TIMESTAMPTZ"
               .formatted(value));
@@ -178,6 +180,11 @@ final class Dates {
     }
     if (time != null && NANOSECONDS.matcher(time).find()) {
       throw hasNanoseconds(value);
+    }
+    if (kind == DataType.Kind.TIMESTAMPTZ
+        && !dialect.asWritten()
+        && (time != null || !zone.isEmpty())) {
+      LocalTimes.requireOneInstant(day + rest, zone, dialect.zone());
     }
   }
 

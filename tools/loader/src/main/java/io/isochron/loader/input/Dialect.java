@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param nullText a word for NULL, besides an empty cell
  * @param emptyIsNull whether {@code ""} in a column of text is NULL
  * @param zone of a TIMESTAMPTZ that names none
- * @param asWritten whether to load what looks like a total, a second header or a rounded number
+ * @param asWritten whether to load what looks like a total, a second header or a rounded number,
+ *     and to read a doubtful local time as PostgreSQL does
  */
 public record Dialect(
     boolean header,

@@ -158,6 +158,9 @@ final class ParquetColumn {
     if (isMoment() && !time.equals(time.truncatedTo(ChronoUnit.MICROS))) {
       throw Dates.hasNanoseconds(text);
     }
+    if (kind == DataType.Kind.TIMESTAMPTZ && offset.isEmpty() && !dialect.asWritten()) {
+      LocalTimes.requireShownOnce(time, dialect.zone(), text);
+    }
     return kind == DataType.Kind.DATE ? tidyMoment(text) : text;
   }
 
@@ -168,7 +171,7 @@ final class ParquetColumn {
   }
 
   private String tidyMoment(String text) {
-    return Dates.tidy(text, kind, dialect.dateOrder(), () -> null);
+    return Dates.tidy(text, kind, dialect, () -> null);
   }
 
   private static String moment(LocalDateTime time, String offset) {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One try at a load: a write on one connection, and its files on connections that join it. */
 final class Attempt implements AutoCloseable {
@@ -67,11 +68,15 @@ final class Attempt implements AutoCloseable {
    * Returns the write's delta.
    *
    * @param tidy whether to read every CSV file cell by cell
+   * @param twin a label that must not have committed either
    */
-  long run(boolean tidy, Consumer<String> notes) throws SQLException {
+  long run(boolean tidy, @Nullable String twin, Consumer<String> notes) throws SQLException {
     WireConnection owner = connections.open(turn, PATIENCE);
     connected = true;
     TableColumns columns = open(owner);
+    if (twin != null) {
+      requireUnused(owner, twin);
+    }
     // Opens the write to other connections, while the files' heads are being read.
     owner.ask("SELECT write_id()");
     List<List<Piece>> files = inputs.pieces(columns, load.dialect(), tidy, notes);
@@ -102,6 +107,17 @@ final class Attempt implements AutoCloseable {
     opened = true;
     watchdog.watch(label);
     return new TableColumns(load.tableName(), owner.describe("SELECT * FROM " + table));
+  }
+
+  /** The table is held, so no load into it commits between this look and this load's end. */
+  private void requireUnused(WireConnection owner, String twin) throws SQLException {
+    List<String> delta =
+        owner.run("SELECT delta FROM sys.deltas WHERE label = " + Sql.literal(twin));
+    if (!delta.isEmpty()) {
+      throw SqlState.UNIQUE_VIOLATION.error(
+          "the label %s was committed as delta %s; if that was this load, repeat it %s --delta-size, and else use a new label"
+              .formatted(twin, delta.getFirst(), load.deltaBytes() > 0 ? "without" : "with its"));
+    }
   }
 
   private static List<Piece> joined(List<List<Piece>> files) {

@@ -31,6 +31,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Loads files as one write. It retries under one label, so they are saved at most once. */
 public final class Loader {
@@ -41,6 +42,10 @@ public final class Loader {
   private final Load load;
   private final boolean labelGiven;
   private final String label;
+
+  /** The label that the same files have if they were loaded with, or without, a delta size. */
+  private final @Nullable String twin;
+
   private final Inputs inputs;
   private final int streams;
   private final Consumer<String> notes;
@@ -58,8 +63,14 @@ public final class Loader {
   /** A file that looked plain was not, so all are read cell by cell. */
   private boolean tidy;
 
-  private Loader(Connections gateways, Load given, List<Source> sources, Consumer<String> notes) {
+  private Loader(
+      Connections gateways,
+      Load given,
+      @Nullable String twin,
+      List<Source> sources,
+      Consumer<String> notes) {
     this.gateways = gateways;
+    this.twin = twin;
     Set<String> told = ConcurrentHashMap.newKeySet();
     this.notes =
         note -> {
@@ -95,12 +106,18 @@ public final class Loader {
       for (Path file : load.files()) {
         sources.add(Source.of(file, scratch));
       }
-      return load.deltaBytes() > 0
-          ? loadInParts(gateways, load, sources, notes)
-          : new Loader(gateways, load, sources, notes).run();
+      if (load.deltaBytes() > 0) {
+        return loadInParts(gateways, load, sources, notes);
+      }
+      String twin = load.label() == null ? null : labelOfPart(load, 1);
+      return new Loader(gateways, load, twin, sources, notes).run();
     } catch (IsochronException e) {
       throw asSql(e);
     }
+  }
+
+  private static String labelOfPart(Load load, int part) {
+    return load.label() + "/" + part;
   }
 
   /** Each part has a label of its own, so a second run passes over those that have committed. */
@@ -114,13 +131,16 @@ public final class Loader {
       do {
         bytes += sources.get(to++).size();
       } while (to < sources.size() && bytes + sources.get(to).size() <= load.deltaBytes());
-      String label = load.label() + "/" + part;
+      String label = labelOfPart(load, part);
       try {
-        delta = new Loader(gateways, load.labelled(label), sources.subList(from, to), notes).run();
+        delta =
+            new Loader(
+                    gateways, load.labelled(label), load.label(), sources.subList(from, to), notes)
+                .run();
       } catch (SQLException e) {
         String advice =
             is(e, SqlState.UNIQUE_VIOLATION)
-                ? "\n  The %d files before %s are saved.".formatted(from, label)
+                ? from == 0 ? "" : "\n  The %d files before %s are saved.".formatted(from, label)
                 : "\n  This was %s. The %d files before it are saved; the same command goes on from there."
                     .formatted(label, from);
         throw new SQLException(e.getMessage() + advice, e.getSQLState(), e);
@@ -186,7 +206,7 @@ public final class Loader {
   private long tryOnce() throws SQLException {
     Attempt attempt = new Attempt(gateways.another(), turn, load, inputs, streams);
     try (attempt) {
-      return attempt.run(tidy, notes);
+      return attempt.run(tidy, twin, notes);
     } catch (SQLException e) {
       setBack = attempt.wasOpened() || (attempt.connected() && !is(e, SqlState.TABLE_BUSY));
       // The catalog looks at the label first, and names a table only if that is what is held.

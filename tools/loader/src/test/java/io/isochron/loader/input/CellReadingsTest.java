@@ -9,6 +9,7 @@ import io.isochron.core.schema.DataType;
 import io.isochron.loader.input.Dialect.DateOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,13 +35,15 @@ class CellReadingsTest {
 
   @TempDir Path folder;
 
+  private ZoneId zone = ZoneOffset.UTC;
+  private boolean asWritten;
+
   private String load(String columns, @Nullable DateOrder order, String text) throws Exception {
     Path file =
         Files.writeString(folder.resolve("f.csv"), text.replace('~', '\n').replace('^', '\t'));
     List<String> names = List.of(columns.split(","));
     Dialect dialect =
-        new Dialect(
-            false, names, 0, UTF_8, null, null, null, null, null, order, ZoneOffset.UTC, false);
+        new Dialect(false, names, 0, UTF_8, null, null, null, null, null, order, zone, asWritten);
     return Reading.of(TABLE, List.of(file), dialect)
         .rows()
         .strip()
@@ -153,5 +156,51 @@ class CellReadingsTest {
   void aCellWithTwoReadingsIsRefused(
       String columns, @Nullable DateOrder order, String text, String advice) {
     assertThatThrownBy(() -> load(columns, order, text)).hasMessageContaining(advice);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+      Etc/UTC,         seen, 2027-01-25T10:30:00Z,      2027-01-25 10:30:00
+      Europe/Oslo,     seen, 2027-10-31 02:30:00,       2027-10-31 02:30:00
+      Europe/Oslo,     sent, 2027-10-31 03:00:00,       2027-10-31 02:00:00+00
+      Europe/Oslo,     sent, 2027-10-31 02:30:00+02,    2027-10-31 00:30:00+00
+      Europe/Oslo,     sent, 31/10/2027 02:30 CEST,     2027-10-31 00:30:00+00
+      America/Havana,  sent, 2027-03-14,                2027-03-14 05:00:00+00
+      America/Chicago, sent, 2027-11-07 01:30 CST,      2027-11-07 07:30:00+00
+      America/Chicago, sent, 2027-11-07 01:30 CDT,      2027-11-07 06:30:00+00
+      Europe/London,   sent, 2027-07-25 10:30 BST,      2027-07-25 09:30:00+00
+      """)
+  void aTimeThatItsZoneSettlesIsStored(ZoneId zone, String column, String cell, String stored)
+      throws Exception {
+    this.zone = zone;
+    assertThat(load("id," + column, null, "1," + cell)).isEqualTo("1^" + stored);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+      Europe/Oslo, seen, 2027-01-25T10:30:00Z,   a TIMESTAMP would drop, 2027-01-25 10:30:00
+      Europe/Oslo, seen, 2027-01-25 10:30:00+00, a TIMESTAMP would drop,
+      Europe/Oslo, seen, 25/01/2027 10:30 UTC,   a TIMESTAMP would drop,
+      Europe/Oslo, sent, 2027-02-30 10:30,       line 1,
+      Europe/Oslo, sent, 2027-10-31 02:30:00,    twice,              2027-10-31 01:30:00+00
+      Europe/Oslo, sent, 2027-10-31 02:30,       twice,              2027-10-31 01:30:00+00
+      Europe/Oslo, sent, 28/03/2027 2:30 AM,     never,              2027-03-28 01:30:00+00
+      UTC,         sent, 2027-01-25 10:30 CST,   more than one zone, 2027-01-25 16:30:00+00
+      Asia/Riyadh, sent, 2027-01-25 10:30 AST,   more than one zone, 2027-01-25 14:30:00+00
+      Asia/Dhaka,  sent, 2027-07-25 10:30 BST,   more than one zone, 2027-07-25 09:30:00+00
+      """)
+  void aTimeThatItsZoneLeavesInDoubtIsRefused(
+      ZoneId zone, String column, String cell, String cause, @Nullable String takenAsWritten)
+      throws Exception {
+    this.zone = zone;
+    assertThatThrownBy(() -> load("id," + column, null, "1," + cell)).hasMessageContaining(cause);
+    if (takenAsWritten != null) {
+      asWritten = true;
+      assertThat(load("id," + column, null, "1," + cell)).isEqualTo("1^" + takenAsWritten);
+    }
   }
 }

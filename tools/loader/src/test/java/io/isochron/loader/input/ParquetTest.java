@@ -113,6 +113,14 @@ class ParquetTest {
     assertThat(Reading.of(path, dialect).rows()).isEqualTo("1\t5.000\n");
   }
 
+  @Test
+  void aClockTimeThatCameTwiceIsNoInstant() {
+    zone = ZoneId.of("Europe/Warsaw");
+    LogicalType clockTimes = new LogicalType.TimestampType(false, LogicalType.TimeUnit.MICROS);
+    assertThatThrownBy(() -> read(clockTimes, micros("2026-10-25T02:30:00Z"), DataType.TIMESTAMPTZ))
+        .hasMessageContaining("twice");
+  }
+
   private static long micros(String instant) {
     return Instant.parse(instant).getEpochSecond() * 1_000_000;
   }
