@@ -10,7 +10,7 @@ it starts any, it refuses if a twin holds one of the ports: a node whose port wa
 
 **Not taken.** The process id alone, which would disown a node that was started by hand.
 
-**Not covered.** `psql`, `sql` and `load` reach whatever listens on the ports in `env`.
+Client commands [followed later](new-copys-clients-reach-original.md).
 
 **Test.** `InterruptedCommandsTest.aCopysCommandsNeverTakeTheOriginalForIt`, which failed before.
 

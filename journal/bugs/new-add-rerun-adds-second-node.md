@@ -6,6 +6,6 @@
 
 **Cause.** The mark of an unfinished addition went as soon as the process was spawned, and a rerun took up only nodes that had never booted.
 
-**Fix.** The mark stays until the node serves, and a rerun takes up any marked node that is not leaving. A catalog member's mark still goes when it gets its vote.
+**Fix.** The mark stays until the node serves, and a rerun takes up any marked node that is not leaving. Catalog members [followed later](new-add-catalog-unmarked-too-early.md).
 
 **Test.** `InterruptedCommandsTest.aRerunOfAddFinishesANodeThatHadAlreadyStarted`, seen to fail first. The find exits 0. **Cost.** None.

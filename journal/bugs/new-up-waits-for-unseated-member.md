@@ -8,4 +8,4 @@
 
 **Fix.** It starts a node that is marked as being added, and does not wait for it.
 
-**Test.** `InterruptedCommandsTest.upDoesNotWaitForAMemberThatWasNeverSeated`, which hung before. The find exits 0. **Cost.** None.
+**Test.** What is now `InterruptedCommandsTest.upNamesHalfAddedNodesAndWaitsOnlyForThoseThatWereLetIn`, which hung before. The find exits 0. **Cost.** None.

@@ -6,6 +6,7 @@ import io.isochron.core.disk.OwnerOnly;
 import io.isochron.core.error.SqlState;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -41,6 +42,25 @@ public final class FolderLock implements AutoCloseable {
     } while (System.nanoTime() - deadline < 0);
     throw SqlState.BAD_CONFIGURATION.error(
         folder + " is in use by another process; stop that one first");
+  }
+
+  /** Whether a process has taken this folder. Those that only ask do not see each other. */
+  public static synchronized boolean isTaken(Path folder) {
+    try {
+      Path file = folder.toRealPath().resolve("lock");
+      if (!OPEN.add(file)) {
+        return true;
+      }
+      try (FileChannel channel = FileChannel.open(file)) {
+        return channel.tryLock(0, Long.MAX_VALUE, true) == null;
+      } finally {
+        OPEN.remove(file);
+      }
+    } catch (NoSuchFileException neverTaken) {
+      return false;
+    } catch (IOException e) {
+      throw TextFiles.failure("look at the lock of", folder, e);
+    }
   }
 
   /** A lock on one kind of work in a folder, by a file of its own; empty if it is held. */

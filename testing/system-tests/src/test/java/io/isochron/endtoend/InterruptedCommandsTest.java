@@ -16,6 +16,7 @@ import io.isochron.config.ClusterConfig;
 import io.isochron.config.ColdConfig;
 import io.isochron.config.ConfigFile;
 import io.isochron.config.NodeConfig;
+import io.isochron.config.TextFiles;
 import io.isochron.testkit.tools.Tools;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -213,9 +215,31 @@ class InterruptedCommandsTest {
       assertThatThrownBy(command::run).hasMessageContaining("another copy of this cluster");
     }
     assertThat(copy.pids()).isEmpty();
+
+    Files.writeString(folder.resolve("rows.csv"), "k,v\n99,1\n");
+    for (String command : List.of("load t rows.csv", "export t out.csv", "status")) {
+      assertThat(Run.of(folder, "copy", command.split(" ")).failed()).contains("another copy");
+    }
+    Tools.run(folder, List.of("cp", "original/env", "copy/env"));
+    Tools.run(folder, List.of("cp", "original/env", "env-alone"));
+    assertThat(portAfterSourcing("copy/env")).doesNotContainPattern("^[0-9]");
+    assertThat(portAfterSourcing("original/env")).isEqualTo(String.valueOf(port));
+    assertThat(portAfterSourcing("env-alone")).isEqualTo(String.valueOf(port));
   }
 
-  private static void interruptAdd(LocalCluster cluster, String role, Consumer<NodeConfig> done) {
+  private static String portAfterSourcing(String env) throws IOException {
+    return new ProcessBuilder("bash", "-c", "source \"$1\" && printenv PGPORT", "bash", env)
+        .directory(folder.toFile())
+        .start()
+        .inputReader()
+        .readLine();
+  }
+
+  private static void interrupt(NodeConfig node) {
+    throw new CancellationException(node.name());
+  }
+
+  private static void interruptAdd(LocalCluster cluster, String role, Consumer<NodeConfig> start) {
     try (Operator operator = new Operator(ConfigFile.in(cluster.folder()))) {
       assertThatThrownBy(
               () ->
@@ -223,10 +247,8 @@ class InterruptedCommandsTest {
                       .add(
                           (config, used) -> config.next(role, null, used).withMemoryMb(500),
                           null,
-                          done.andThen(
-                              _ -> {
-                                throw new CancellationException();
-                              }),
+                          start,
+                          InterruptedCommandsTest::interrupt,
                           Duration.ofMinutes(4)))
           .isInstanceOf(CancellationException.class);
     }
@@ -236,26 +258,50 @@ class InterruptedCommandsTest {
   void aRerunOfAddFinishesANodeThatHadAlreadyStarted() throws Exception {
     LocalCluster cluster = copyOfSource("grown");
     cluster.up();
-    interruptAdd(
-        cluster,
-        "row",
-        node -> {
-          cluster.start(node.name());
-          cluster.awaitServing(node.name());
-        });
+    for (String role : List.of("row", "catalog")) {
+      interruptAdd(cluster, role, node -> cluster.start(node.name()));
+      cluster.awaitServing(role + "-2");
+
+      assertThat(cluster.add(role, it -> it.withMemoryMb(500))).isEqualTo(role + "-2");
+    }
+  }
+
+  @Test
+  void aRerunOfAddFinishesANodeThatHadFailedToStart() throws Exception {
+    LocalCluster cluster = copyOfSource("stillborn");
+    cluster.up();
+    Path obstacle = cluster.dataFolder("row-2");
+    assertThatThrownBy(
+            () ->
+                cluster.add(
+                    "row",
+                    it -> {
+                      TextFiles.createFolder(cluster.folder().resolve("row-2"));
+                      TextFiles.write(obstacle, "no folder");
+                      return it.withMemoryMb(500);
+                    }))
+        .hasMessageContaining("row-2 has stopped");
+    Files.delete(obstacle);
 
     assertThat(cluster.add("row", it -> it.withMemoryMb(500))).isEqualTo("row-2");
   }
 
   @Test
-  void upDoesNotWaitForAMemberThatWasNeverSeated() throws Exception {
+  void upNamesHalfAddedNodesAndWaitsOnlyForThoseThatWereLetIn() throws Exception {
     LocalCluster cluster = copyOfSource("unseated");
     cluster.up();
-    interruptAdd(cluster, "catalog", _ -> {});
+    interruptAdd(cluster, "catalog", InterruptedCommandsTest::interrupt);
+    interruptAdd(cluster, "row", InterruptedCommandsTest::interrupt);
     cluster.down();
+    List<String> told = new CopyOnWriteArrayList<>();
 
-    cluster.up();
+    assertThat(cluster.telling(told::add).up()).isEqualTo(5);
 
+    assertThat(String.join("\n", told)).contains("addition of catalog-2", "addition of row-2");
+    try (Operator operator = new Operator(ConfigFile.in(cluster.folder()))) {
+      assertThat(operator.isServing(cluster.config().node("row-2").rpc().listen(), "row-2"))
+          .isTrue();
+    }
     assertWhole(cluster);
     assertThat(cluster.add("catalog", it -> it.withMemoryMb(500))).isEqualTo("catalog-2");
   }

@@ -4,6 +4,7 @@ import io.isochron.backup.Backup;
 import io.isochron.backup.BackupLocation;
 import io.isochron.backup.Contents;
 import io.isochron.backup.Restore;
+import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.client.ConnectionSettings;
 import io.isochron.config.ConfigFile;
 import io.isochron.core.error.SqlState;
@@ -55,6 +56,7 @@ final class BackupCommand implements Runnable {
       throw SqlState.BAD_CONFIGURATION.error(
           "a backup needs the cluster's secret; give --dir or --config, or source its env");
     }
+    LocalCluster.open(Path.of(folder)).requireOwnNodes();
     return ConfigFile.in(Path.of(folder));
   }
 }

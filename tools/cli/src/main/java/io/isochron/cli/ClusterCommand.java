@@ -92,10 +92,10 @@ final class ClusterCommand {
         LocalCluster.existsIn(folder.path)
             ? folder.open()
             : LocalCluster.create(folder.path, ClusterConfig.local(shape.port, shape.counts));
-    cluster.telling(ClusterCommand::tell).up();
+    long serving = cluster.telling(ClusterCommand::tell).up();
     System.out.printf(
         "%d nodes serve. To connect: source %s && psql%n",
-        cluster.config().nodes().size(), cluster.folder().resolve("env"));
+        serving, cluster.folder().resolve("env"));
   }
 
   @Command(description = "Starts one stopped node of a local cluster, and returns at once.")
@@ -224,6 +224,7 @@ final class ClusterCommand {
                     deployment.writeMachines();
                     explainStart(deployment, added);
                   },
+                  _ -> {},
                   PATIENCE);
       System.out.println("added " + node.name());
     }

@@ -1,7 +1,9 @@
 package io.isochron.cli;
 
+import io.isochron.cli.cluster.OwnGateways;
 import io.isochron.client.ConnectionSettings;
 import io.isochron.client.Gateways;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -18,9 +20,17 @@ final class Target {
   @Nullable Path folder;
 
   ConnectionSettings settings() {
-    return folder != null
-        ? ConnectionSettings.read(folder)
-        : ConnectionSettings.of(System.getenv());
+    if (folder != null) {
+      return OwnGateways.require(folder, ConnectionSettings.read(folder));
+    }
+    ConnectionSettings sourced = ConnectionSettings.of(System.getenv());
+    String home = sourced.variables().get(ConnectionSettings.FOLDER);
+    // The variables may since have been pointed at another cluster.
+    return home != null
+            && Files.isReadable(Path.of(home, "env"))
+            && ConnectionSettings.read(Path.of(home)).gateways().containsAll(sourced.gateways())
+        ? OwnGateways.require(Path.of(home), sourced)
+        : sourced;
   }
 
   Connection connect() throws SQLException {

@@ -40,6 +40,19 @@ public final class ConnectionSettings {
   private static final String HERE =
       "\"$(CDPATH= cd -- \"$(dirname -- \"${BASH_SOURCE:-$0}\")\" && pwd)\"/";
 
+  /** Sourced from a copy of a cluster's folder, the file leaves no port to connect to. */
+  private static final String UNLESS_COPIED =
+      """
+      isochron_here=$(dirname -- "${BASH_SOURCE:-$0}")
+      if [ "${BASH_SOURCE:-${ZSH_VERSION:-}}" ] && [ -e "$isochron_here/cluster.yaml" ] &&
+        [ -e "$ISOCHRON_DIR/cluster.yaml" ] && ! [ "$isochron_here" -ef "$ISOCHRON_DIR" ]; then
+        echo "isochron: this folder is a copy of $ISOCHRON_DIR; stop that cluster, run cluster up here, and source env again" >&2
+        PGPORT=none-in-a-copied-folder
+        unset PGPASSWORD ISOCHRON_DIR
+      fi
+      unset isochron_here
+      """;
+
   private final Map<String, String> variables;
 
   private ConnectionSettings(Map<String, String> variables) {
@@ -112,6 +125,9 @@ public final class ConnectionSettings {
           String word = inside ? HERE + quote(value.substring(here.length())) : quote(value);
           text.append(EXPORT + name + "=" + word + "\n");
         });
+    if (!variables.containsKey(AUTHORITY) && here.equals(variables.get(FOLDER))) {
+      text.append(UNLESS_COPIED);
+    }
     TextFiles.write(folder.resolve("env"), text.toString());
   }
 

@@ -42,11 +42,13 @@ public record Roster(Operator operator) {
    *
    * @param plan gives its entry, from the configuration and the names that it must not take
    * @param start has the node started: before it gets a vote, or else after it is admitted
+   * @param await is the last step, and the addition counts as unfinished until it returns
    */
   public NodeConfig add(
       BiFunction<ClusterConfig, Predicate<String>, NodeConfig> plan,
       @Nullable String url,
       Consumer<NodeConfig> start,
+      Consumer<NodeConfig> await,
       Duration patience) {
     Begun begun = begin(plan, url);
     NodeConfig node = begun.node();
@@ -58,6 +60,7 @@ public record Roster(Operator operator) {
         admit(node, addition);
         start.accept(node);
       }
+      await.accept(node);
       try (var _ = file().lock()) {
         addition.finish();
       }
@@ -68,6 +71,18 @@ public record Roster(Operator operator) {
   /** Whether a command is adding this node, or was interrupted while it did. */
   public boolean isBeingAdded(String name) {
     return Addition.isUnfinished(file(), name);
+  }
+
+  /** Whether a node has been let in, so that it will serve once it runs. */
+  public boolean isAdmitted(NodeConfig node) {
+    return node.role().equals(Node.CATALOG)
+        ? operator.admin().survey().values().stream()
+            .anyMatch(
+                it ->
+                    it.leads()
+                        && it.log() != null
+                        && it.log().voters().all().containsKey(node.name()))
+        : members().byName().containsKey(node.name());
   }
 
   private Begun begin(

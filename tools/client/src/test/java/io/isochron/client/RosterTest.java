@@ -62,7 +62,7 @@ class RosterTest {
 
   private String addGateway(Consumer<NodeConfig> start) {
     return roster
-        .add((config, used) -> config.next("gateway", null, used), null, start, PATIENCE)
+        .add((config, used) -> config.next("gateway", null, used), null, start, _ -> {}, PATIENCE)
         .name();
   }
 

@@ -20,7 +20,6 @@ import io.isochron.core.run.Futures;
 import io.isochron.node.Sizing;
 import io.isochron.rpc.Address;
 import java.io.IOException;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -163,8 +162,11 @@ public final class LocalCluster {
     return pids;
   }
 
-  /** Starts the nodes that are down, forms the cluster if it is new, and waits until all serve. */
-  public void up() {
+  /**
+   * Starts the nodes that are down, forms the cluster if it is new, and waits until all serve.
+   * Returns how many do, which leaves out any that has yet to be let in.
+   */
+  public long up() {
     if (Files.exists(restoring()) && Files.exists(unformed())) {
       if (!wasFormedByRestore()) {
         throw SqlState.BAD_CONFIGURATION.error(
@@ -173,10 +175,10 @@ public final class LocalCluster {
       markRestored();
     }
     new Formation(file).end();
-    serve();
+    return serve();
   }
 
-  private void serve() {
+  private long serve() {
     try (var _ = file.lock()) {
       connection().with(ConnectionSettings.SPARED_CORES, sparedCores()).write(folder);
     }
@@ -195,14 +197,28 @@ public final class LocalCluster {
       if (Files.exists(unformed())) {
         form(operator, members);
       }
-      // A node whose addition was interrupted may not serve until that command is run again.
       Predicate<String> added = Predicate.not(new Roster(operator)::isBeingAdded);
       awaitServing(operator, members.stream().filter(added).toList());
       if (!allAtOnce) {
         start(config().names());
       }
       awaitServing(operator, config().names().stream().filter(added).toList());
+      return config().nodes().stream()
+          .filter(it -> added.test(it.name()) || awaitHalfAdded(operator, it))
+          .count();
     }
+  }
+
+  /** False, at once, if the node cannot serve until its addition is run again. */
+  private boolean awaitHalfAdded(Operator operator, NodeConfig node) {
+    listener.accept(
+        "the addition of %s has not finished; run `cluster add %s` again, or `cluster remove %1$s`"
+            .formatted(node.name(), node.role()));
+    boolean admitted = new Roster(operator).isAdmitted(node);
+    if (admitted) {
+      awaitServing(operator, List.of(node.name()));
+    }
+    return admitted;
   }
 
   private List<String> members() {
@@ -314,7 +330,7 @@ public final class LocalCluster {
         config().nodes().stream()
             .filter(node -> Files.isDirectory(dataFolder(node.name())))
             .filter(node -> process(node.name()).process().isEmpty())
-            .filter(node -> isTaken(node.rpc().listen()))
+            .filter(node -> OwnGateways.isTaken(node.rpc().listen()))
             .toList();
     if (suspects.isEmpty()) {
       return;
@@ -329,15 +345,6 @@ public final class LocalCluster {
                   .formatted(address, node.name(), stranger.get().pid()));
         }
       }
-    }
-  }
-
-  private static boolean isTaken(Address address) {
-    try (Socket socket = new Socket()) {
-      socket.connect(address.resolve(), 1000);
-      return true;
-    } catch (IOException nobodyListens) {
-      return false;
     }
   }
 
@@ -460,24 +467,17 @@ public final class LocalCluster {
   public String add(String role, @Nullable String url, UnaryOperator<NodeConfig> change) {
     requireOwnNodes();
     try (Operator operator = new Operator(file, listener)) {
-      NodeConfig node =
-          new Roster(operator)
-              .add(
-                  (config, used) ->
-                      change.apply(
-                          config.next(
-                              role, null, used.or(name -> Files.exists(process(name).folder())))),
-                  url,
-                  added -> {
-                    start(added.name());
-                    // A catalog member serves only once it has been given its vote.
-                    if (!role.equals(Node.CATALOG)) {
-                      awaitServing(operator, List.of(added.name()));
-                    }
-                  },
-                  START_PATIENCE);
-      awaitServing(operator, List.of(node.name()));
-      return node.name();
+      return new Roster(operator)
+          .add(
+              (config, used) ->
+                  change.apply(
+                      config.next(
+                          role, null, used.or(name -> Files.exists(process(name).folder())))),
+              url,
+              added -> start(added.name()),
+              added -> awaitServing(operator, List.of(added.name())),
+              START_PATIENCE)
+          .name();
     }
   }
 
