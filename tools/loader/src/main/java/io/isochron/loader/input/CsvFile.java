@@ -1,6 +1,7 @@
 package io.isochron.loader.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.isochron.client.wire.WireConnection.Field;
 import io.isochron.loader.input.Dialect.DecimalMark;
@@ -37,6 +38,11 @@ final class CsvFile {
     options.put("strict", "true");
     if (dialect.emptyIsNull() == null ? layout.quotesAll() : dialect.emptyIsNull()) {
       options.put("quoted_empty", "false");
+    }
+    Field first = requireNonNull(layout.fields().getFirst());
+    if (!dialect.asWritten() && !TableColumns.isText(first)) {
+      // Its lines are not watched, and the label of a total may follow an empty cell.
+      options.put("force_not_null", first.name());
     }
     Piece.Form form = new Piece.Form(TableColumns.names(layout.fields()), options);
     return PlainPiece.cut(source, layout, !dialect.asWritten(), form, wanted);

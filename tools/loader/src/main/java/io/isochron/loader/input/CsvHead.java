@@ -203,7 +203,7 @@ final class CsvHead {
         quotesAll &= row.quoted().get(i) || row.filled() == 0;
       }
     }
-    requireExactKeys(fields, rows);
+    requireExactNumbers(fields, rows);
     if (padded && dialect.trim() == null) {
       notes.accept(
           source.name()
@@ -298,21 +298,20 @@ final class CsvHead {
   }
 
   /** A spreadsheet keeps 15 digits of a number, and writes zeros for the rest. */
-  private void requireExactKeys(List<@Nullable Field> fields, List<Cells> rows) {
-    String key = table.fields().getFirst().name();
+  private void requireExactNumbers(List<@Nullable Field> fields, List<Cells> rows) {
     for (int i = 0; i < fields.size() && rows.size() > 1 && !dialect.asWritten(); i++) {
       Field field = fields.get(i);
-      boolean rounded = field != null && field.name().equals(key);
+      boolean rounded = field != null && field.type().kind() != DataType.Kind.DOUBLE;
       boolean full = false;
       for (Cells row : rows) {
         String cell = i < row.size() ? Cells.strip(row.get(i)) : "";
         rounded = rounded && cell.length() > 16 && cell.matches("[1-9]\\d{14}0+");
         full |= rounded && !cell.startsWith("00", 13);
       }
-      if (rounded && full) {
+      if (field != null && rounded && full) {
         throw error(
             rows.getFirst(),
-            key,
+            field.name(),
             "these numbers end in zeros after 15 digits, as if a spreadsheet had rounded them; export them as text, or "
                 + Lookalikes.WAY_OUT);
       }

@@ -1,5 +1,7 @@
 package io.isochron.loader.input;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -75,17 +77,20 @@ public final class Inputs {
       }
     }
     // A file that is sent unread is taken to have decimal points, which another may contradict.
-    Notation notation = plain ? null : notation(csv, dialect, notes);
+    Notation notation = plain && csv.size() == files.length ? null : notation(csv, dialect, notes);
     List<List<Piece>> pieces = new ArrayList<>();
     for (int i = 0; i < files.length; i++) {
       Source source = sources.get(i);
       if (source.kind() == Source.Kind.PARQUET) {
-        pieces.add(ParquetRows.pieces(source, table, dialect, share(source)));
+        pieces.add(
+            ParquetRows.pieces(source, table, dialect, requireNonNull(notation), share(source)));
       } else if (files[i] == null) {
         pieces.add(List.of());
       } else {
         pieces.add(
-            notation == null ? files[i].unread(share(source)) : List.of(files[i].tidied(notation)));
+            plain
+                ? files[i].unread(share(source))
+                : List.of(files[i].tidied(requireNonNull(notation))));
       }
     }
     return pieces;

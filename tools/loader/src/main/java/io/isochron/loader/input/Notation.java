@@ -35,6 +35,8 @@ final class Notation {
     boolean hasClearComma;
   }
 
+  private static final String MARK_OPTION = "--decimal point or comma";
+
   private final Dialect dialect;
   private final boolean seesAll;
   private final boolean pointIsUsual;
@@ -68,12 +70,19 @@ final class Notation {
     return switch (column.type().kind()) {
       case SMALLINT, INTEGER, BIGINT, DECIMAL, DOUBLE ->
           dialect.decimal() == null
-              && agree(mark, Numbers.markShown(value), value, place, "--decimal point or comma");
+              && agree(mark, Numbers.markShown(value), value, place, MARK_OPTION);
       case DATE, TIMESTAMP, TIMESTAMPTZ ->
           dialect.dateOrder() == null
               && agree(order, Dates.orderShown(value), value, place, "--date-order dmy or mdy");
       default -> false;
     };
+  }
+
+  /** Takes note of a number whose point goes to COPY as it is, and so is the decimal mark. */
+  void takeForPoint(String value, Supplier<String> place) {
+    if (dialect.decimal() == null) {
+      agree(mark, DecimalMark.POINT, value, place, MARK_OPTION);
+    }
   }
 
   private boolean agree(

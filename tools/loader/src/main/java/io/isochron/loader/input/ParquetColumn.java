@@ -23,6 +23,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,13 +43,20 @@ final class ParquetColumn {
   private final Dialect dialect;
   private final Notation notation;
   private final Numbers numbers;
+  private final Supplier<String> place;
 
-  ParquetColumn(ColumnSchema schema, Field field, Dialect dialect) {
+  ParquetColumn(
+      ColumnSchema schema,
+      Field field,
+      Dialect dialect,
+      Notation notation,
+      Supplier<String> place) {
     this.schema = schema;
     this.field = field;
     this.dialect = dialect;
     kind = field.type().kind();
-    notation = new Notation(dialect, true, true, _ -> {}, _ -> {});
+    this.notation = notation;
+    this.place = place;
     numbers = new Numbers(dialect.decimal(), notation);
   }
 
@@ -90,6 +98,9 @@ final class ParquetColumn {
   }
 
   private @Nullable String ofCell(String cell) {
+    if (!dialect.asWritten()) {
+      Numbers.requireUnrounded(Cells.strip(cell), field);
+    }
     if (TableColumns.isText(field) || kind == DataType.Kind.BYTEA) {
       return cell.equals(dialect.nullText()) ? null : cell;
     }
@@ -98,8 +109,11 @@ final class ParquetColumn {
       return null;
     }
     if (isMoment()) {
-      notation.witness(field, value, () -> "the same column");
+      notation.witness(field, value, place);
       return tidyMoment(value);
+    }
+    if (TableColumns.isNumber(field) && value.indexOf('.') >= 0) {
+      notation.takeForPoint(value, place);
     }
     if (TableColumns.isWhole(field) && value.endsWith("0") && value.matches("-?\\d+\\.0+")) {
       return numbers.tidyWhole(value, field);
@@ -127,11 +141,27 @@ final class ParquetColumn {
       case Float number when isExactlyWhole(number, 0x1p24) -> String.valueOf(number.longValue());
       case Double number when !toDouble && isExactlyWhole(number, 0x1p53) ->
           String.valueOf(number.longValue());
+      case Float number when keepsDigits() && isPast(number, 0x1p24) -> throw rounded(number);
+      case Double number when keepsDigits() && isPast(number, 0x1p53) -> throw rounded(number);
       case BigDecimal number ->
           (TableColumns.isWhole(field) || isMoment() ? number.stripTrailingZeros() : number)
               .toPlainString();
       default -> value.toString();
     };
+  }
+
+  private boolean keepsDigits() {
+    return !dialect.asWritten() && (kind == DataType.Kind.DECIMAL || TableColumns.isText(field));
+  }
+
+  private static boolean isPast(double number, double limit) {
+    return Double.isFinite(number) && Math.abs(number) >= limit;
+  }
+
+  private static IsochronException rounded(Number number) {
+    return SqlState.INVALID_TEXT.error(
+        "%s is too large for a floating-point number to have kept its last digits; write it as an integer or as text, or %s"
+            .formatted(number, Lookalikes.WAY_OUT));
   }
 
   /** From {@code limit} on, a number may be what another was rounded to. */

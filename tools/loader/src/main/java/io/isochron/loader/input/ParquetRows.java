@@ -36,6 +36,7 @@ final class ParquetRows implements Rows {
   private ParquetRows(
       Source source,
       Dialect dialect,
+      Notation notation,
       List<@Nullable Field> fields,
       Range range,
       LongConsumer progress) {
@@ -49,7 +50,9 @@ final class ParquetRows implements Rows {
       Field field = fields.get(i);
       if (field != null) {
         ColumnSchema stored = file.getFileSchema().getColumns().get(i);
-        columns.add(new ParquetColumn(stored, field, dialect));
+        columns.add(
+            new ParquetColumn(
+                stored, field, dialect, notation, () -> source.at(place(), field.name())));
         names.add(stored.name());
       }
     }
@@ -69,7 +72,8 @@ final class ParquetRows implements Rows {
   }
 
   /** Up to about {@code wanted} pieces, and at least one. */
-  static List<Piece> pieces(Source source, TableColumns table, Dialect dialect, int wanted) {
+  static List<Piece> pieces(
+      Source source, TableColumns table, Dialect dialect, Notation notation, int wanted) {
     List<@Nullable Field> fields;
     List<RowGroup> groups;
     try (ParquetFileReader file = open(source)) {
@@ -93,7 +97,7 @@ final class ParquetRows implements Rows {
             new RowPiece(
                 source,
                 Piece.Form.text(TableColumns.names(fields)),
-                progress -> new ParquetRows(source, dialect, fields, range, progress)));
+                progress -> new ParquetRows(source, dialect, notation, fields, range, progress)));
       }
       first += rows;
     }
@@ -169,6 +173,9 @@ final class ParquetRows implements Rows {
     try {
       return column.text(row, index);
     } catch (IsochronException e) {
+      if (e.state() == SqlState.BAD_COPY_FORMAT) {
+        throw e; // From the notation, and so with its own place.
+      }
       throw e.state().error(source.at(place(), column.name(), e.getMessage()), e);
     }
   }

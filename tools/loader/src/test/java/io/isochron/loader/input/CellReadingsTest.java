@@ -151,6 +151,7 @@ class CellReadingsTest {
       id,day    ! YMD ! 1^27-Jan 05                     ! more than one date
       id,day    ! DMY ! 1^03/04/20271                   ! is not a date
       id,blob   !     ! 1,\\x0a~2,NULL                  ! --null 'NULL'
+      day,name,id !   ! 2027-01-25,OSL,1~,Subtotal,1~2027-01-26,TRD,4 ! looks like a total
       id,blob   !     ! 1,N/A                           ! --null 'N/A'
       """)
   void aCellWithTwoReadingsIsRefused(

@@ -133,6 +133,12 @@ class OneReadingTest {
   }
 
   @Test
+  void roundedNumbersAreSeenInAColumnThatIsNotTheTablesFirst() {
+    assertThatThrownBy(() -> load("code,name~340123456789012000,a~340123456789013000,b", "", false))
+        .hasMessageContaining("end in zeros");
+  }
+
+  @Test
   void aTotalIsSeenBehindAnEmptyFirstCell() {
     assertThatThrownBy(() -> load("due,code,least~2027-01-05,HAM,2~,Total,2~", "", false))
         .hasMessageContaining("looks like a total");

@@ -27,6 +27,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A Parquet file follows the rules for CSV: no value is changed on its way in. */
@@ -121,12 +122,37 @@ class ParquetTest {
         .hasMessageContaining("twice");
   }
 
+  @Test
+  void aNumberThatHasLostDigitsIsRefused() throws IOException {
+    for (DataType type : List.of(DataType.decimal(20, 0), DataType.TEXT)) {
+      assertThatThrownBy(() -> read(null, 3.4e17, type)).hasMessageContaining("--as-written");
+      assertThatThrownBy(() -> read(LogicalType.string(), "3.40123E+17".getBytes(UTF_8), type))
+          .hasMessageContaining("--as-written");
+    }
+    assertThat(read(null, 1e300, DataType.DOUBLE)).isEqualTo("1.0E300");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"1.250|1,5|false", "25/01/2027|01/26/2027|true"})
+  void itsStringsMustBeWrittenAsTheLoadsOtherFilesAre(String string, String cell, boolean isDate)
+      throws IOException {
+    Path csv = Files.writeString(folder.resolve("a.csv"), "c\n\"" + cell + "\"\n");
+    Path parquet = write(LogicalType.string(), string.getBytes(UTF_8));
+    TableColumns table =
+        new TableColumns("t", List.of(new Field("c", isDate ? DataType.DATE : DataType.DOUBLE)));
+    for (List<Path> files : List.of(List.of(csv, parquet), List.of(parquet, csv))) {
+      assertThatThrownBy(() -> Reading.of(table, files, Dialect.of(true)))
+          .hasMessageContaining("is written another way");
+    }
+  }
+
   private static long micros(String instant) {
     return Instant.parse(instant).getEpochSecond() * 1_000_000;
   }
 
-  /** What COPY is sent for a file of one value. */
-  private String read(LogicalType logical, Object value, DataType type) throws IOException {
+  private Path write(LogicalType logical, Object value) throws IOException {
     Path path = folder.resolve(UUID.randomUUID() + ".parquet");
     FileSchema.Builder schema = FileSchema.builder("t");
     boolean fixed = logical instanceof LogicalType.UuidType;
@@ -136,7 +162,9 @@ class ParquetTest {
     } else {
       schema.addColumn(
           "c",
-          value instanceof Long ? PhysicalType.INT64 : PhysicalType.BYTE_ARRAY,
+          value instanceof Long
+              ? PhysicalType.INT64
+              : value instanceof Double ? PhysicalType.DOUBLE : PhysicalType.BYTE_ARRAY,
           RepetitionType.OPTIONAL,
           logical);
     }
@@ -147,16 +175,27 @@ class ParquetTest {
               batch -> {
                 switch (value) {
                   case Long number -> batch.longs(0, new long[] {number}, nulls);
+                  case Double number -> batch.doubles(0, new double[] {number}, nulls);
                   case byte[] bytes when fixed -> batch.fixed(0, new byte[][] {bytes}, nulls);
                   default -> batch.bytes(0, new byte[][] {(byte[]) value}, nulls);
                 }
               });
     }
+    return path;
+  }
+
+  /** What COPY is sent for a file of one value. */
+  private String read(LogicalType logical, Object value, DataType type) throws IOException {
+    Source source = Source.of(write(logical, value), new Scratch());
     Dialect dialect =
         new Dialect(true, List.of(), 0, UTF_8, null, null, null, null, mark, null, zone, false);
     TableColumns table = new TableColumns("t", List.of(new Field("c", type)));
     RowPiece piece =
-        (RowPiece) ParquetRows.pieces(Source.of(path, new Scratch()), table, dialect, 1).getFirst();
+        (RowPiece)
+            new Inputs(List.of(source), true, 1)
+                .pieces(table, dialect, false, _ -> {})
+                .getFirst()
+                .getFirst();
     try (Rows rows = piece.opener().apply(_ -> {})) {
       return rows.next()[0];
     }
