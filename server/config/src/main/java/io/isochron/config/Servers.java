@@ -8,6 +8,7 @@ import io.isochron.engine.server.Server;
 import io.isochron.engine.server.ServerEngine;
 import io.isochron.engine.server.ServerProvider;
 import io.isochron.engine.server.ServerUrl;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -57,6 +58,19 @@ public record Servers(Secrets secrets) {
         server.check();
       }
       TextFiles.write(file(node), url.strip() + "\n");
+    }
+  }
+
+  /**
+   * Refuses to finish a node's addition with another URL, since it may be running with the first.
+   */
+  public void requireSame(NodeConfig node, @Nullable String url) {
+    if (url != null
+        && Files.exists(file(node))
+        && !TextFiles.read(file(node)).strip().equals(url.strip())) {
+      throw SqlState.INVALID_PARAMETER.error(
+          "the addition of %s was begun with another URL; run it again with that one, or `cluster remove %1$s` first"
+              .formatted(node.name()));
     }
   }
 

@@ -17,6 +17,7 @@ import io.isochron.config.ColdConfig;
 import io.isochron.config.ConfigFile;
 import io.isochron.config.NodeConfig;
 import io.isochron.config.TextFiles;
+import io.isochron.testkit.postgres.PostgresServer;
 import io.isochron.testkit.tools.Tools;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -240,13 +242,18 @@ class InterruptedCommandsTest {
   }
 
   private static void interruptAdd(LocalCluster cluster, String role, Consumer<NodeConfig> start) {
+    interruptAdd(cluster, role, null, start);
+  }
+
+  private static void interruptAdd(
+      LocalCluster cluster, String role, @Nullable String url, Consumer<NodeConfig> start) {
     try (Operator operator = new Operator(ConfigFile.in(cluster.folder()))) {
       assertThatThrownBy(
               () ->
                   new Roster(operator)
                       .add(
                           (config, used) -> config.next(role, null, used).withMemoryMb(500),
-                          null,
+                          url,
                           start,
                           InterruptedCommandsTest::interrupt,
                           Duration.ofMinutes(4)))
@@ -263,6 +270,21 @@ class InterruptedCommandsTest {
       cluster.awaitServing(role + "-2");
 
       assertThat(cluster.add(role, it -> it.withMemoryMb(500))).isEqualTo(role + "-2");
+    }
+  }
+
+  @Test
+  void aRerunOfAddDoesNotPassAnotherServerOffAsTheFirst() throws Exception {
+    LocalCluster cluster = copyOfSource("served");
+    cluster.up();
+    try (PostgresServer server = new PostgresServer(0, List.of())) {
+      interruptAdd(cluster, "postgres", server.url(), node -> cluster.start(node.name()));
+      String other = server.url().replace("postgres://", "postgresql://");
+
+      assertThatThrownBy(() -> cluster.add("postgres", other, it -> it.withMemoryMb(500)))
+          .hasMessageContaining("another URL");
+      assertThat(cluster.add("postgres", server.url(), it -> it.withMemoryMb(500)))
+          .isEqualTo("postgres-1");
     }
   }
 

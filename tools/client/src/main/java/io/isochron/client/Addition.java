@@ -26,6 +26,10 @@ record Addition(Path mark, FolderLock lock) implements AutoCloseable {
     return FolderLock.tryOn(mark).map(lock -> new Addition(mark, lock));
   }
 
+  static void forget(ConfigFile file, String node) {
+    TextFiles.delete(mark(file, node));
+  }
+
   void finish() {
     TextFiles.delete(mark);
   }

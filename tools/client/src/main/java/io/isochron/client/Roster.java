@@ -57,7 +57,7 @@ public record Roster(Operator operator) {
         start.accept(node);
         operator.admin().addMember(node.toNode(), operator.scheduler().deadline(patience));
       } else {
-        admit(node, addition);
+        admit(node);
         start.accept(node);
       }
       await.accept(node);
@@ -125,7 +125,11 @@ public record Roster(Operator operator) {
   private Begun writeDown(
       ClusterConfig config, NodeConfig node, @Nullable String url, Addition addition) {
     try {
-      new Servers(file().secrets()).admit(node, url);
+      Servers servers = new Servers(file().secrets());
+      if (config.find(node.name()).isPresent()) {
+        servers.requireSame(node, url);
+      }
+      servers.admit(node, url);
       save(config.with(node));
       return new Begun(node, addition);
     } catch (IsochronException e) {
@@ -146,14 +150,13 @@ public record Roster(Operator operator) {
                     "another command is adding %s; let it finish, or end it".formatted(name)));
   }
 
-  private void admit(NodeConfig node, Addition addition) {
+  private void admit(NodeConfig node) {
     try {
       operator.ask(OperatorMethods.SUBMIT, new Command.AddNode(node.toNode()));
     } catch (IsochronException e) {
       if (e.state() == SqlState.DUPLICATE_OBJECT) {
         try (var _ = file().lock()) {
           erase(node);
-          addition.finish();
         }
       }
       throw e;
@@ -163,12 +166,23 @@ public record Roster(Operator operator) {
   /** Has a node's copies moved away, waits until it is no member, and strikes it from the file. */
   public void remove(String name, Duration patience) {
     String role = roleOfRemovable(name);
-    if (Node.CATALOG.equals(role)) {
-      operator.admin().removeMember(name, operator.scheduler().deadline(OperatorMethods.PATIENCE));
-    } else if (role != null) {
-      retire(name, operator.scheduler().deadline(patience));
+    try (var _ = abandonedAddition(name)) {
+      if (Node.CATALOG.equals(role)) {
+        operator
+            .admin()
+            .removeMember(name, operator.scheduler().deadline(OperatorMethods.PATIENCE));
+      } else if (role != null) {
+        retire(name, operator.scheduler().deadline(patience));
+      }
+      strike(List.of(name));
     }
-    strike(List.of(name));
+  }
+
+  /** Keeps any rerun of the addition away. Its mark stays until the node is struck. */
+  private @Nullable Addition abandonedAddition(String name) {
+    try (var _ = file().lock()) {
+      return isBeingAdded(name) ? takeAddition(name) : null;
+    }
   }
 
   /** Null if a recovery, or an earlier run of this command, has done it all. */
@@ -186,11 +200,6 @@ public record Roster(Operator operator) {
       if (!node.toNode().isEngine() && config.withRole(node.role()).size() == 1) {
         throw SqlState.INVALID_PARAMETER.error(
             "%s is the last %s node; add another first".formatted(name, node.role()));
-      }
-      if (Addition.isUnfinished(file(), name)) {
-        try (Addition abandoned = takeAddition(name)) {
-          abandoned.finish();
-        }
       }
       return node.role();
     }
@@ -240,6 +249,7 @@ public record Roster(Operator operator) {
   private void erase(NodeConfig node) {
     save(file().read().without(node.name()));
     new Servers(file().secrets()).forget(node);
+    Addition.forget(file(), node.name());
   }
 
   private void save(ClusterConfig config) {

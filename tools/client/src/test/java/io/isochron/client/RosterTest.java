@@ -87,16 +87,28 @@ class RosterTest {
 
   @Test
   void anAdditionThatWasCutOffIsFinishedByTheNext() {
-    assertThatThrownBy(
-            () ->
-                addGateway(
-                    _ -> {
-                      throw new CancellationException();
-                    }))
+    assertThatThrownBy(() -> addGateway(RosterTest::interrupt))
         .isInstanceOf(CancellationException.class);
 
     assertThat(addGateway(_ -> {})).isEqualTo("gateway-1");
     assertThat(addGateway(_ -> {})).isEqualTo("gateway-2");
+  }
+
+  @Test
+  void aRemovalThatFailsLeavesAnAdditionUnfinished() {
+    assertThatThrownBy(() -> addGateway(RosterTest::interrupt))
+        .isInstanceOf(CancellationException.class);
+    refusing = true;
+    assertThatThrownBy(() -> roster.remove("gateway-1", PATIENCE)).hasMessageContaining("is taken");
+    assertThat(roster.isBeingAdded("gateway-1")).isTrue();
+
+    refusing = false;
+    roster.remove("gateway-1", PATIENCE);
+    assertThat(roster.isBeingAdded("gateway-1")).isFalse();
+  }
+
+  private static void interrupt(NodeConfig node) {
+    throw new CancellationException(node.name());
   }
 
   @Test
