@@ -12,4 +12,4 @@ mount a small disk. It was seen to fail before.
 
 **Rerun.** `record/checker` with `catalog_full`: three members met a full disk in turn, each went back to its gate, and `NO_STOP` held.
 
-**Cost.** None over a restart: like one, it needs a leader or every other member.
+**Cost.** After damage, like a restart, it needs a leader or every other member. For a full disk see `new-full-members-resume-and-lose-deltas.md`.

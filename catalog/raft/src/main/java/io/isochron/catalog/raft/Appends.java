@@ -42,7 +42,7 @@ final class Appends {
               }
               if (cuts) {
                 // A file may have been made again under its old name, which looks like no change.
-                machine.syncVote();
+                machine.syncNames();
               }
               return reply;
             });

@@ -56,11 +56,21 @@ public final class CatalogMember implements AutoCloseable {
 
   private sealed interface Phase {}
 
-  /** Raft is off, and the disk holds {@code stored}. */
-  private record Waiting(RaftFolder.Contents stored, MemberStatus.@Nullable Log log)
+  /**
+   * Raft is off, and the disk holds {@code stored}.
+   *
+   * @param resumable what it may start with unaided, since it only ran out of room, and this
+   *     process knows that it has forgotten nothing
+   */
+  private record Waiting(
+      RaftFolder.Contents stored, MemberStatus.@Nullable Log log, @Nullable RaftImage resumable)
       implements Phase {
     static Waiting with(RaftFolder.Contents stored) {
-      return new Waiting(stored, stored.image() == null ? null : stored.image().describe());
+      return new Waiting(stored, stored.image() == null ? null : stored.image().describe(), null);
+    }
+
+    Waiting resuming(@Nullable RaftImage image) {
+      return new Waiting(stored, log, image);
     }
   }
 
@@ -90,6 +100,9 @@ public final class CatalogMember implements AutoCloseable {
   private volatile Phase phase;
   private volatile String waitingFor = FIRST_LOOK;
 
+  /** It is about to replace its log, so no other member may pass a gate on the word of the old. */
+  private volatile boolean recovering;
+
   private CatalogMember(MemberSettings settings, Network network, Scheduler scheduler) {
     this.settings = settings;
     this.network = network;
@@ -116,6 +129,7 @@ public final class CatalogMember implements AutoCloseable {
     member.obey(MemberMethods.INHERIT, member::inherit);
     member.obey(MemberMethods.INHERIT_STATE, member::inheritState);
     member.obey(MemberMethods.RESTORE, member::formFrom);
+    member.obey(MemberMethods.ENLIST, member::standAside);
     member.obey(MemberMethods.FORCE, member::force);
     member.obey(MemberMethods.ADD, node -> member.membership().add(node));
     member.obey(MemberMethods.REMOVE, name -> member.membership().remove(name));
@@ -190,6 +204,9 @@ public final class CatalogMember implements AutoCloseable {
   }
 
   private MemberStatus status() {
+    if (recovering) {
+      throw notRunning();
+    }
     return switch (phase) {
       case Running(RatisLog log) -> log.status();
       case Waiting waiting -> status(waiting);
@@ -230,10 +247,10 @@ public final class CatalogMember implements AutoCloseable {
     Gate gate = new Gate(settings.name(), peers);
     while (phase instanceof Waiting waiting) {
       try {
-        RaftImage image = gate.pass(status(waiting), waiting.stored().image());
+        RaftImage image = pass(gate, waiting);
         exclusively(() -> run(waiting, image));
       } catch (IsochronException e) {
-        if (e.state() == SqlState.BAD_CONFIGURATION || e.state() == SqlState.NOT_SUPPORTED) {
+        if (isFinal(e)) {
           throw e;
         }
         if (!e.getMessage().equals(waitingFor)) {
@@ -243,6 +260,24 @@ public final class CatalogMember implements AutoCloseable {
         scheduler.sleep(BETWEEN_ATTEMPTS);
       }
     }
+  }
+
+  /** The gate comes first, because a leader's state has no long log and so needs less room. */
+  private RaftImage pass(Gate gate, Waiting waiting) {
+    try {
+      return gate.pass(status(waiting), waiting.stored().image());
+    } catch (IsochronException e) {
+      if (waiting.resumable() == null || isFinal(e)) {
+        throw e;
+      }
+      LOG.debug("{} need not wait for: {}", settings.name(), e.getMessage());
+      return waiting.resumable();
+    }
+  }
+
+  private static boolean isFinal(IsochronException refusal) {
+    return refusal.state() == SqlState.BAD_CONFIGURATION
+        || refusal.state() == SqlState.NOT_SUPPORTED;
   }
 
   @SuppressWarnings("ReferenceEquality") // Any change of phase voids the attempt.
@@ -266,7 +301,7 @@ public final class CatalogMember implements AutoCloseable {
               scheduler,
               cause -> scheduler.start(() -> backToGate(cause)));
     } catch (IsochronException noRoom) {
-      phase = Waiting.with(folder.read());
+      phase = Waiting.with(folder.read()).resuming(image); // Raft has heard and said nothing.
       throw noRoom;
     }
     new CatalogServer(settings.name(), replica, log, clock, scheduler).serve(network);
@@ -288,16 +323,17 @@ public final class CatalogMember implements AutoCloseable {
     exclusively(
         () -> {
           if (phase instanceof Running(RatisLog log) && log.isStopped()) {
-            stopRaft(log, AFTER_BAD_DISK);
+            stopRaft(log, AFTER_BAD_DISK, RatisLog.isLackOfSpace(cause));
           }
         });
   }
 
-  private void stopRaft(RatisLog log, Duration rest) {
+  private void stopRaft(RatisLog log, Duration rest, boolean mayResume) {
     phase = new Silent();
     log.close();
     waitingFor = FIRST_LOOK;
-    phase = Waiting.with(folder.read());
+    RaftFolder.Contents stored = folder.read();
+    phase = Waiting.with(stored).resuming(mayResume ? log.ifComplete(stored.image()) : null);
     scheduler.start(
         () -> {
           scheduler.sleep(rest);
@@ -441,12 +477,38 @@ public final class CatalogMember implements AutoCloseable {
     return Salvage.of(settings.name(), image, () -> restore(image), peers);
   }
 
+  /**
+   * Leaves this member as if it had been restarted. Without a leader it then needs the member that
+   * is recovered from, so it cannot go on with a log that the recovered one outranks.
+   */
+  private void standAside(Force force) {
+    exclusively(
+        () -> {
+          requireNotAhead(force);
+          if (phase instanceof Running(RatisLog log)) {
+            stopRaft(log, Duration.ZERO, false);
+            requireNotAhead(force);
+          } else if (phase instanceof Waiting waiting) {
+            phase = waiting.resuming(null);
+          }
+        });
+  }
+
+  private void requireNotAhead(Force force) {
+    MemberStatus now = status();
+    if (now.leads()
+        || (now.clusterId() != null && !force.clusterId().equals(now.clusterId()))
+        || (now.log() != null && force.expected().isBefore(now.log().last()))) {
+      throw movedOn();
+    }
+  }
+
   private void force(Force force) {
     exclusively(
         () -> {
           requireUnchanged(force);
           if (phase instanceof Running(RatisLog log)) {
-            stopRaft(log, Duration.ZERO);
+            stopRaft(log, Duration.ZERO, false);
             requireUnchanged(force);
           }
           Salvage kept = salvage(image());
@@ -454,12 +516,40 @@ public final class CatalogMember implements AutoCloseable {
               || force.guided() != (kept.guide() != null)) {
             throw movedOn();
           }
-          LOG.warn(
-              "Recovering the catalog from the log of {}, with voters {}",
-              settings.name(),
-              force.voters().keySet());
-          store(InitialRaftStates.recovered(kept, force));
+          recovering = true;
+          try {
+            enlistOthers(force);
+            LOG.warn(
+                "Recovering the catalog from the log of {}, with voters {}",
+                settings.name(),
+                force.voters().keySet());
+            store(InitialRaftStates.recovered(kept, force));
+          } finally {
+            recovering = false;
+          }
         });
+  }
+
+  private void enlistOthers(Force force) {
+    force.voters().entrySet().stream()
+        .filter(voter -> !voter.getKey().equals(settings.name()))
+        .map(voter -> scheduler.spawn(() -> enlist(voter.getKey(), voter.getValue(), force)))
+        .toList()
+        .forEach(Futures::join);
+  }
+
+  private Done enlist(String name, String address, Force force) {
+    try {
+      return peers.enlist(address, force);
+    } catch (IsochronException e) {
+      if (e.state() != SqlState.NODE_UNREACHABLE) {
+        throw e;
+      }
+      throw SqlState.UNAVAILABLE.error(
+          "nothing was recovered, as %s has no answer from %s; mend that link, or stop %s and plan again"
+              .formatted(settings.name(), name, name),
+          e);
+    }
   }
 
   private void requireUnchanged(Force force) {

@@ -51,6 +51,10 @@ final class MemberMethods {
   static final Method<Done, Preview> PREVIEW =
       Method.of("member.preview", Lane.CONTROL, Done.class, Preview.class);
 
+  /** From the member that takes {@link #FORCE}: sends another to its gate first. */
+  static final Method<Force, Done> ENLIST =
+      Method.of("member.enlist", Lane.CONTROL, Force.class, Done.class);
+
   static final Method<Force, Done> FORCE =
       Method.of("member.force", Lane.CONTROL, Force.class, Done.class);
 

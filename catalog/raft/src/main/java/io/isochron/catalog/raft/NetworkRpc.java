@@ -192,7 +192,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
           abandonBallotsBefore(request.getCandidateTerm());
           long began = System.nanoTime();
           RequestVoteReplyProto reply = raft.requestVote(request);
-          machine.syncVote();
+          machine.syncNames();
           pace.voted(began);
           return reply;
         });
@@ -294,7 +294,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     long began = System.nanoTime();
     if (!request.getPreVote()) {
-      machine.syncVote();
+      machine.syncNames();
     }
     CompletableFuture<byte[]> reply = send(VOTE, request.getServerRequest(), request);
     Ballot ballot =

@@ -70,6 +70,11 @@ record Peers(Network network, Scheduler scheduler) {
     return Futures.join(network.call(address, method, request, TRANSFER));
   }
 
+  /** Sends a member to its gate, and gives up well before the operator who waits for that does. */
+  Done enlist(String address, MemberMethods.Force force) {
+    return Futures.join(network.call(address, MemberMethods.ENLIST, force, TRANSFER.dividedBy(2)));
+  }
+
   <Q> void tell(String address, Method<Q, Done> method, Q news) {
     Futures.bestEffort(network.call(address, method, news, QUESTION), method.name());
   }

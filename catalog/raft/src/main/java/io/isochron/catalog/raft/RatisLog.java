@@ -269,6 +269,17 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
     return division.getRaftLog().getFlushIndex();
   }
 
+  /**
+   * Once this run is closed: what its folder holds, if that is all which it has acknowledged. Its
+   * vote may be lost, so it counts as spent in the last term that it saw.
+   */
+  @Nullable RaftImage ifComplete(@Nullable RaftImage stored) {
+    long acknowledged = Math.max(synced(), division.getRaftLog().getLastCommittedIndex());
+    return stored == null || stored.last().index() < acknowledged
+        ? null
+        : stored.inTermAtLeast(division.getInfo().getCurrentTerm());
+  }
+
   /** At a leader, the last entry that is on each other voter's disk. */
   Map<String, Long> followers() {
     Map<String, Long> held = new TreeMap<>();

@@ -146,15 +146,19 @@ final class RatisMachine extends BaseStateMachine {
     return Thread.currentThread().equals(logThread);
   }
 
-  void syncVote() {
+  void syncNames() {
     stoppingOnFailure(Futures.asSupplier(folder::syncNames));
   }
 
   /** Makes a snapshot durable that has just been received, unless loading it has done so. */
   void syncReceivedSnapshot() {
-    if (reloading) {
-      snapshots.syncInstalled();
-    }
+    Locks.holding(
+        saving,
+        () -> {
+          if (reloading) {
+            stoppingOnFailure(Futures.asSupplier(snapshots::syncInstalled));
+          }
+        });
   }
 
   /** The replica as of the last applied entry. */

@@ -16,7 +16,6 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.View;
 import io.isochron.core.disk.LocalDisk;
-import io.isochron.core.run.Deadline;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +30,8 @@ import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Marker;
 
@@ -170,50 +170,91 @@ class BadDiskTest {
   }
 
   @Test
-  @ExpectedToFail("it may have acknowledged an entry that found no room, so it waits at its gate")
   void aMemberThatOnlyRanOutOfRoomDoesNotWaitForADeadOne() {
     try (Members members = new Members(root, THREE, 200).form()) {
       Catalog catalog = members.join("gateway-1");
       String full = follower(members);
       members.stop(without(THREE, full, members.leaderAmong(THREE)).getFirst());
-      members.commit(catalog, 5);
+      long deltas = members.commit(catalog, 5);
 
-      members
-          .member(full)
-          .running()
-          .fail(catchIOException(() -> Files.write(Path.of("/dev/full"), new byte[1])));
-      members.awaitWaitingFor(full, "");
-      Deadline limit = members.within(Duration.ofSeconds(10));
-      members.await(
-          "it takes part, or has had time to",
-          () -> limit.hasPassed() || members.member(full).unfitness().isEmpty());
-      assertThat(members.member(full).unfitness()).isEmpty();
+      runOutOfRoom(members, full);
+      members.assertHolds(catalog, deltas);
     }
   }
 
+  private static void runOutOfRoom(Members members, String member) {
+    members
+        .member(member)
+        .running()
+        .fail(catchIOException(() -> Files.write(Path.of("/dev/full"), new byte[1])));
+  }
+
   @Test
-  void membersThatRanOutOfRoomDoNotResumeTheLogThatARecoveryReplaces() {
+  void aMemberThatRanOutOfRoomAndHasLostEntriesWaitsForTheDeadOne() throws IOException {
+    try (Members members = new Members(root, THREE, 200).form()) {
+      Catalog catalog = members.join("gateway-1");
+      String full = follower(members);
+      String dead = without(THREE, full, members.leaderAmong(THREE)).getFirst();
+      members.stop(dead);
+      long deltas = members.commit(catalog, 5);
+      for (Path file : members.files(full, "log_")) {
+        Files.delete(file);
+      }
+
+      runOutOfRoom(members, full);
+      members.awaitWaitingFor(full, "[" + dead + "] to answer");
+      members.start(dead);
+      members.assertHolds(catalog, deltas);
+    }
+  }
+
+  @ParameterizedTest(name = "they ran out of room: {0}")
+  @ValueSource(booleans = {true, false})
+  void membersDoNotGoOnWithTheLogThatARecoveryReplaces(boolean full) {
     try (Members members = new Members(root, THREE, 200).form()) {
       long deltas = members.commit(members.join("gateway-1"), 5);
       members.stop("gateway-1");
       THREE.forEach(name -> members.cut(name, THREE));
       members.await("nobody leads", () -> THREE.stream().noneMatch(members::leads));
       Recovery plan = members.admin().planRecovery();
+      List<String> others = without(THREE, plan.source());
+      if (full) {
+        others.forEach(name -> runOutOfRoom(members, name));
+        others.forEach(
+            name -> members.await("it answers again", () -> members.status(name).isPresent()));
+      }
+      members.spare(MemberMethods.ENLIST);
       assertThatThrownBy(
           () -> members.admin().recover(plan, members.nodes(), members.within(Duration.ZERO)));
       assertThat(members.status(plan.source()).orElseThrow().term())
           .isGreaterThan(Integer.MAX_VALUE);
       members.stop(plan.source());
 
-      List<String> full = without(THREE, plan.source());
-      IOException noRoom = catchIOException(() -> Files.write(Path.of("/dev/full"), new byte[1]));
-      full.forEach(name -> members.member(name).running().fail(noRoom));
-      full.forEach(name -> members.awaitWaitingFor(name, "to answer"));
+      others.forEach(name -> members.awaitWaitingFor(name, "to answer"));
       members.heal();
-      full.forEach(name -> members.awaitWaitingFor(name, "[" + plan.source() + "] to answer"));
+      others.forEach(name -> members.awaitWaitingFor(name, "[" + plan.source() + "] to answer"));
 
       members.start(plan.source());
       members.assertHolds(members.join("gateway-1"), deltas);
+    }
+  }
+
+  @Test
+  void aRecoveryIsRefusedWhileAMemberThatItCountsOnCouldGoOnWithTheOldLog() {
+    try (Members members = new Members(root, THREE, 200).form()) {
+      long deltas = members.commit(members.join("gateway-1"), 5);
+      members.stop("gateway-1");
+      THREE.forEach(name -> members.cut(name, THREE));
+      members.await("nobody leads", () -> THREE.stream().noneMatch(members::leads));
+      Recovery plan = members.admin().planRecovery();
+
+      assertThatThrownBy(
+              () -> members.admin().recover(plan, members.nodes(), members.within(Duration.ZERO)))
+          .hasMessageContaining("nothing was recovered");
+      members.heal();
+      Catalog catalog = members.join("gateway-1");
+      members.assertHolds(catalog, deltas);
+      assertThat(catalog.state().recoveries()).isEmpty();
     }
   }
 

@@ -70,7 +70,7 @@ final class Members implements AutoCloseable {
     @Override
     public <Q, R> CompletableFuture<R> call(
         String address, Method<Q, R> method, Q request, Duration timeout) {
-      if (dead || isCut(name, address)) {
+      if (dead || (isCut(name, address) && !spared.contains(method))) {
         CompletableFuture<R> lost = new CompletableFuture<>();
         scheduler.after(timeout, () -> lost.completeExceptionally(unreachable()));
         return lost;
@@ -105,6 +105,7 @@ final class Members implements AutoCloseable {
   private final Map<String, String> addresses = new ConcurrentHashMap<>();
   private final Map<String, Run> runs = new ConcurrentHashMap<>();
   private final Set<List<String>> cuts = ConcurrentHashMap.newKeySet();
+  private final Set<Method<?, ?>> spared = ConcurrentHashMap.newKeySet();
   private final List<Throwable> unexpected = new CopyOnWriteArrayList<>();
   private final byte[] secret = UUID.randomUUID().toString().getBytes(UTF_8);
   private final Run operator;
@@ -314,6 +315,11 @@ final class Members implements AutoCloseable {
         cuts.add(List.of(other, address(name)));
       }
     }
+  }
+
+  /** Lets one kind of request cross every cut. */
+  void spare(Method<?, ?> method) {
+    spared.add(method);
   }
 
   void mend(String one, String other) {
