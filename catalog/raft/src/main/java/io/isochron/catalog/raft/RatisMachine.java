@@ -108,11 +108,21 @@ final class RatisMachine extends BaseStateMachine {
   }
 
   private void beginAt(Snapshot snapshot) {
-    CatalogState state = replica.state();
     toldIndex = snapshot.position().index();
-    boolean anyPurged =
-        state.tableIds().values().stream().mapToInt(List::size).sum() > state.tables().size();
-    lastPurge = anyPurged ? snapshot.position().index() : RaftLog.INVALID_LOG_INDEX;
+    lastPurge =
+        purgedTables(replica.state()) > 0 ? snapshot.position().index() : RaftLog.INVALID_LOG_INDEX;
+  }
+
+  private static int purgedTables(CatalogState state) {
+    return state.tableIds().values().stream().mapToInt(List::size).sum() - state.tables().size();
+  }
+
+  /** One entry may create as many tables as it purges. */
+  @SuppressWarnings("ReferenceEquality") // Spares the count for entries that create no table.
+  private static boolean purges(CatalogState before, CatalogState after) {
+    return before.tableIds() == after.tableIds()
+        ? after.tables().size() < before.tables().size()
+        : purgedTables(after) > purgedTables(before);
   }
 
   void follow(RaftLog log) {
@@ -178,7 +188,7 @@ final class RatisMachine extends BaseStateMachine {
     LogEntryProto entry = transaction.getLogEntry();
     return orFail(
         () -> {
-          int tables = replica.state().tables().size();
+          CatalogState before = replica.state();
           Outcome outcome =
               replica.apply(
                   entry.getIndex(),
@@ -188,7 +198,7 @@ final class RatisMachine extends BaseStateMachine {
           if (replica.needsSpill()) {
             beginSnapshot();
           }
-          if (replica.state().tables().size() < tables) {
+          if (purges(before, replica.state())) {
             lastPurge = entry.getIndex();
           }
           return CompletableFuture.completedFuture(new Answer(outcome));

@@ -19,9 +19,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
 class ErasureTest {
@@ -32,13 +33,15 @@ class ErasureTest {
 
   @TempDir Path root;
 
-  @Test
-  void aPurgedTablesRowsLeaveEveryMembersDiskAlsoThatOfOneThatWasCutOff() {
+  @ParameterizedTest(name = "the same entry creates a table: {0}")
+  @ValueSource(booleans = {false, true})
+  void aPurgedTablesRowsLeaveEveryMembersDiskAlsoThatOfOneThatWasCutOff(boolean replaced) {
     try (Members members = new Members(root, THREE, 1000).form()) {
       Catalog catalog = members.join("gateway-1");
       Consumer<Command> run = command -> catalog.submit(command, members.deadline());
       Stream.of("row-1", "row-2").forEach(it -> run.accept(new Command.AddNode(members.node(it))));
-      run.accept(new Command.CreateTable("t", SCHEMA, List.of("row"), "ada", null));
+      var create = new Command.CreateTable("t", SCHEMA, List.of("row"), "ada", null);
+      run.accept(create);
       Command.Open open = new Command.Open("ada", new Command.Claim(List.of(1), null, null, false));
       List<Command.Rows> rows = List.of(new Command.Rows(1, 0, 1, SECRET.getBytes(UTF_8)));
       run.accept(new Command.WriteRows(new Command.OpenLate(open, 1), rows, null));
@@ -46,7 +49,9 @@ class ErasureTest {
       String away = without(THREE, members.leaderAmong(THREE)).getFirst();
       members.cut(away, THREE);
 
-      run.accept(new Command.DropTable(1, true, false, "ada", null));
+      var purge = new Command.DropTable(1, true, false, "ada", null);
+      List<Command.As> both = List.of(new Command.As("ada", purge), new Command.As("ada", create));
+      run.accept(replaced ? new Command.Together(both, List.of(), null, null) : purge);
 
       members.await(
           "only the absent member holds the row",
@@ -55,7 +60,7 @@ class ErasureTest {
       members.await("none holds the row", () -> !holds(members, away));
       members.stopAll(THREE);
       THREE.forEach(members::start);
-      assertThat(members.commit(catalog, 1)).isEqualTo(4);
+      assertThat(members.commit(catalog, 1)).isEqualTo(replaced ? 5 : 4);
     }
   }
 
