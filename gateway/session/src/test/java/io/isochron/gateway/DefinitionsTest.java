@@ -382,6 +382,67 @@ class DefinitionsTest extends GatewayTest {
   }
 
   @Test
+  void whatATransactionHasReadIsNotDroppedWithRowsThatItMissed() throws SQLException {
+    String anew = "DROP TABLE #; CREATE TABLE # (id BIGINT PRIMARY KEY, name TEXT, n BIGINT);";
+    String copy = "INSERT INTO # SELECT * FROM # FOR SYSTEM_TIME AS OF TAG #_tag";
+    String rewrite = "CREATE TAG #_tag FOR TABLE #;" + anew + copy;
+    int id = 2;
+    for (Class<? extends Command> before : List.of(Command.Open.class, Command.Together.class)) {
+      beforeFirst(before, "INSERT INTO # VALUES (" + ++id + ")");
+      one.refuses(SqlState.ROLLED_BACK, rewrite);
+    }
+    for (String script :
+        List.of(
+            "TABLE #; DROP TABLE # PURGE",
+            "TABLE #; ALTER TABLE # DROP name",
+            "ALTER TABLE # DROP name; SELECT name FROM # FOR SYSTEM_TIME AS OF DELTA " + loaded)) {
+      beforeFirst(Command.Together.class, "INSERT INTO # VALUES (" + ++id + ")");
+      one.refuses(SqlState.ROLLED_BACK, script);
+    }
+    one.run(rewrite);
+    assertThat(two.run("SELECT count(*), count(name) FROM #")).isEqualTo("7,2");
+
+    beforeFirst(Command.Together.class, "INSERT INTO # VALUES (8)");
+    one.run("ALTER TABLE # DROP name; TABLE #");
+    beforeFirst(Command.Together.class, "INSERT INTO # VALUES (9)");
+    one.run(anew + "INSERT INTO # VALUES (1)");
+  }
+
+  @Test
+  void anOldDeltaIsNeverReadUnderColumnsThatAnotherHasMadeSince() throws SQLException {
+    assertThat(one.run("ALTER TABLE # ADD x INT; BEGIN; SELECT sum(n) FROM #")).isEqualTo("30");
+    two.run("ALTER TABLE # DROP n; ALTER TABLE # ADD n INT DEFAULT 0");
+    one.refuses(SqlState.ROLLED_BACK, "SELECT sum(n) FROM #");
+  }
+
+  @Test
+  void aFirstDefinitionThatFoundNothingToDoIsRehearsedAgainWithTheOthers() throws SQLException {
+    beforeFirst(Command.Together.class, "ALTER TABLE # ADD x INT DEFAULT 9");
+    one.run("ALTER TABLE # DROP IF EXISTS x; ALTER TABLE # ADD x INT DEFAULT 3");
+    assertThat(two.run("SELECT sum(x) FROM #")).isEqualTo("6");
+
+    // It is forgotten with its transaction.
+    one.run("DROP TABLE IF EXISTS #_new; SELECT 1");
+    two.run(CREATE);
+    one.run("ALTER TABLE # ADD y INT; ALTER TABLE # ADD z INT");
+    assertThat(two.run("TABLE #_new")).isEmpty();
+  }
+
+  @Test
+  void aStatementFindsTheTableThatHasJustTakenItsName() throws SQLException {
+    for (String purge : List.of("", " PURGE")) {
+      for (String statement :
+          List.of("TRUNCATE #", "BEGIN; LOCK TABLE #; COMMIT", "ALTER TABLE # ADD x INT")) {
+        beforeFirst(
+            Command.class, "DROP TABLE #" + purge + "; CREATE TABLE # (id INT PRIMARY KEY)");
+        one.run(statement);
+      }
+      assertThat(two.run("SELECT x FROM #")).isEmpty();
+      two.run("ALTER TABLE # DROP x");
+    }
+  }
+
+  @Test
   void aViewAtAPendingTagIsMadeThoughOthersWrite() throws SQLException {
     beforeFirst(Command.class, "UPDATE # SET n = 1");
     one.run(

@@ -42,7 +42,7 @@ public final class Alterations {
     switch (statement.alteration()) {
       case Alteration.AddColumn _, Alteration.DropColumn _, Alteration.RenameColumn _ ->
           session.definitions().holdLabel();
-      case Alteration.ArchiveHistory _ -> session.definitions().applyEarly();
+      case Alteration.ArchiveHistory _ -> session.definitions().actAtOnce();
       default -> {}
     }
     CatalogState state = session.fresh();

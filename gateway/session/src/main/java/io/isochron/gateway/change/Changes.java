@@ -93,23 +93,31 @@ public final class Changes {
         }
       }
     }
-    int id = ReadRules.latest(session.fresh(), name).id();
+    lockLatest(session, List.of(name));
+    return session.definitions().over(catalog.state()).state();
+  }
+
+  private static void lockLatest(SessionState session, List<TableName> names) {
+    List<Integer> ids = latestIds(session, names);
     while (true) {
       try {
-        transaction.lock(List.of(id), settings);
-        return session.definitions().over(catalog.state()).state();
+        session.transaction().lock(ids, session.settings());
+        return;
       } catch (IsochronException e) {
-        // Its name may have passed to another table in the step that dropped it.
-        int successor =
-            e.state() == SqlState.UNDEFINED_TABLE
-                ? ReadRules.latest(session.fresh(), name).id()
-                : id;
-        if (successor == id) {
+        // A name may have passed to another table in the step that dropped it.
+        List<Integer> successors =
+            e.state() == SqlState.UNDEFINED_TABLE ? latestIds(session, names) : ids;
+        if (successors.equals(ids)) {
           throw e;
         }
-        id = successor;
+        ids = successors;
       }
     }
+  }
+
+  private static List<Integer> latestIds(SessionState session, List<TableName> names) {
+    CatalogState state = session.fresh();
+    return names.stream().map(name -> ReadRules.latest(state, name).id()).distinct().toList();
   }
 
   /** Runs a change and commits it. Without the lock, the state may be out of date. */
@@ -287,10 +295,7 @@ public final class Changes {
       throw SqlState.NO_ACTIVE_TRANSACTION.error(
           "LOCK TABLE can only be used in transaction blocks");
     }
-    CatalogState state = session.fresh();
-    List<Integer> ids =
-        names.stream().map(name -> ReadRules.latest(state, name).id()).distinct().toList();
-    session.transaction().lock(ids, session.settings());
+    lockLatest(session, names);
     return new Result.Completed("LOCK TABLE");
   }
 }

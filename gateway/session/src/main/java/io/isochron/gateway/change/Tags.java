@@ -47,8 +47,11 @@ public final class Tags {
             .toList();
     Definitions.submit(
         session, new Command.CreateTag(statement.name(), delta, tables, session.user()));
-    if (session.definitions().arePending() && session.definitions().isCommitted(delta)) {
+    if (fixed.get() == null
+        && session.definitions().arePending()
+        && session.definitions().isCommitted(delta)) {
       fixed.set(delta);
+      session.definitions().droppedReads().tagged(delta);
     }
     return new Result.Completed(what);
   }

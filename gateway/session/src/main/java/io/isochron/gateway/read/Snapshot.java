@@ -235,6 +235,12 @@ public final class Snapshot implements Tables {
     Span span = span(reference);
     requireSameTable(reference, span);
     require(reference, Securable.table(span.table.id()));
+    if (parameters != null
+        && !prospect().isReal()
+        && (!reference.isLatest() || settings.delta() != null)) {
+      Long own = session.transaction().snapshot();
+      session.definitions().droppedReads().readPast(name, own == null ? real().lastDelta() : own);
+    }
     return new Stored(span.table.id(), span.table.name(), span.table.schemaAt(span.last));
   }
 
@@ -433,8 +439,10 @@ public final class Snapshot implements Tables {
     Table table =
         state().table(name, state().lastDelta()).orElseThrow(() -> ReadRules.undefined(name));
     Table stored = prospect().stored(table);
-    if (stored != null && !stored.existsAt(at)) {
-      throw ReadRules.undefined(name);
+    if (stored != null && stored.schemas().getLast().since() > at) {
+      throw SqlState.ROLLED_BACK.error(
+          "another connection has defined \"%s\" since this transaction's delta %d; retry the transaction"
+              .formatted(name, at));
     }
     return prospect().readableAt(table, at);
   }

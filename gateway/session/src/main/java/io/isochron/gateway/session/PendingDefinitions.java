@@ -45,7 +45,12 @@ public final class PendingDefinitions {
   private final SessionState session;
   private final EarlyDefinitions early;
 
-  /** What runs the statements again, under the settings that they had. */
+  private final DroppedReads droppedReads = new DroppedReads();
+
+  /**
+   * What runs the statements again, under the settings that they had. Those that found nothing to
+   * do are among them, since they may find something then.
+   */
   private final List<Runnable> statements = new ArrayList<>();
 
   private final List<Command.As> parts = new ArrayList<>();
@@ -71,6 +76,9 @@ public final class PendingDefinitions {
 
   /** Whether the running statement is its whole transaction, and so needs no rehearsal. */
   private boolean alone;
+
+  /** Whether the running statement has done its work for good, and so must not run again. */
+  private boolean acted;
 
   PendingDefinitions(SessionState session) {
     this.session = session;
@@ -105,17 +113,25 @@ public final class PendingDefinitions {
    * @param last whether its transaction ends with it
    */
   public Result run(Supplier<Result> statement, boolean last) {
-    if (!session.transaction().holdsWrite() && !session.transaction().isExplicit()) {
-      session.transaction().beginsDefinition();
+    Transaction transaction = session.transaction();
+    boolean mayDefine = !transaction.holdsWrite() && !transaction.isExplicit();
+    if (mayDefine) {
+      transaction.beginsDefinition();
+      renewSkipped();
     }
     if (parts.size() >= MOST_COMMANDS || bytes >= MOST_BYTES) {
       applyEarly();
     }
-    alone = last && !needEnding();
+    Long read = mayDefine ? transaction.snapshot() : null;
+    if (read != null) {
+      droppedReads.readAhead(read);
+    }
+    alone = last && !needEnding() && statements.isEmpty() && read == null;
+    acted = false;
     Runnable itsSettings = session.settingScopes().savepoint();
     try {
       Result result = runOnLatest(statement);
-      if (arePending()) {
+      if (!alone && !acted) {
         statements.add(
             () -> {
               itsSettings.run();
@@ -125,10 +141,37 @@ public final class PendingDefinitions {
       return result;
     } finally {
       alone = false;
-      if (!arePending()) {
+      if (!arePending() && (statements.isEmpty() || statements.size() >= MOST_COMMANDS)) {
         forget();
+      } else if (!arePending()) {
+        letLabelsGo();
       }
     }
+  }
+
+  /** Brings statements that have all found nothing to do up to the latest state. */
+  private void renewSkipped() {
+    if (arePending() || base == null) {
+      return;
+    }
+    CatalogState fresh = session.freshFromCatalog();
+    if (fresh.audit().lastEvent() == base.audit().lastEvent()) {
+      base = fresh;
+      rehearsed = fresh;
+    } else {
+      failingForGood(this::rehearseAgain);
+    }
+  }
+
+  /** For a running statement that is no command to the catalog, and needs those before it. */
+  public void actAtOnce() {
+    applyEarly();
+    forget();
+    acted = true;
+  }
+
+  public DroppedReads droppedReads() {
+    return droppedReads;
   }
 
   /** A refusal may be only for the age of the state that the earlier ones were rehearsed on. */
@@ -137,7 +180,11 @@ public final class PendingDefinitions {
     try {
       return asDefinition(statement);
     } catch (IsochronException e) {
-      if (!follows || !catchUp()) {
+      if (alone && !acted && e.state() == SqlState.UNDEFINED_TABLE) {
+        // Its name may have passed to another table meanwhile, which a rehearsal copes with.
+        alone = false;
+        forget();
+      } else if (!follows || !catchUp()) {
         throw e;
       }
       return asDefinition(statement);
@@ -146,7 +193,7 @@ public final class PendingDefinitions {
 
   /** Rehearses them again if anything has been committed or defined since, and says whether. */
   public boolean catchUp() {
-    if (base == null) {
+    if (base == null || !arePending()) {
       return false;
     }
     CatalogState fresh = session.freshFromCatalog();
@@ -387,6 +434,7 @@ public final class PendingDefinitions {
   }
 
   void committed() {
+    forget();
     early.forget();
   }
 
@@ -434,7 +482,9 @@ public final class PendingDefinitions {
       check.run(); // A new rehearsal may find something to drop.
       reclaimLabels();
       CatalogState from = requireNonNull(base);
-      Premise premise = Premise.of(from, unchangedSince, rehearsedFor);
+      Map<Integer, Long> unchanged = droppedReads.unchangedSince(parts, from);
+      unchangedSince.forEach((table, delta) -> unchanged.merge(table, delta, Math::min));
+      Premise premise = Premise.of(from, unchanged, rehearsedFor);
       Accepted accepted;
       try {
         accepted = send(premise, commit);
@@ -541,6 +591,11 @@ public final class PendingDefinitions {
     statements.clear();
     written.clear();
     write = null;
+    droppedReads.forget();
+    letLabelsGo();
+  }
+
+  private void letLabelsGo() {
     heldLabels.values().forEach(session.cluster().writes()::letGo);
     heldLabels.clear();
   }
