@@ -12,12 +12,16 @@ import java.util.List;
  */
 final class LineStarts {
   private static final long ONES = 0x0101010101010101L;
+  private static final int BYTE_ORDER_MARK = 0xEFBBBF;
 
   private final int[] words;
   private final byte delimiter;
 
   /** The hash of the line's first word so far, as {@link String#hashCode} has it. */
   private int word;
+
+  /** The last bytes that were looked at. */
+  private int recent;
 
   private boolean inRest;
 
@@ -50,6 +54,10 @@ final class LineStarts {
         continue;
       }
       byte next = bytes.get(at);
+      recent = recent << 8 | next & 0xFF;
+      if ((recent & 0xFFFFFF) == BYTE_ORDER_MARK) {
+        return true;
+      }
       int letter = next | 0x20;
       if (letter >= 'a' && letter <= 'z') {
         word = 31 * word + letter;

@@ -12,7 +12,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses the lines of a file that would load, but look like a total or a second header. */
+/**
+ * Refuses the lines of a file that would load, but look like a total or the start of a second file.
+ */
 final class Lookalikes {
   static final String WAY_OUT = "use --as-written if it is meant so";
 
@@ -49,6 +51,13 @@ final class Lookalikes {
   void check(Cells row, @Nullable String[] values) {
     if (isHeader(row)) {
       throw refusal(row, "this looks like a header, as where files were joined");
+    }
+    Field leading = fields.getFirst();
+    if (leading != null
+        && TableColumns.isText(leading)
+        && !row.quoted().get(0)
+        && row.get(0).startsWith("\uFEFF")) {
+      throw refusal(row, "this begins with a byte-order mark, as where files were joined");
     }
     String label = label(row);
     Matcher parts = TOTAL_WORDS.contains(firstWord(label)) ? LABEL.matcher(label) : null;

@@ -97,6 +97,7 @@ class CellReadingsTest {
       id,day    ! YMD ! 1^27 Jan 5                      ! 1^2027-01-05
       id,day    ! YMD ! 1^270105                        ! 1^2027-01-05
       id,blob   !     ! 1,""~2,\\x0a~3, ab              ! 1^\\N~2^\\\\x0a~3^\\\\x6162
+      id,code   !     ! \uFEFF1,OSL~\uFEFF2,BGO         ! 1^OSL~2^BGO
       id,blob   !     ! 1,\\x0a~2,""                    ! 1^\\\\x0a~2^\\N
       """)
   void aCellIsStoredAsItsWriterMeantIt(
@@ -152,6 +153,8 @@ class CellReadingsTest {
       id,day    ! DMY ! 1^03/04/20271                   ! is not a date
       id,blob   !     ! 1,\\x0a~2,NULL                  ! --null 'NULL'
       day,name,id !   ! 2027-01-25,OSL,1~,Subtotal,1~2027-01-26,TRD,4 ! looks like a total
+      code,id   !     ! \uFEFFOSL,1~\uFEFFBGO,2~TRD,3   ! line 2: this begins with a byte-order mark
+      code,id   !     ! "OSL";1~\uFEFF"BGO";2           ! byte-order mark
       id,blob   !     ! 1,N/A                           ! --null 'N/A'
       """)
   void aCellWithTwoReadingsIsRefused(
