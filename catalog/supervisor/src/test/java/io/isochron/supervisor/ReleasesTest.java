@@ -10,6 +10,7 @@ import io.isochron.catalog.state.Audit;
 import io.isochron.catalog.state.Backlog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Change;
+import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
@@ -163,7 +164,8 @@ class ReleasesTest {
         0,
         null,
         Backlog.NONE,
-        Audit.NONE);
+        Audit.NONE,
+        Lineage.NONE);
   }
 
   private static Node node(String name) {

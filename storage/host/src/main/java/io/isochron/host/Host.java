@@ -17,6 +17,7 @@ import io.isochron.host.cold.Exports;
 import io.isochron.host.cold.StoreOwnership;
 import io.isochron.host.cold.StoreProbe;
 import io.isochron.host.cold.Sweeper;
+import io.isochron.host.copy.AppliedLineage;
 import io.isochron.host.copy.ApplyRounds;
 import io.isochron.host.copy.Copies;
 import io.isochron.host.copy.HostServices;
@@ -66,6 +67,7 @@ public final class Host {
       ColdStore coldStore,
       Fragments fragments) {
     disk.sync(); // A run that was killed may have left its folders visible and not yet durable.
+    AppliedLineage lineage = new AppliedLineage(catalog, scheduler, disk);
     Peers peers = new Peers(catalog, network, scheduler);
     MemoryBudget memory = new MemoryBudget(settings.memoryBytes(), "engine node");
     Stages stages = new Stages(catalog, scheduler, disk.folder("stage"), settings.stage(), memory);
@@ -78,6 +80,7 @@ public final class Host {
     RedoLog redo =
         new RedoLog(
             catalog.state().recoveries(),
+            lineage.kept(),
             scheduler,
             disk.folder("redo"),
             settings.redoBytes(),
@@ -112,10 +115,11 @@ public final class Host {
             sources,
             rebuilds,
             redo,
+            lineage,
             new ApplyRounds(scheduler),
             exports::confirm,
             settings.checkpointDelay());
-    new LostDeltas(context, disk).undo();
+    new LostDeltas(context).undo();
     Copies copies = new Copies(context, settings.verifyPause());
 
     if (engine instanceof ServerEngine served) {

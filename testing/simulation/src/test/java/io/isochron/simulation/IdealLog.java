@@ -223,7 +223,7 @@ final class IdealLog {
         if (entry.bytes() == null) {
           replica.skip(applied);
         } else {
-          Outcome outcome = replica.apply(applied, entry.bytes());
+          Outcome outcome = replica.apply(entry.term(), applied, entry.bytes(), applied);
           referee.applied(entry.bytes(), entry.at(), replica.state());
           if (entry.by() == this) {
             entry.outcome().complete(outcome);

@@ -169,7 +169,9 @@ final class Simulation {
       }
       require(state.nodes().get(node.name()).up(), node.name() + " is marked down");
       require(
-          node.disk.files().stream().noneMatch(file -> file.startsWith("host/")),
+          node.disk.files().stream()
+              .noneMatch(
+                  file -> file.startsWith("host/") && !file.matches("host/lineage(\\.new)?")),
           node.name() + " keeps stages or fences");
     }
     return Done.DONE;

@@ -3,25 +3,18 @@ package io.isochron.endtoend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.raft.Recovery;
-import io.isochron.client.Operator;
-import io.isochron.config.ConfigFile;
-import io.isochron.core.disk.LocalDisk;
-import io.isochron.core.error.IsochronException;
-import io.isochron.testkit.sim.SimDisk;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class RecoveryTest extends OnCluster {
+class RecoveryTest extends OnRecoveredCluster {
   private static final int MANY = 200_000;
 
   private static String rows(int count, int value) {
@@ -47,41 +40,19 @@ class RecoveryTest extends OnCluster {
     return delta;
   }
 
-  private Path backup(String node) {
-    return cluster.dataFolder(node).resolveSibling("backup");
-  }
-
-  private void backUp(String node) throws IOException {
-    Path data = cluster.dataFolder(node);
-    try (Stream<Path> files = Files.walk(data)) {
-      for (Path file : files.toList()) {
-        Files.copy(file, backup(node).resolve(data.relativize(file)));
-      }
-    }
-  }
-
-  private void wipe(String node) {
-    new LocalDisk(backup(node).getParent(), SimDisk.CLUSTER).delete("data");
-  }
-
-  private void rollBack(String node) throws IOException {
-    wipe(node);
-    Files.move(backup(node), cluster.dataFolder(node));
-  }
-
   @Test
   @Order(1)
   void noCopyServesALostDeltaUnderItsReusedNumber() throws Exception {
     first.run("CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER)");
     load(1);
     cluster.kill("catalog-1");
-    backUp("catalog-1");
+    backUp("catalog-1", "backup");
     long lost = load(2);
     disconnect();
     cluster.down();
-    backUp("column-1");
+    backUp("column-1", "backup");
 
-    rollBack("catalog-1");
+    rollBack("catalog-1", "backup");
     cluster.start("catalog-1");
     cluster.recover(plan());
     connect();
@@ -90,23 +61,10 @@ class RecoveryTest extends OnCluster {
 
     // As if this node had been down all along.
     cluster.kill("column-1");
-    rollBack("column-1");
+    rollBack("column-1", "backup");
     cluster.start("column-1");
     first.run("SET max_wait = '5min'", "SELECT await_applied(" + lost + ")");
     assertThat(first.rowsOfEveryEngine("SELECT sum(n) FROM t")).containsExactly("3000");
-  }
-
-  private Recovery plan() throws InterruptedException {
-    try (Operator operator =
-        new Operator(new ConfigFile(cluster.folder().resolve("cluster.yaml")))) {
-      while (true) {
-        try {
-          return operator.planRecovery();
-        } catch (IsochronException stillStarting) {
-          Thread.sleep(100);
-        }
-      }
-    }
   }
 
   /** Every node stops, so nothing but the engines' disks shows what the lost entries did. */
@@ -126,7 +84,7 @@ class RecoveryTest extends OnCluster {
     first.copyIn("staged", rows(MANY, 1));
     long kept = first.commit();
     cluster.kill("catalog-1");
-    backUp("catalog-1");
+    backUp("catalog-1", "backup");
     cluster.up();
     first.run(
         "ALTER TABLE moved SET (engines = 'memory, analytic')",
@@ -140,7 +98,7 @@ class RecoveryTest extends OnCluster {
     disconnect();
     cluster.down();
 
-    rollBack("catalog-1");
+    rollBack("catalog-1", "backup");
     wipe("column-1");
     cluster.start("catalog-1");
     Recovery plan = plan();

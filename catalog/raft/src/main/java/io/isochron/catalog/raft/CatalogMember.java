@@ -523,7 +523,7 @@ public final class CatalogMember implements AutoCloseable {
                 "Recovering the catalog from the log of {}, with voters {}",
                 settings.name(),
                 force.voters().keySet());
-            store(InitialRaftStates.recovered(kept, force));
+            store(InitialRaftStates.recovered(kept, force, scheduler.random()));
           } finally {
             recovering = false;
           }

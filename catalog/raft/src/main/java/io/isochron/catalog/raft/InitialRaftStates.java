@@ -12,6 +12,7 @@ import io.isochron.core.error.SqlState;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 
 /**
  * Raft states that no leader made. A bootstrap or a recovery gives one to a single member, and the
@@ -20,6 +21,9 @@ import java.util.TreeMap;
 final class InitialRaftStates {
   /** Puts a recovered catalog beyond any term and index that the lost members can have reached. */
   private static final long RECOVERY_GAP = 1L << 32;
+
+  /** Two recoveries from copies of one folder must not use the same indexes, which are ids too. */
+  private static final long RECOVERY_SPREAD = 1L << 44;
 
   private InitialRaftStates() {}
 
@@ -48,19 +52,23 @@ final class InitialRaftStates {
   }
 
   /** The state after a recovery, from what it keeps. */
-  static RaftImage recovered(Salvage kept, Force force) {
+  static RaftImage recovered(Salvage kept, Force force, RandomGenerator random) {
     Replica replica = kept.replica();
     Position position =
         new Position(
             force.highestTerm() + RECOVERY_GAP,
-            Math.max(force.expected().index(), force.keptIndex()) + RECOVERY_GAP);
+            Math.max(force.expected().index(), kept.highestIndex())
+                + RECOVERY_GAP
+                + random.nextLong(RECOVERY_SPREAD));
     Request recover =
         new Request.Recover(
             List.copyOf(force.voters().keySet()),
             force.givenUp(),
             force.configured(),
             kept.moved());
-    replica.apply(position.index(), Entry.untimed(recover).encode()).accepted();
+    replica
+        .apply(position.index(), Entry.untimed(recover).beginning(position.term()).encode())
+        .accepted();
     return seed(position, force.voters(), replica);
   }
 

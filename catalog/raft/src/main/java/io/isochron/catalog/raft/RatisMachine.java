@@ -191,6 +191,7 @@ final class RatisMachine extends BaseStateMachine {
           CatalogState before = replica.state();
           Outcome outcome =
               replica.apply(
+                  entry.getTerm(),
                   entry.getIndex(),
                   entry.getStateMachineLogEntry().getLogData().toByteArray(),
                   committed.getAsLong());

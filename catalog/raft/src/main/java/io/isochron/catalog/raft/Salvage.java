@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.MovedHistory;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
@@ -85,7 +86,26 @@ record Salvage(
             replica, node.name(), ahead, guide(replica, furthestFirst, ahead, peers));
       }
     }
-    return new Salvage(own, null, ahead, guide(own, furthestFirst, ahead, peers));
+    long through =
+        ahead.values().stream()
+            .mapToLong(seen -> replacedAfter(own.state().lineage(), seen.lineage()))
+            .reduce(Long.MAX_VALUE, Math::min);
+    Replica kept = own;
+    if (certain <= through && through < own.state().index()) {
+      // What they began has been rolled back, so the rows of such a delta may be nowhere.
+      Replica committed = restored.get();
+      replay(committed, image, through);
+      kept = committed.state().nodes().containsKey(self) ? committed : own;
+    }
+    return new Salvage(kept, null, ahead, guide(kept, furthestFirst, ahead, peers));
+  }
+
+  /** The index after which a log's entries never committed, as a node has seen a later term's. */
+  private static long replacedAfter(Lineage logged, Lineage seen) {
+    Lineage.Stretch other = seen.firstNotIn(logged);
+    return other != null && !other.recovery() && other.term() > logged.term()
+        ? other.afterIndex()
+        : Long.MAX_VALUE;
   }
 
   /** Only a node that no other is ahead of knows where the history is now. */
@@ -124,7 +144,10 @@ record Salvage(
         .forEach(
             entry -> {
               replica.apply(
-                  entry.getIndex(), entry.getStateMachineLogEntry().getLogData().toByteArray());
+                  entry.getTerm(),
+                  entry.getIndex(),
+                  entry.getStateMachineLogEntry().getLogData().toByteArray(),
+                  entry.getIndex());
               passed.add(known(replica));
             });
     return passed;
@@ -155,11 +178,22 @@ record Salvage(
     return new Known(replica.clusterId(), replica.state().index(), replica.state().stampedAt());
   }
 
-  /** The nodes that have heard of a later delta, with its number. */
+  /** The highest that it keeps, or that a running node has seen. */
+  long highestIndex() {
+    return ahead.values().stream()
+        .mapToLong(it -> it.latest().index())
+        .reduce(replica.state().index(), Math::max);
+  }
+
+  /** The nodes that have heard of a delta that is not kept, with the number of their last. */
   Map<String, Long> seenLater() {
     Map<String, Long> later = new TreeMap<>();
-    ahead.forEach((name, seen) -> later.put(name, seen.lastDelta()));
-    later.values().removeIf(delta -> delta <= replica.state().lastDelta());
+    ahead.forEach(
+        (name, seen) -> {
+          if (seen.lastDelta() > replica.state().lastDeltaSharedWith(seen.lineage())) {
+            later.put(name, seen.lastDelta());
+          }
+        });
     return later;
   }
 

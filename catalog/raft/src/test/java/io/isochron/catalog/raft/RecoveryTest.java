@@ -20,10 +20,12 @@ import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -242,9 +244,7 @@ class RecoveryTest {
     return members.join("gateway-1");
   }
 
-  /** An engine node looks for lost deltas only after recoveries past the count that it stored. */
   @Test
-  @ExpectedToFail("recoveries are told apart only by their count, which an older folder sets back")
   void nodesCanTellASecondRecoveryFromAFolderThatWasCopiedBeforeTheFirst() throws IOException {
     try (Members members = new Members(root, THREE, 20).form()) {
       members.stopAll(THREE);
@@ -255,35 +255,75 @@ class RecoveryTest {
       members.stop("catalog-1");
       members.copyFolder("copy", "catalog-1");
 
-      assertThat(recoverFrom(members, "catalog-1").state().recoveries())
-          .hasSizeGreaterThan(first.state().recoveries().size());
+      CatalogState second = recoverFrom(members, "catalog-1").state();
+      assertThat(second.lineage().recoveries())
+          .hasSize(1)
+          .doesNotContainAnyElementsOf(first.state().lineage().recoveries());
+      assertThat(second.lineage().lastSharedDelta(first.state().lineage())).isZero();
     }
   }
 
-  /** An engine node keeps whatever it has applied up to the delta that a recovery names. */
   @Test
-  @ExpectedToFail("a recovery vouches for the end of its log, though that may never have committed")
+  void aNodeThatKnewLaterMembersServesASecondRecoveryFromAnOlderFolder() throws IOException {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      members.stopAll(THREE);
+      members.copyFolder("catalog-1", "copy");
+      UUID cluster = recoverFrom(members, "catalog-1").state().clusterId();
+      members.start("catalog-4");
+      members.admin().addMember(members.node("catalog-4"), members.deadline());
+      members.joinWithDisk("gateway-2", cluster).join();
+      members.await(
+          "it has noted them", () -> Files.exists(members.folder("gateway-2").resolve("members")));
+      members.stopAll(List.of("gateway-1", "gateway-2", "catalog-4", "catalog-1"));
+      members.copyFolder("copy", "catalog-1");
+
+      recoverFrom(members, "catalog-1");
+      members.assertHolds(members.joinWithDisk("gateway-2", cluster).join(), 0);
+    }
+  }
+
+  /** Stops the leader with a delta 1 in its log alone, and returns its name. */
+  private static String loseALeaderWithADelta(Members members) {
+    Catalog catalog = members.join("gateway-1");
+    Command.Claim claim = new Command.Claim(List.of(), null, "never committed", false);
+    long write = catalog.submit(new Command.Open("ada", claim), members.deadline()).index();
+    String old = members.leaderAmong(THREE);
+    List<String> others = without(THREE, old);
+    members.cut("gateway-1", others);
+    members.cut(old, others);
+    Command commit = new Command.Commit(write, List.of(), List.of(), null);
+    assertThatThrownBy(() -> catalog.submit(commit, members.within(Duration.ofSeconds(2))));
+    members.stop("gateway-1");
+    members.stop(old);
+    members.heal();
+    return old;
+  }
+
+  @Test
   void aRecoveryDoesNotVouchForADeltaWhoseNumberAnotherWriteTook() {
     try (Members members = new Members(root, THREE, 200).form()) {
+      String old = loseALeaderWithADelta(members);
       Catalog catalog = members.join("gateway-1");
-      Command.Claim claim = new Command.Claim(List.of(), null, "never committed", false);
-      long write = catalog.submit(new Command.Open("ada", claim), members.deadline()).index();
-      String old = members.leaderAmong(THREE);
-      List<String> others = without(THREE, old);
-      members.cut("gateway-1", others);
-      members.cut(old, others);
-      Command commit = new Command.Commit(write, List.of(), List.of(), null);
-      assertThatThrownBy(() -> catalog.submit(commit, members.within(Duration.ofSeconds(2))));
+      long taken = members.commit(catalog, 1);
       members.stop("gateway-1");
-      members.stop(old);
-      members.heal();
-      long taken = members.commit(members.join("gateway-1"), 1);
-      members.stop("gateway-1");
-      members.stopAll(others);
+      members.stopAll(without(THREE, old));
 
       CatalogState state = recoverFrom(members, old).state();
       assertThat(state.lastDelta()).as("the log that is kept has that number").isEqualTo(taken);
-      assertThat(state.recoveries().getLast()).isLessThan(taken);
+      assertThat(state.lastDeltaSharedWith(catalog.state().lineage())).isEqualTo(taken - 1);
+    }
+  }
+
+  @Test
+  void aDeltaThatARunningNodeKnowsNeverCommittedIsNotKept() {
+    try (Members members = new Members(root, THREE, 200).form()) {
+      String old = loseALeaderWithADelta(members);
+      Catalog catalog = members.join("gateway-2");
+      outgrowWhatNodesKeep(members, catalog);
+      members.stopAll(without(THREE, old));
+
+      members.assertHolds(recoverFrom(members, old), 0);
+      members.awaitHalt("gateway-2");
     }
   }
 

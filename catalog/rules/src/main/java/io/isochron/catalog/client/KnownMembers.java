@@ -33,16 +33,18 @@ public final class KnownMembers {
   private static final FileKind KIND = new FileKind("MEMB");
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(200);
 
-  /** Addresses by name, and how many recoveries the catalog had had. */
-  private record Roster(Map<String, String> members, int recoveries) {
-    static final Roster NONE = new Roster(Map.of(), 0);
+  /** Addresses by name, and every recovery that the node has followed. */
+  private record Roster(Map<String, String> members, Set<Long> recoveries) {
+    static final Roster NONE = new Roster(Map.of(), Set.of());
 
-    static Roster of(CatalogState state) {
+    Roster following(CatalogState state) {
       Map<String, String> members = new TreeMap<>();
       state.nodes().values().stream()
           .filter(node -> node.role().equals(Node.CATALOG))
           .forEach(node -> members.put(node.name(), node.address()));
-      return new Roster(members, state.recoveries().size());
+      Set<Long> followed = new TreeSet<>(recoveries);
+      followed.addAll(state.lineage().recoveries());
+      return new Roster(members, followed);
     }
   }
 
@@ -84,7 +86,7 @@ public final class KnownMembers {
     Set<String> strangers = new TreeSet<>(stored.members().keySet());
     strangers.removeAll(state.nodes().keySet());
     state.audit().formerNodes().forEach(strangers::remove);
-    if (!strangers.isEmpty() && state.recoveries().size() <= stored.recoveries()) {
+    if (!strangers.isEmpty() && stored.recoveries().containsAll(state.lineage().recoveries())) {
       throw SqlState.BAD_CONFIGURATION.error(
           ("the catalog has never had the members %s, whom this node knew, so it has started from"
                   + " old disks and lacks deltas; stop its members, set their folders aside, start"
@@ -97,7 +99,7 @@ public final class KnownMembers {
   }
 
   private void note(CatalogState state) {
-    Roster now = Roster.of(state);
+    Roster now = stored.following(state);
     if (!now.equals(stored)) {
       scheduler.run(Scheduler.Pool.SYNC, () -> file.write(now));
       stored = now;

@@ -120,7 +120,10 @@ public final class Feed {
   public synchronized @Nullable List<Event> after(Known known) {
     long index = known.index();
     if (index > state.index() || state.index() == 0) {
-      // A relay, or a member that has been deposed, may be behind its caller.
+      // A relay, or a member that has been deposed, may be behind its caller, but then in time too.
+      if (index > state.index() && known.stampedAt().isBefore(state.stampedAt())) {
+        throw CatalogMethods.entriesLost();
+      }
       return List.of();
     }
     if (!continues(index)) {

@@ -5,6 +5,7 @@ import io.isochron.catalog.state.Backlog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdClaims;
 import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Table;
@@ -56,6 +57,7 @@ final class Draft {
   PSortedMap<Long, OpenWrite> writes;
   PSortedMap<Long, Integer> stages;
   List<Long> recoveries;
+  Lineage lineage;
   PSortedMap<String, Tag> tags;
   PSortedMap<String, View> views;
   Access access;
@@ -87,6 +89,7 @@ final class Draft {
     writes = persistent(state.writes());
     stages = persistent(state.stages());
     recoveries = state.recoveries();
+    lineage = state.lineage();
     tags = persistent(state.tags());
     views = persistent(state.views());
     access = state.access();
@@ -189,6 +192,13 @@ final class Draft {
     decidedAt = index;
   }
 
+  /** Makes this entry the first of a stretch. */
+  void beginStretch(long term, boolean recovery) {
+    lineage =
+        lineage.plus(
+            new Lineage.Stretch(term, index, stamp, before.index(), before.lastDelta(), recovery));
+  }
+
   /** The number that this entry's delta gets, if it makes one. */
   long nextDelta() {
     return before.lastDelta() + 1;
@@ -247,6 +257,7 @@ final class Draft {
         decidedAt,
         coldClaims,
         backlog,
-        audited ? recorder.audit(writes, tables) : before.audit());
+        audited ? recorder.audit(writes, tables) : before.audit(),
+        lineage);
   }
 }

@@ -13,12 +13,18 @@ import java.time.Instant;
  * @param time the time that the members agreed on, which may step either way
  * @param audited whether it may make events. One of format 1 may not, since some members replay it
  *     and others have it in a snapshot.
+ * @param term 0 in the log. A replica sets it in the first entry of a term that changes the state,
+ *     and nodes get that entry so.
  */
-public record Entry(Instant time, Request request, @Since(2) boolean audited) {
+public record Entry(Instant time, Request request, @Since(2) boolean audited, @Since(2) long term) {
   private static final Codec<Entry> CODEC = Codec.of(Entry.class);
 
   public Entry(Instant time, Request request) {
-    this(time, request, true);
+    this(time, request, true, 0);
+  }
+
+  public Entry beginning(long newTerm) {
+    return new Entry(time, request, audited, newTerm);
   }
 
   /** For a member that has compared its clock with no other. The stamp stays about where it is. */

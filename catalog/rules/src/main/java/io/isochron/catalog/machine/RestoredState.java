@@ -4,6 +4,7 @@ import io.isochron.catalog.Placement;
 import io.isochron.catalog.Separation;
 import io.isochron.catalog.state.Backlog;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
@@ -49,6 +50,7 @@ public final class RestoredState {
     draft.stages = TreePMap.empty();
     draft.backlog = Backlog.NONE;
     draft.recoveries = List.of();
+    draft.lineage = Lineage.NONE;
     nodes.forEach(node -> Nodes.admit(draft, node));
     for (Table table : old.tables().values()) {
       List<String> copies = copies(table, nodes);

@@ -17,6 +17,10 @@ public final class Rules {
       return Step.unchanged(state, new Outcome(state.index(), state.lastDelta(), null));
     }
     Draft draft = new Draft(state, index, entry.time(), entry.audited(), labels);
+    boolean recovery = entry.request() instanceof Request.Recover;
+    if (entry.term() != 0 || recovery) {
+      draft.beginStretch(entry.term(), recovery);
+    }
     try {
       if (entry.request() instanceof Request.Submit submit
           && submit.command() instanceof Command.Together together) {

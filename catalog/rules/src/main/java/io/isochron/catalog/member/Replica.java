@@ -57,23 +57,28 @@ public final class Replica {
   }
 
   /**
-   * Runs a committed entry. Indexes rise, and may have gaps.
+   * Runs a committed entry as nodes get it, or one of a log without terms. Indexes rise, and may
+   * have gaps.
    *
    * @throws IsochronException if this member cannot run it as the others do, and so must stop
    */
   public Outcome apply(long index, byte[] entry) {
-    return apply(index, entry, index);
+    return apply(0, index, entry, index);
   }
 
   /**
-   * The same, where the entries up to {@code committed} will follow at once. Nodes then hear of
-   * them together, and those who wait for the later ones are spared a second poll.
+   * The same for an entry of a term, where the entries up to {@code committed} will follow at once.
+   * Nodes then hear of them together, and those who wait for the later ones are spared a second
+   * poll.
    */
-  public Outcome apply(long index, byte[] entry, long committed) {
-    Step step = machine.apply(index, Entry.decode(entry));
+  public Outcome apply(long term, long index, byte[] logged, long committed) {
+    Entry decoded = Entry.decode(logged);
+    boolean begins = decoded.audited() && term > state().lineage().term();
+    Step step = machine.apply(index, begins ? decoded.beginning(term) : decoded);
     step.deltas().forEach(history::add);
     step.events().forEach(history::add);
     if (step.state().index() == index) {
+      byte[] entry = begins ? decoded.beginning(term).encode() : logged;
       unannounced++;
       feed.add(
           List.of(new Feed.Kept(new Event(index, entry), step.state().stampedAt())), step.state());

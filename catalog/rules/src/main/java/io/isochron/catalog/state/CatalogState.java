@@ -42,11 +42,15 @@ public record CatalogState(
     @Since(2) long decidedAt,
     @Since(2) @Nullable ColdClaims coldClaims,
     @Since(2) Backlog backlog,
-    @Since(2) Audit audit) {
+    @Since(2) Audit audit,
+    @Since(2) Lineage lineage) {
 
   public CatalogState {
     if (backlog.bytes().isEmpty() && !stages.isEmpty()) {
       backlog = Backlog.of(tables.values());
+    }
+    if (lineage.stretches().isEmpty() && !recoveries.isEmpty()) {
+      lineage = Lineage.ofFormat1(recoveries);
     }
   }
 
@@ -70,7 +74,8 @@ public record CatalogState(
           0,
           null,
           Backlog.NONE,
-          Audit.NONE);
+          Audit.NONE,
+          Lineage.NONE);
 
   /** The table that had this name at a delta. */
   public Optional<Table> table(String name, long delta) {
@@ -132,7 +137,8 @@ public record CatalogState(
         decidedAt,
         coldClaims,
         backlog,
-        audit);
+        audit,
+        lineage);
   }
 
   /** The table that has an index of this name. */
@@ -189,6 +195,11 @@ public record CatalogState(
    */
   public long lastRecovery() {
     return recoveries.isEmpty() ? 0 : recoveries.getLast();
+  }
+
+  /** The last of its deltas that a state of another lineage may have too. */
+  public long lastDeltaSharedWith(Lineage other) {
+    return Math.min(lastDelta, lineage.lastSharedDelta(other));
   }
 
   public void requireCommitted(long delta) {

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 public record MovedHistory(Map<Integer, TableHistory> tables, @Nullable ColdClaims claims) {
   public static final MovedHistory UNKNOWN = new MovedHistory(Map.of(), null);
 
-  /** From the state that is kept, and a later one whose entries are lost. */
+  /** From the state that is kept, and one whose last entries are lost. */
   public static MovedHistory between(CatalogState kept, CatalogState later) {
-    long last = kept.lastDelta();
+    long last = kept.lastDeltaSharedWith(later.lineage());
     Map<Integer, TableHistory> tables = new TreeMap<>();
     boolean leavesFiles = false;
     for (Table old : kept.tables().values()) {
@@ -25,8 +25,11 @@ public record MovedHistory(Map<Integer, TableHistory> tables, @Nullable ColdClai
       if (now == null || now.createdAt() != old.createdAt()) {
         continue;
       }
-      // Otherwise the engines may have dropped versions that only a lost delta ended.
-      if (Math.min(now.history().keptHot(), now.lastDelta()) <= last) {
+      // Otherwise the engines may have dropped versions that only a lost delta ended. The
+      // last two hold unless the states parted before the kept one moved history of its own.
+      if (Math.min(now.history().keptHot(), now.lastDelta()) <= last
+          && old.history().keptHot() <= last
+          && old.horizon() <= now.horizon()) {
         tables.put(old.id(), upTo(last, old.history(), now.history()));
       } else {
         leavesFiles = true;
@@ -49,7 +52,7 @@ public record MovedHistory(Map<Integer, TableHistory> tables, @Nullable ColdClai
     return new TableHistory(
             Math.min(now.horizon(), last),
             old.floor(),
-            now.epoch(),
+            Math.max(old.epoch(), now.epoch()),
             ranges,
             old.hotFor(),
             old.retainFor(),

@@ -1,6 +1,7 @@
 package io.isochron.catalog.wire;
 
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Table;
 import java.time.Instant;
 import java.util.Map;
@@ -16,6 +17,7 @@ public record Seen(
     CatalogMethods.Known latest,
     CatalogMethods.Known keptAfter,
     long lastDelta,
+    Lineage lineage,
     Map<Integer, Hold> tables) {
   /** What of a table's history the engines and the cold store may have let go. */
   public record Hold(long oldestHot, long epoch) {}
@@ -30,6 +32,7 @@ public record Seen(
         new CatalogMethods.Known(state.clusterId(), state.index(), state.stampedAt()),
         new CatalogMethods.Known(state.clusterId(), keptAfter, keptAfterStamp),
         state.lastDelta(),
+        state.lineage(),
         tables);
   }
 

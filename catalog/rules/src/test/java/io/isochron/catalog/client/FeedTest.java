@@ -2,11 +2,15 @@ package io.isochron.catalog.client;
 
 import static io.isochron.catalog.client.SimCatalog.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
+import io.isochron.catalog.feed.Feed;
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.CatalogMethods.Known;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.schema.Column;
@@ -14,6 +18,7 @@ import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
 import io.isochron.rpc.Method;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -55,6 +60,26 @@ class FeedTest {
           }
           assertThat(sim.join("gateway-2").state().tables().get(1).shards().getFirst().pending())
               .hasSize(33);
+        });
+  }
+
+  /** It followed another recovery, and would otherwise wait for ever with that state. */
+  @Test
+  void aNodeThatIsAheadByItsIndexAndBehindByItsStampIsRefused() {
+    SimCatalog sim = new SimCatalog(1);
+    sim.world.run(
+        LIMIT,
+        clock -> {
+          CatalogState state = sim.join("gateway-1").state();
+          Feed feed = new Feed(clock, 1);
+          feed.reset(state);
+          long ahead = state.index() + 1;
+          Instant stamp = state.stampedAt();
+          assertThat(feed.after(new Known(state.clusterId(), ahead, stamp.plusMillis(1))))
+              .isEmpty();
+          assertThatThrownBy(
+                  () -> feed.after(new Known(state.clusterId(), ahead, stamp.minusMillis(1))))
+              .hasMessageContaining("lost entries");
         });
   }
 

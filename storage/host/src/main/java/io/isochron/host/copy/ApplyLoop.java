@@ -112,7 +112,7 @@ final class ApplyLoop {
 
   private void rebuild(HealthCalls.Condition reason) {
     try {
-      slot.serve(context.rebuilds().rebuild(id, reason, () -> context.tableIfPlacedHere(id)));
+      slot.serve(context.rebuilds().rebuild(id, reason, () -> context.tableToApply(id)));
       upkeep.soon();
     } catch (IsochronException e) {
       if (e.state() != SqlState.UNAVAILABLE || !isWholeAfterAll()) {
@@ -192,6 +192,7 @@ final class ApplyLoop {
 
   /** A stage may have been lost on all its disks, while a peer's engine has its rows. */
   private void advance(Table table, long applied, List<Change> pending) {
+    context.lineage().extend();
     try {
       apply(table, applied, pending);
     } catch (IsochronException noStage) {

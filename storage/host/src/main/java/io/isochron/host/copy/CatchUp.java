@@ -68,7 +68,7 @@ final class CatchUp {
   }
 
   private boolean run(long applied) {
-    Table table = context.tableIfPlacedHere(id);
+    Table table = context.tableToApply(id);
     // Truncated history no longer shows which rows were deleted.
     if (table == null || applied < table.floor()) {
       return table == null;

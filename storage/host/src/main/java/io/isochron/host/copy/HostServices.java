@@ -23,6 +23,7 @@ public record HostServices(
     PeerVersions sources,
     Rebuilds rebuilds,
     RedoLog redo,
+    AppliedLineage lineage,
     ApplyRounds rounds,
     ColdCheck coldCheck,
     Duration checkpointDelay) {
@@ -31,6 +32,13 @@ public record HostServices(
   @Nullable Table tableIfPlacedHere(CopyId id) {
     Table table = catalog.state().tables().get(id.table());
     return table != null && isPlacedHere(table.shards().get(id.shard())) ? table : null;
+  }
+
+  /** The same for a copy that is about to take the table's deltas. May block. */
+  @Nullable Table tableToApply(CopyId id) {
+    Table table = tableIfPlacedHere(id);
+    lineage.extend();
+    return table;
   }
 
   boolean isPlacedHere(Shard shard) {

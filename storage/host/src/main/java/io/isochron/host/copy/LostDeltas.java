@@ -5,10 +5,6 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.BatchCursor;
-import io.isochron.core.bytes.Codec;
-import io.isochron.core.disk.Disk;
-import io.isochron.core.disk.FileKind;
-import io.isochron.core.disk.SmallFile;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Backoff;
@@ -29,33 +25,27 @@ import org.slf4j.LoggerFactory;
  */
 public final class LostDeltas {
   private static final Logger LOG = LoggerFactory.getLogger(LostDeltas.class);
-  private static final FileKind KIND = new FileKind("RECO");
 
   private final HostServices context;
 
   private static final int MOVES_AN_ENTRY = 4096;
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-  /** How many recoveries the copies on this disk have been checked against. */
-  private final SmallFile<Integer> checked;
-
-  public LostDeltas(HostServices context, Disk disk) {
+  public LostDeltas(HostServices context) {
     this.context = context;
-    checked = new SmallFile<>(disk, "recoveries", KIND, Codec.of(Integer.class));
   }
 
-  /** Runs before any copy is opened. A recovery ends every run, so once a start is enough. */
+  /** Runs before any copy is opened. */
   public void undo() {
-    List<Long> recoveries = context.catalog().state().recoveries();
-    recoveries.stream()
-        .skip(checkedSoFar())
-        .min(Long::compare)
+    context
+        .lineage()
+        .kept()
         .ifPresent(
             kept -> {
               List<CopyId> stored = context.engine().stored();
               placeHereAgain(stored);
               stored.forEach(id -> undoAfter(kept, id));
-              context.scheduler().run(Scheduler.Pool.SYNC, () -> checked.write(recoveries.size()));
+              context.lineage().extend();
             });
   }
 
@@ -89,18 +79,6 @@ public final class LostDeltas {
     return moves;
   }
 
-  private int checkedSoFar() {
-    try {
-      return checked.read().orElse(0);
-    } catch (IsochronException e) {
-      if (e.state() != SqlState.DAMAGED) {
-        throw e;
-      }
-      LOG.warn("copies will be checked against every recovery: {}", e.getMessage());
-      return 0;
-    }
-  }
-
   private void undoAfter(long kept, CopyId id) {
     if (!rewindPatiently(id, kept)) {
       context.rebuilds().fence(id);
@@ -130,16 +108,15 @@ public final class LostDeltas {
    */
   private boolean rewind(CopyId id, long kept) {
     try (Copy copy = context.engine().open(id)) {
-      if (copy.applied() <= kept) {
+      Table table = context.tableIfPlacedHere(id);
+      long shared = Math.min(copy.applied(), kept);
+      // An earlier rewind may have left it between two changes that are pending again.
+      long delta = table == null ? shared : table.shards().get(id.shard()).neededFor(shared);
+      if (delta == copy.applied()) {
         return true;
       }
-      LOG.warn("copy {} holds delta {}, and a recovery kept only {}", id, copy.applied(), kept);
-      Table table = context.tableIfPlacedHere(id);
-      if (table == null || table.shards().get(id.shard()).released() > kept) {
-        return false;
-      }
-      long delta = table.shards().get(id.shard()).neededFor(kept);
-      if (delta == 0 || copy.historyFloor() > kept) {
+      LOG.warn("copy {} holds delta {}, and a recovery kept only {}", id, copy.applied(), shared);
+      if (table == null || delta < table.createdAt() || copy.historyFloor() > kept) {
         return false;
       }
       // Lost entries may have had history dropped. The shard did not change from delta to kept.

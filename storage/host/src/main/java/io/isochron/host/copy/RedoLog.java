@@ -21,10 +21,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -99,12 +102,18 @@ public final class RedoLog {
    * Reads back the log on a disk.
    *
    * @param recoveries those of the catalog when this run began, under which it applies every change
+   * @param kept if a recovery is new to this node, the delta after which changes are erased
    * @param budgetBytes the memory that it should keep within, with {@link #DISK_A_HEAP_BYTE} times
    *     that on disk; it takes no more at twice as much
    * @param syncDelay how long changes gather for one sync
    */
   public RedoLog(
-      List<Long> recoveries, Scheduler scheduler, Disk disk, long budgetBytes, Duration syncDelay) {
+      List<Long> recoveries,
+      OptionalLong kept,
+      Scheduler scheduler,
+      Disk disk,
+      long budgetBytes,
+      Duration syncDelay) {
     this.recoveries = List.copyOf(recoveries);
     this.scheduler = scheduler;
     this.disk = disk;
@@ -119,7 +128,7 @@ public final class RedoLog {
               .filter(this::isPart)
               .map(Long::valueOf)
               .sorted()
-              .forEach(this::recover);
+              .forEach(number -> recover(number, kept));
           disk.sync();
         });
   }
@@ -224,20 +233,23 @@ public final class RedoLog {
 
   private void rewrite(Part part, IntPredicate isPurged) {
     Set<Integer> tables = new HashSet<>();
+    blank(part, it -> !isPurged.test(it.copy.table()), it -> tables.add(it.copy.table()));
+    synchronized (this) {
+      part.tables.retainAll(tables);
+    }
+  }
+
+  private void blank(Part part, Predicate<Entry> stays, Consumer<Entry> visitor) {
     LogFile.blank(
         disk,
         part.file,
         KIND,
         payload -> {
           Block block = CODEC.read(payload);
-          List<Entry> kept =
-              block.entries.stream().filter(it -> !isPurged.test(it.copy.table())).toList();
-          kept.forEach(it -> tables.add(it.copy.table()));
+          List<Entry> kept = block.entries.stream().filter(stays).toList();
+          kept.forEach(visitor);
           return CODEC.encode(new Block(block.recoveries, kept));
         });
-    synchronized (this) {
-      part.tables.retainAll(tables);
-    }
   }
 
   private void forget(CopyId copy, long delta) {
@@ -330,12 +342,13 @@ public final class RedoLog {
     return isPart;
   }
 
-  private void recover(long number) {
-    LogFile.recover(
-        disk, addPart(number).file, KIND, (place, payload) -> index(CODEC.read(payload), place));
+  private void recover(long number, OptionalLong kept) {
+    Part part = addPart(number);
+    kept.ifPresent(last -> blank(part, it -> it.change.delta() <= last, _ -> {}));
+    LogFile.recover(disk, part.file, KIND, (place, payload) -> index(CODEC.read(payload), place));
   }
 
-  /** The entries that no recovery since has lost. */
+  /** Format 1 left the entries that a recovery had lost in the log. */
   private List<Entry> stillValid(Block block) {
     long kept = recoveries.stream().skip(block.recoveries).reduce(Long.MAX_VALUE, Math::min);
     return block.entries.stream().filter(entry -> entry.change.delta() <= kept).toList();

@@ -59,9 +59,10 @@ class LostDeltasTest {
                   });
           Disk disk = new SimDisk(0).mount();
           Rebuilds rebuilds = new Rebuilds(clock, engine, disk.folder("fenced"), null, null);
+          Catalog catalog = recovered(world, clock);
           HostServices context =
               new HostServices(
-                  recovered(world, clock),
+                  catalog,
                   clock,
                   engine,
                   null,
@@ -71,11 +72,12 @@ class LostDeltasTest {
                   null,
                   rebuilds,
                   null,
+                  new AppliedLineage(catalog, clock, disk),
                   null,
                   null,
                   null);
 
-          new LostDeltas(context, disk).undo();
+          new LostDeltas(context).undo();
           assertThat(rebuilds.wasFenced(ID)).isEqualTo(fenced);
         });
   }

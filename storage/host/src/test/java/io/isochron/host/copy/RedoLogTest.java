@@ -12,6 +12,7 @@ import io.isochron.testkit.sim.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class RedoLogTest {
@@ -58,6 +59,24 @@ class RedoLogTest {
   }
 
   @Test
+  void aChangeThatIsNotTheCatalogsIsErasedThoughARecoveryKeptItsNumber() {
+    world.run(
+        Duration.ofMinutes(1),
+        clock -> {
+          open(clock, List.of()).offer(COPY, List.of(CHANGE));
+          clock.sleep(Duration.ofSeconds(1));
+          List<Long> recoveries = List.of(CHANGE.delta());
+          assertThat(open(clock, recoveries, OptionalLong.of(CHANGE.delta())).after(COPY, 0))
+              .hasSize(1);
+
+          assertThat(open(clock, recoveries, OptionalLong.of(CHANGE.delta() - 1)).after(COPY, 0))
+              .isEmpty();
+          disk.powerLoss();
+          assertThat(open(clock, recoveries).after(COPY, 0)).isEmpty();
+        });
+  }
+
+  @Test
   void aStrayFileIsLeftAlone() {
     world.run(
         Duration.ofMinutes(1),
@@ -72,6 +91,10 @@ class RedoLogTest {
   }
 
   private RedoLog open(Scheduler scheduler, List<Long> recoveries) {
-    return new RedoLog(recoveries, scheduler, disk.mount(), 1 << 20, SYNC_DELAY);
+    return open(scheduler, recoveries, OptionalLong.empty());
+  }
+
+  private RedoLog open(Scheduler scheduler, List<Long> recoveries, OptionalLong kept) {
+    return new RedoLog(recoveries, kept, scheduler, disk.mount(), 1 << 20, SYNC_DELAY);
   }
 }

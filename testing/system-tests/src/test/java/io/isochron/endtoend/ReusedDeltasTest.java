@@ -1,0 +1,106 @@
+package io.isochron.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isochron.catalog.state.Node;
+import io.isochron.config.NodeConfig;
+import java.nio.file.Files;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+
+/** Both tests recover from one folder, whose delta 3 is not the one that the engines got. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ReusedDeltasTest extends OnRecoveredCluster {
+  private static final int ROWS = 20;
+
+  private String survivor;
+  private String config;
+
+  private void set(int value, long delta) throws SQLException {
+    String sql = "UPSERT INTO t SELECT g, %d FROM generate_series(1, %d) g".formatted(value, ROWS);
+    assertThat(first.commit(sql)).isEqualTo(delta);
+  }
+
+  private void stopAll() throws SQLException {
+    disconnect();
+    cluster.down();
+  }
+
+  private void recover() throws Exception {
+    rollBack(survivor, "survivor");
+    Files.writeString(configFile(), config);
+    cluster.start(survivor);
+    cluster.recover(plan());
+    connect();
+  }
+
+  /** Also waits until each has applied them all. */
+  private void assertEveryEngineHasFromDelta2(int... values) throws SQLException {
+    first.run("SET max_wait = '5min'", "SELECT await_applied(read_delta())");
+    assertThat(first.number("SELECT read_delta()")).isEqualTo(values.length + 1);
+    for (int nth = 0; nth < values.length; nth++) {
+      String sql =
+          "SELECT n, count(*) FROM t FOR SYSTEM_TIME AS OF DELTA %d GROUP BY n".formatted(nth + 2);
+      assertThat(first.rowsOfEveryEngine(sql)).containsExactly(values[nth] + "," + ROWS);
+    }
+  }
+
+  /** The folder is left as that of a leader that logged a write and died. */
+  @Test
+  @Order(1)
+  void enginesGiveUpADeltaWhoseNumberTheKeptLogGaveToAnotherWrite() throws Exception {
+    List<String> members =
+        cluster.config().withRole(Node.CATALOG).stream().map(NodeConfig::name).toList();
+    config = Files.readString(configFile());
+    first.run("CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER)");
+    set(1, 2);
+    stopAll();
+    for (String node : cluster.config().names()) {
+      backUp(node, "before");
+    }
+    cluster.up();
+    connect();
+    set(2, 3);
+    survivor = first.rows("SELECT name FROM sys.nodes WHERE is_leader").getFirst();
+    members.forEach(cluster::kill);
+    stopAll();
+    backUp(survivor, "survivor");
+
+    for (String node : cluster.config().names()) {
+      rollBack(node, "before");
+    }
+    cluster.up();
+    connect();
+    set(3, 3);
+    assertEveryEngineHasFromDelta2(1, 3);
+    stopAll();
+    rollBack("column-1", "before"); // As if it had been down.
+
+    recover();
+    assertEveryEngineHasFromDelta2(1, 2);
+  }
+
+  @Test
+  @Order(2)
+  void enginesGiveUpWhatFollowedARecoveryThatTheKeptLogDoesNotKnow() throws Exception {
+    set(4, 4);
+    set(5, 5);
+    assertEveryEngineHasFromDelta2(1, 2, 4, 5);
+    stopAll();
+    backUp("row-1", "late");
+
+    recover();
+    assertEveryEngineHasFromDelta2(1, 2);
+    set(6, 4);
+    set(7, 5);
+    // As if this node had been down all along.
+    cluster.kill("row-1");
+    rollBack("row-1", "late");
+    cluster.start("row-1");
+    assertEveryEngineHasFromDelta2(1, 2, 6, 7);
+  }
+}
