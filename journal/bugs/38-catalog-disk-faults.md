@@ -10,7 +10,8 @@
 
 **Tests.** The first three of `BadDiskTest`. Each was seen to fail before.
 
-**Rerun.** `review/leader-log-damage-unnoticed`: exit 1 before, exit 0 after. `review/leader-snapshot-stops-follower` and `deep/failed-install-wedges-follower`: exit 0, with 13,600 commits in place of 10,400, since
-snapshots now come later.
+**Rerun.** `review/leader-log-damage-unnoticed`: exit 1 before, exit 0 after. `review/leader-snapshot-stops-follower` and `deep/failed-install-wedges-follower`: unchanged, they exit 2, since
+snapshots now come after 12,500 entries. Copies with 13,600 commits in place of 10,400 exit 0, as do their controls, at the end of the round too. The copy of the first also
+requires that the leader noticed the damage, and that the follower then commits with the third member dead.
 
 **Cost.** One more read of a snapshot before it is sent.

@@ -1,5 +1,6 @@
 package io.isochron.catalog.raft;
 
+import io.isochron.core.disk.Disk;
 import java.io.IOException;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -7,6 +8,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands Ratis the pieces of a snapshot that this member is sent.
@@ -18,8 +20,27 @@ final class Installs {
   private final RatisMachine machine;
   private final SteadyVoters steady = new SteadyVoters();
 
-  Installs(RatisMachine machine) {
+  /** Where Ratis gathers each snapshot's pieces. It leaves those of one that is cut short. */
+  private final Disk gathered;
+
+  /** The last transfer, until what it may have left is discarded. */
+  private volatile @Nullable String lastTransfer;
+
+  Installs(RatisMachine machine, Disk gathered) {
     this.machine = machine;
+    this.gathered = gathered;
+  }
+
+  boolean mayHaveLeftovers() {
+    return lastTransfer != null;
+  }
+
+  /** They take room, and may hold rows of a table that is purged later. */
+  void discardLeftovers() {
+    if (lastTransfer != null) {
+      lastTransfer = null;
+      gathered.list().forEach(gathered::delete);
+    }
   }
 
   /** One thread at a time. */
@@ -41,6 +62,11 @@ final class Installs {
         return reply;
       }
     }
+    String transfer = piece.getSnapshotChunk().getRequestId();
+    if (!transfer.equals(lastTransfer)) {
+      discardLeftovers();
+    }
+    lastTransfer = transfer;
     InstallSnapshotReplyProto reply = withoutElections(raft, division, piece);
     machine.syncReceivedSnapshot();
     return reply;

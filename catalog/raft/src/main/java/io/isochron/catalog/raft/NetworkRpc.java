@@ -205,9 +205,10 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   private CompletableFuture<byte[]> takeAppend(RaftServer raft, AppendEntriesRequestProto request) {
     long term = request.getLeaderTerm();
     return inbox.handle(
-        term == followedTerm && !votes.isWaiting(),
+        term == followedTerm && !votes.isWaiting() && !installs.mayHaveLeftovers(),
         () -> {
           abandonBallotsBefore(term + 1);
+          installs.discardLeftovers(); // A leader sends no append during a transfer.
           long began = System.nanoTime();
           return appends
               .take(raft, request)

@@ -112,7 +112,9 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
             this::fail);
     RaftProperties properties = RatisSettings.of(storage, settings.snapshotEntries());
     ElectionTimeouts pace = new ElectionTimeouts(properties);
-    installs = new Installs(machine);
+    installs =
+        new Installs(
+            machine, new LocalDisk(folder.resolve(RaftStorageDirectory.TMP_DIR_NAME), clusterId));
     PatientVotes votes = new PatientVotes(scheduler, stopped::get, this::fail);
     rpc = new NetworkRpc(network, scheduler, machine, installs, pace, votes, stopped::get);
     try {

@@ -223,7 +223,7 @@ class BadDiskTest {
         others.forEach(
             name -> members.await("it answers again", () -> members.status(name).isPresent()));
       }
-      members.spare(MemberMethods.ENLIST);
+      members.spare((method, _) -> method.equals(MemberMethods.ENLIST));
       assertThatThrownBy(
           () -> members.admin().recover(plan, members.nodes(), members.within(Duration.ZERO)));
       assertThat(members.status(plan.source()).orElseThrow().term())

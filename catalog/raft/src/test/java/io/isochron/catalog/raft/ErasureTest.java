@@ -17,8 +17,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +64,46 @@ class ErasureTest {
       members.stopAll(THREE);
       THREE.forEach(members::start);
       assertThat(members.commit(catalog, 1)).isEqualTo(replaced ? 5 : 4);
+    }
+  }
+
+  @Test
+  void aSnapshotThatWasCutShortLeavesNoRowsBehind() {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      Catalog catalog = members.join("gateway-1");
+      String away = without(THREE, members.leaderAmong(THREE)).getFirst();
+      members.cut(away, THREE);
+      Consumer<Command> run = command -> catalog.submit(command, members.deadline());
+      Stream.of("row-1", "row-2").forEach(it -> run.accept(new Command.AddNode(members.node(it))));
+      run.accept(new Command.CreateTable("t", SCHEMA, List.of("row"), "ada", null));
+      Command.Open open = new Command.Open("ada", new Command.Claim(List.of(1), null, null, false));
+      List<Command.Rows> rows =
+          List.of(new Command.Rows(1, 0, 1, SECRET.repeat(500).getBytes(UTF_8)));
+      for (int delta = 1; delta <= 100; delta++) {
+        run.accept(new Command.WriteRows(new Command.OpenLate(open, delta), rows, null));
+      }
+      AtomicBoolean cutShort = new AtomicBoolean();
+      members.spare(
+          (method, request) -> {
+            boolean lost = method.name().equals("raft.install") && !isFirstPiece((byte[]) request);
+            cutShort.compareAndSet(false, lost);
+            return !lost;
+          });
+      members.await("a second piece is lost", cutShort::get);
+      assertThat(holds(members, away)).isTrue();
+
+      run.accept(new Command.DropTable(1, true, false, "ada", null));
+      members.heal();
+      members.await("none holds a row", () -> THREE.stream().noneMatch(it -> holds(members, it)));
+    }
+  }
+
+  private static boolean isFirstPiece(byte[] request) {
+    try {
+      return InstallSnapshotRequestProto.parseFrom(request).getSnapshotChunk().getRequestIndex()
+          == 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

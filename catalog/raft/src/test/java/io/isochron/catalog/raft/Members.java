@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -70,7 +71,7 @@ final class Members implements AutoCloseable {
     @Override
     public <Q, R> CompletableFuture<R> call(
         String address, Method<Q, R> method, Q request, Duration timeout) {
-      if (dead || (isCut(name, address) && !spared.contains(method))) {
+      if (dead || isLost(name, address, method, request)) {
         CompletableFuture<R> lost = new CompletableFuture<>();
         scheduler.after(timeout, () -> lost.completeExceptionally(unreachable()));
         return lost;
@@ -105,10 +106,10 @@ final class Members implements AutoCloseable {
   private final Map<String, String> addresses = new ConcurrentHashMap<>();
   private final Map<String, Run> runs = new ConcurrentHashMap<>();
   private final Set<List<String>> cuts = ConcurrentHashMap.newKeySet();
-  private final Set<Method<?, ?>> spared = ConcurrentHashMap.newKeySet();
   private final List<Throwable> unexpected = new CopyOnWriteArrayList<>();
   private final byte[] secret = UUID.randomUUID().toString().getBytes(UTF_8);
   private final Run operator;
+  private volatile BiPredicate<Method<?, ?>, Object> spared = (_, _) -> false;
 
   Members(Path root, List<String> founders, int snapshotEntries) {
     this(root, founders, snapshotEntries, 16);
@@ -303,8 +304,8 @@ final class Members implements AutoCloseable {
     }
   }
 
-  private boolean isCut(String from, String toAddress) {
-    return cuts.contains(List.of(from, toAddress));
+  private boolean isLost(String from, String toAddress, Method<?, ?> method, Object request) {
+    return cuts.contains(List.of(from, toAddress)) && !spared.test(method, request);
   }
 
   /** Loses every request between one process and these others, without any sign. */
@@ -317,9 +318,9 @@ final class Members implements AutoCloseable {
     }
   }
 
-  /** Lets one kind of request cross every cut. */
-  void spare(Method<?, ?> method) {
-    spared.add(method);
+  /** Lets some requests cross every cut. */
+  void spare(BiPredicate<Method<?, ?>, Object> requests) {
+    spared = requests;
   }
 
   void mend(String one, String other) {
