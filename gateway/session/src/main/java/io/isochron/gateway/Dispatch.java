@@ -98,11 +98,9 @@ final class Dispatch {
           blocking(
               () -> {
                 CompiledPlan plan = planning.plan(query, snapshot);
-                if ((last || endsQuery && !session.transaction().isExplicit())
-                    && plan.onlyAsksForDeltas()) {
-                  snapshot.settleAheadOfEnd();
-                }
-                return queries.select(plan);
+                return last || endsQuery && !session.transaction().isExplicit()
+                    ? queries.selectLast(plan)
+                    : queries.select(plan);
               });
       case Statement.Explain explain ->
           blocking(

@@ -443,6 +443,34 @@ class DefinitionsTest extends GatewayTest {
   }
 
   @Test
+  void aClosingLastCommitDeltaIsThatOfItsQuerysRows() throws SQLException {
+    int n = 0;
+    for (Sql sql : List.of(one, two)) {
+      for (String first : List.of("", "ALTER TABLE # DROP name; ALTER TABLE # ADD name TEXT;")) {
+        assertThat(sql.run(first + "UPDATE # SET n = " + ++n + "; SELECT last_commit_delta()"))
+            .isEqualTo(two.run("SELECT max(sys_from) FROM # WHERE n = " + n));
+      }
+      sql.refuses(
+          SqlState.DIVISION_BY_ZERO, "DELETE FROM #; SELECT last_commit_delta(); SELECT 1 / 0");
+      sql.run("BEGIN; DELETE FROM #; SELECT last_commit_delta()");
+      assertThat(sql.run("ROLLBACK; SELECT count(*) FROM #")).isEqualTo("2");
+    }
+  }
+
+  @Test
+  void aClosingQuestionForDeltasCannotFailOnceItsQueryHasCommitted() throws SQLException {
+    catalogOfOne.intercept(
+        command -> {
+          catalogOfOne.cutOff(command instanceof Command.Together); // For all that comes after it.
+          return command;
+        });
+    String deltas = one.run("DROP TABLE # PURGE; SELECT last_commit_delta(), read_delta()");
+    catalogOfOne.behave();
+    assertThat(deltas)
+        .isEqualTo(two.run("SELECT max(delta), max(delta) FROM sys.deltas WHERE tables = '#'"));
+  }
+
+  @Test
   void aViewAtAPendingTagIsMadeThoughOthersWrite() throws SQLException {
     beforeFirst(Command.class, "UPDATE # SET n = 1");
     one.run(

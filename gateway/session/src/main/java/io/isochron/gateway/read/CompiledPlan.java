@@ -12,6 +12,7 @@ import io.isochron.sql.SessionFunction;
 import io.isochron.sql.Tables;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,16 +82,23 @@ public record CompiledPlan(
     return planned instanceof Planned.Select select ? select.pointRead() : null;
   }
 
-  /** Whether it only selects the session's deltas, and so cannot fail. */
-  public boolean onlyAsksForDeltas() {
-    return planned.plan() instanceof Plan.Project(Plan input, List<Expr> selected)
-        && input.equals(Plan.Values.ONE_ROW)
-        && selected.stream()
-            .allMatch(
+  /** The function of each column, if it selects only the session's deltas; otherwise none. */
+  List<SessionFunction> askedDeltas() {
+    if (!(planned.plan() instanceof Plan.Project(Plan input, List<Expr> selected))
+        || !input.equals(Plan.Values.ONE_ROW)) {
+      return List.of();
+    }
+    List<SessionFunction> asked =
+        selected.stream()
+            .flatMap(
                 it ->
-                    it instanceof Expr.SessionCall call
-                        && (call.name().equals(SessionFunction.LAST_COMMIT_DELTA.sqlName())
-                            || call.name().equals(SessionFunction.READ_DELTA.sqlName())));
+                    Stream.of(SessionFunction.LAST_COMMIT_DELTA, SessionFunction.READ_DELTA)
+                        .filter(
+                            function ->
+                                it instanceof Expr.SessionCall call
+                                    && call.name().equals(function.sqlName())))
+            .toList();
+    return asked.size() == selected.size() ? asked : List.of();
   }
 
   public boolean readsTables() {

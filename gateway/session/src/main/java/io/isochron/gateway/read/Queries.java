@@ -14,6 +14,7 @@ import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.session.Transaction;
 import io.isochron.gateway.settings.Setting;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.nodeapi.HistoryHolds;
@@ -23,6 +24,7 @@ import io.isochron.pgwire.Result;
 import io.isochron.pgwire.ResultColumn;
 import io.isochron.pgwire.RowSource;
 import io.isochron.sql.Planned;
+import io.isochron.sql.SessionFunction;
 import io.isochron.sql.Tables;
 import io.isochron.sql.statement.Statement;
 import java.util.ArrayList;
@@ -62,6 +64,41 @@ public final class Queries {
 
   public Result.Rows select(CompiledPlan plan) {
     return result(session, plan.columns(), start(plan));
+  }
+
+  /**
+   * The same for the last statement of an implicit transaction. One that asks only for deltas
+   * commits the transaction first, and then answers in a way that cannot fail.
+   */
+  public Result selectLast(CompiledPlan plan) {
+    List<SessionFunction> asked = plan.askedDeltas();
+    Transaction transaction = session.transaction();
+    boolean commits =
+        transaction.holdsWrite()
+            ? transaction.ownsWrite() && asked.contains(SessionFunction.LAST_COMMIT_DELTA)
+            : session.definitions().arePending() && !asked.isEmpty();
+    if (!commits) {
+      return select(plan);
+    }
+    boolean reads = asked.contains(SessionFunction.READ_DELTA);
+    Long fixed =
+        reads && (transaction.holdsWrite() || session.settings().delta() != null)
+            ? Long.valueOf(snapshot.delta())
+            : null;
+    session.commitAllAhead();
+    long read = fixed != null ? fixed : session.cluster().catalog().state().lastDelta();
+    if (reads) {
+      session.noteRead(read);
+    }
+    Object[] row =
+        asked.stream()
+            .<@Nullable Object>map(
+                it ->
+                    it == SessionFunction.READ_DELTA
+                        ? Long.valueOf(read)
+                        : session.lastCommitDelta())
+            .toArray();
+    return Cells.result(plan.columns(), List.of(Cells.row(row)));
   }
 
   /** Rows that are read only as the client takes them. */

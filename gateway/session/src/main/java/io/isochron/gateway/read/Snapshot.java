@@ -101,25 +101,16 @@ public final class Snapshot implements Tables {
 
   /** Has the transaction's pending definitions take effect, or refuses. */
   void settle() {
-    settleBy(session.definitions()::applyEarly);
+    if (session.definitions().arePending()) {
+      session.definitions().applyEarly();
+      prospect = null;
+      delta = session.fixedDelta();
+    }
   }
 
   void settleIfSafe() {
     if (session.definitions().mayApplyEarly()) {
       settle();
-    }
-  }
-
-  /** The same for a statement that ends its transaction and cannot fail. */
-  public void settleAheadOfEnd() {
-    settleBy(session.definitions()::applyAheadOfEnd);
-  }
-
-  private void settleBy(Runnable applying) {
-    if (session.definitions().arePending()) {
-      applying.run();
-      prospect = null;
-      delta = session.fixedDelta();
     }
   }
 

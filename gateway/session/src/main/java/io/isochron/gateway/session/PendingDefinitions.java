@@ -411,14 +411,6 @@ public final class PendingDefinitions {
         : "they take away the right to undo them";
   }
 
-  /** Has them take effect ahead of a last statement that cannot fail, unless rows go with them. */
-  public void applyAheadOfEnd() {
-    if (arePending() && !session.transaction().holdsWrite()) {
-      apply();
-      session.forgetSnapshot();
-    }
-  }
-
   /** Has them take effect: with the commit of the transaction's write, if it holds one. */
   void commit(boolean holdsWrite, Runnable commitWrite) {
     if (!arePending()) {

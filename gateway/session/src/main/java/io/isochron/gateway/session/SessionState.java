@@ -305,6 +305,16 @@ public final class SessionState {
     commitWrite(transaction());
   }
 
+  /** The same, with its definitions. */
+  public void commitAllAhead() {
+    commitAll(transaction());
+  }
+
+  private void commitAll(Transaction ending) {
+    definitions.commit(ending.holdsWrite(), () -> commitWrite(ending));
+    definitions.committed();
+  }
+
   private void commitWrite(Transaction ending) {
     Long delta = ending.commit(settings(), rowRules, client::requireConnected);
     lastCommitDelta = delta == null ? lastCommitDelta : delta;
@@ -312,8 +322,7 @@ public final class SessionState {
 
   private void commit(Transaction ending) {
     try {
-      definitions.commit(ending.holdsWrite(), () -> commitWrite(ending));
-      definitions.committed();
+      commitAll(ending);
       settings.commit();
     } catch (IsochronException e) {
       settings.rollBack();

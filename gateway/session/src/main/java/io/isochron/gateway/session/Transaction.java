@@ -150,6 +150,11 @@ public final class Transaction {
     return write != null || unlocked != null || joined != null;
   }
 
+  /** Whether it has opened a write, which it is to commit. */
+  public boolean ownsWrite() {
+    return write != null;
+  }
+
   public Cursors cursors() {
     if (cursors == null) {
       cursors = new Cursors(memory);
