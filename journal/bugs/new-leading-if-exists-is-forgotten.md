@@ -9,6 +9,10 @@ column, as neither order of the two would.
 
 **Fix.** Those that found nothing to do are kept too, and run again if anybody defines something before the query's later definitions commit.
 
+**The first fix was a regression,** which a second model tester of the clients found. A `DROP TABLE IF EXISTS s PURGE` that had found nothing was run again after
+its transaction had read another connection's new `s`, and purged it. Such statements are now forgotten once the transaction has read
+(`aDropThatFoundNothing...`, seen to fail first).
+
 **Test.** `DefinitionsTest.aFirstDefinitionThatFoundNothing...`, seen to fail first. The find passes on real processes.
 
 **Cost.** None.

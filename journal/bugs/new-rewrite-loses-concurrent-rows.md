@@ -10,6 +10,9 @@ beside a client that inserted into `t`. Both were acknowledged, and 11 of 20 row
 **Fix.** `DroppedReads` notes the delta at which a transaction may have seen what it drops: by any read ahead of the drop, or by a read of the table's past
 after it. The premise then holds the table to that delta, and a later change gives 40001. The same goes for a dropped column. A drop that rests on no read passes as before.
 
+**The first fix left a gap,** which a second model tester found: an early effect between the tag and the drop cleared those notes. They now last to the
+transaction's end (`anEarlyEffectForgetsNothing...`).
+
 **Test.** `DefinitionsTest.whatATransactionHasReadIsNotDropped...`, seen to fail first. The find passes on real processes.
 
 **Cost.** Such a query is refused for as long as the table's writers go on.

@@ -12,6 +12,9 @@ readers here take none.
 need be, and the client is told of the columns that the result really has. Reading at Parse's delta was not taken: it cannot serve `RETURNING`, and
 is stale unless Execute had already arrived.
 
+The first fix missed `DECLARE`, `COPY` and `EXPLAIN`, as a second model tester found. Nobody is told of their inner query's columns, so those may now always change
+(`aCursorIsDeclared...`, seen to fail first).
+
 **What stays, by design.** A client that has been sent a description before its Execute, by a Flush or by describing the statement itself, still gets
 0A000, as a named statement does. Its rows cannot have both the described columns and the latest delta.
 

@@ -232,12 +232,14 @@ final class PreparedSql implements Prepared {
     return execute(values, true);
   }
 
-  private CompletableFuture<Result> execute(Vector[] values, boolean anyColumns) {
+  private CompletableFuture<Result> execute(Vector[] values, boolean undescribed) {
     if (statement == null) {
       return completedFuture(new Result.Empty());
     }
     Statement toRun = statement;
     Parameters parameters = new Parameters(parameterTypes, values);
+    // Nobody is told of the columns of the query within a DECLARE, a COPY or an EXPLAIN.
+    boolean anyColumns = undescribed || !(toRun instanceof Statement.Plannable);
     Supplier<CompletableFuture<Result>> general =
         () ->
             dispatch.run(

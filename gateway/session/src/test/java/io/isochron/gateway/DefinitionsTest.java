@@ -367,8 +367,32 @@ class DefinitionsTest extends GatewayTest {
     one.run("ROLLBACK");
     beforeFirst(Command.HoldLabel.class, "UPDATE # SET n = n + 1");
     one.refuses(SqlState.ROLLED_BACK, script + "UPDATE # SET n = 0");
-    assertThat(one.run("TABLE #; " + CREATE + "; SELECT last_commit_delta(); TABLE #_new"))
-        .isEmpty();
+  }
+
+  @Test
+  void anEarlyEffectForgetsNothingThatItsTransactionHasRead() throws SQLException {
+    beforeFirst(Command.class, "UPDATE # SET n = n + 1");
+    one.refuses(
+        SqlState.ROLLED_BACK, "TABLE #; " + CREATE + "; SELECT read_delta(); UPDATE # SET n = 0");
+    one.refuses(
+        SqlState.ACTIVE_TRANSACTION,
+        "TABLE #; " + CREATE + "; SELECT last_commit_delta(); TABLE #");
+    String rewrite =
+        "CREATE TAG #_tag FOR TABLE #; %s; TABLE sys.events LIMIT 1; DROP TABLE #; CREATE TABLE # (id BIGINT PRIMARY KEY);"
+            + "INSERT INTO # SELECT id FROM # FOR SYSTEM_TIME AS OF TAG #_tag";
+    beforeFirst(Command.class, "INSERT INTO # VALUES (3)");
+    one.refuses(SqlState.ROLLED_BACK, rewrite.formatted("SELECT 1"));
+    one.run(rewrite.formatted("ALTER TABLE # ADD x INT"));
+    assertThat(two.rows()).isEqualTo("1;2;3");
+  }
+
+  @Test
+  void aDropThatFoundNothingDoesNotReachWhatItsTransactionHasReadSince() throws SQLException {
+    // The drop lets its label go when it has found nothing.
+    beforeFirst(Command.Abort.class, CREATE + "; INSERT INTO #_new VALUES (1)");
+    one.run(
+        "SET LOCAL label = '#'; DROP TABLE IF EXISTS #_new PURGE; TABLE #_new; ALTER TABLE # ADD x INT");
+    assertThat(two.run("TABLE #_new")).isEqualTo("1");
   }
 
   @Test
@@ -639,6 +663,20 @@ class DefinitionsTest extends GatewayTest {
               ? "SELECT * FROM # WHERE n = 10"
               : "UPDATE # SET n = 10 WHERE id = 1 RETURNING *";
       assertThat(extended.run(query)).isEqualTo("1,a,10,0,1,2,3,4".substring(0, 8 + 2 * round));
+      extended.run("COMMIT");
+    }
+  }
+
+  @Test
+  void aCursorIsDeclaredThoughAColumnIsAddedJustAfterItsParse() throws SQLException {
+    Sql extended = open(0, "prepareThreshold=0");
+    for (int round = 0; round < 3; round++) {
+      CatalogState atParse = catalogOfOne.state();
+      one.run("ALTER TABLE # ADD extra" + round + " INT DEFAULT " + round);
+      extended.run("BEGIN");
+      catalogOfOne.showOnce(atParse);
+      extended.run("DECLARE c CURSOR FOR SELECT * FROM # WHERE n = 10");
+      assertThat(extended.run("FETCH c")).isEqualTo("1,a,10,0,1,2".substring(0, 8 + 2 * round));
       extended.run("COMMIT");
     }
   }

@@ -22,6 +22,7 @@ public final class DroppedReads {
   private final Map<String, Long> pastReadAt = new HashMap<>();
   private long readAhead = NEVER;
   private long taggedAt = NEVER;
+  private long lastOwnDelta;
 
   DroppedReads() {}
 
@@ -33,6 +34,11 @@ public final class DroppedReads {
   /** It has tagged what was then the latest delta. */
   public void tagged(long delta) {
     taggedAt = Math.min(taggedAt, delta);
+  }
+
+  /** Some of its definitions have taken effect, and made deltas up to this one. */
+  void defined(long delta) {
+    lastOwnDelta = delta;
   }
 
   /** After a definition, a statement whose own delta is this one reads a table's past. */
@@ -55,14 +61,16 @@ public final class DroppedReads {
           table == null ? NEVER : Math.min(readAhead, pastReadAt.getOrDefault(table.name(), NEVER));
       if (table != null && seen != NEVER) {
         requireUnchanged(table, seen);
-        bounds.put(table.id(), seen);
+        bounds.put(table.id(), table.lastDelta());
       }
     }
     return bounds;
   }
 
-  private static void requireUnchanged(Table table, long seen) {
-    if (table.lastDelta() > seen) {
+  private void requireUnchanged(Table table, long seen) {
+    if (table.lastDelta() > Math.max(seen, lastOwnDelta)
+        || table.lastDelta() > seen
+            && table.shards().stream().anyMatch(shard -> shard.lastChange() > seen)) {
       throw SqlState.ROLLED_BACK
           .error(
               "table \"%s\" was changed by delta %d, after this transaction's delta %d, and nothing was saved; retry the transaction"
@@ -75,5 +83,6 @@ public final class DroppedReads {
     pastReadAt.clear();
     readAhead = NEVER;
     taggedAt = NEVER;
+    lastOwnDelta = 0;
   }
 }

@@ -116,7 +116,6 @@ public final class PendingDefinitions {
     Transaction transaction = session.transaction();
     boolean mayDefine = !transaction.holdsWrite() && !transaction.isExplicit();
     if (mayDefine) {
-      transaction.beginsDefinition();
       renewSkipped();
     }
     if (parts.size() >= MOST_COMMANDS || bytes >= MOST_BYTES) {
@@ -152,6 +151,10 @@ public final class PendingDefinitions {
   /** Brings statements that have all found nothing to do up to the latest state. */
   private void renewSkipped() {
     if (arePending() || base == null) {
+      return;
+    }
+    if (session.transaction().snapshot() != null) {
+      forget(); // A read may have seen what they would now undo.
       return;
     }
     CatalogState fresh = session.freshFromCatalog();
@@ -403,8 +406,8 @@ public final class PendingDefinitions {
     if (parts.stream().anyMatch(part -> labelOf(part.command()) != null)) {
       return "they have a label";
     }
-    if (transaction.holdsWrite() || transaction.hasReadSinceDefinition()) {
-      return "it has read or changed rows since";
+    if (transaction.holdsWrite() || (transaction.snapshot() != null && makeDeltas())) {
+      return "it has read or changed rows";
     }
     return rehearsed == null || early.userCouldUndo(rehearsed)
         ? null
@@ -426,6 +429,7 @@ public final class PendingDefinitions {
   }
 
   void committed() {
+    droppedReads.forget();
     forget();
     early.forget();
   }
@@ -433,6 +437,7 @@ public final class PendingDefinitions {
   /** Returns a warning if any stay. */
   @Nullable IsochronException rollBack(boolean mayUndo) {
     failure = null;
+    droppedReads.forget();
     forget();
     return early.undo(mayUndo);
   }
@@ -500,7 +505,12 @@ public final class PendingDefinitions {
     CatalogState made = requireNonNull(rehearsed);
     if (made.lastDelta() > from.lastDelta()) {
       session.noteCommit(accepted.delta());
-      session.forgetSnapshot();
+      droppedReads.defined(accepted.delta());
+    }
+    for (Command.As part : parts) {
+      if (part.command() instanceof Command.CreateTag tag && tag.delta() > from.lastDelta()) {
+        droppedReads.tagged(accepted.delta() - made.lastDelta() + tag.delta());
+      }
     }
     boolean mayFail = early.areHarmless() && !withRows && heldLabels.isEmpty();
     early.applied(from, made, accepted.delta(), !mayFail);
@@ -583,7 +593,6 @@ public final class PendingDefinitions {
     statements.clear();
     written.clear();
     write = null;
-    droppedReads.forget();
     letLabelsGo();
   }
 

@@ -195,13 +195,6 @@ public final class SessionState {
     }
   }
 
-  /** Lets the next read see what this transaction has just defined. */
-  void forgetSnapshot() {
-    if (transaction != null) {
-      transaction.forgetSnapshot();
-    }
-  }
-
   /** A statement has looked up some keys. */
   public void noteLookup(Table table, long delta, BytesVector keys) {
     if (transaction != null) {

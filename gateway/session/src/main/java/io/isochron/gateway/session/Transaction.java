@@ -45,7 +45,6 @@ public final class Transaction {
   private boolean explicit;
   private boolean failed;
   private @Nullable Long snapshot;
-  private boolean readSinceDefinition;
   private @Nullable Write write;
 
   /** In place of that, while its only statement runs without a lock. */
@@ -128,21 +127,11 @@ public final class Transaction {
   /** Fixes the delta of its reads, unless that is fixed. */
   public void readAt(long delta) {
     snapshot = snapshot == null ? delta : snapshot;
-    readSinceDefinition = true;
   }
 
-  void beginsDefinition() {
-    readSinceDefinition = false;
-  }
-
-  boolean hasReadSinceDefinition() {
-    return readSinceDefinition;
-  }
-
-  /** Lets the next read see a delta that this transaction has just made. */
+  /** For a statement that runs again, as its whole transaction. */
   public void forgetSnapshot() {
     snapshot = null;
-    readSinceDefinition = false;
   }
 
   /** Whether ending it takes a call to the catalog. */
