@@ -12,6 +12,7 @@
 that a plain file is read cell by cell.
 
 **Failed attempt.** `STRICT` first threw from the batch parser, so the error had no line and the loader did not start over. Only a real gateway showed that.
+The first fix also missed a zone that the value names, as in `2027-10-31 02:30 Europe/Oslo`, which the next model tester of clients found.
 
 **Tests.** `CellReadingsTest.aTimeThatItsZoneLeavesInDoubtIsRefused` and `ParquetTest.aClockTimeThatCameTwiceIsNoInstant`, seen to fail first.
 `LoadingTest.aPlainFilesDoubtfulTimeIsRefusedWithItsLine` was added after the failed attempt, and not run against it.

@@ -260,13 +260,19 @@ class LoadingTest extends OnCluster {
 
   @Test
   void anExportOfAViewIsRefusedAsThat(@TempDir Path folder) throws Exception {
-    first.run("CREATE VIEW shown AS SELECT 1 AS one");
+    first.run("CREATE TABLE shown (id BIGINT PRIMARY KEY)");
+    String before = String.valueOf(first.commit("INSERT INTO shown VALUES (7)"));
+    first.run("DROP TABLE shown", "CREATE VIEW shown AS SELECT 1 AS one");
     assertThatThrownBy(
             () ->
                 new Export("shown", "latest", Export.Format.CSV, 2, false)
                     .to(folder.resolve("a.csv"), cluster.connection()))
         .hasMessageContaining("is a view");
     assertThat(folder).isEmptyDirectory();
+
+    new Export("shown", before, Export.Format.CSV, 2, false)
+        .to(folder.resolve("a.csv"), cluster.connection());
+    assertThat(folder.resolve("a.csv")).hasContent("id\n7");
   }
 
   private long load(ConnectionSettings settings, Load load) throws SQLException {

@@ -8,6 +8,7 @@ import io.isochron.client.Sql;
 import io.isochron.client.wire.Connections;
 import io.isochron.client.wire.Login;
 import io.isochron.client.wire.Retries;
+import io.isochron.client.wire.ServerError;
 import io.isochron.client.wire.ShardRange;
 import io.isochron.client.wire.WireConnection;
 import io.isochron.client.wire.WireConnection.Field;
@@ -88,7 +89,7 @@ public record Export(
         String setUp = "SET TimeZone = 'UTC'; SET delta = " + Sql.literal(fixed) + "; ";
         first.run(setUp);
         List<Field> fields = first.describe("SELECT * FROM " + Sql.identifier(Sql.name(table)));
-        requireTable(first);
+        requireTable(first, fields);
         begun = true;
         copy(connections, turn, setUp, fields, destination.out());
         if (destination instanceof Destination.Replacement file) {
@@ -106,17 +107,25 @@ public record Export(
     }
   }
 
-  /** The rows are read by shard, and a view has none. */
-  private void requireTable(WireConnection connection) throws SQLException {
-    String name = Sql.name(table);
-    if (connection
-        .run(
-            "SELECT table_type FROM information_schema.tables WHERE table_schema = 'public' AND table_name = "
-                + Sql.literal(name))
-        .contains("VIEW")) {
+  /** The rows are read by shard. A table has that as a hidden column, and a view has none. */
+  private void requireTable(WireConnection connection, List<Field> shown) throws SQLException {
+    String name = Sql.identifier(Sql.name(table));
+    if (TableColumns.names(shown).contains("sys_shard") || !hasShards(connection, name)) {
       throw SqlState.WRONG_OBJECT_TYPE.error(
-          "\"%s\" is a view, and export takes only tables; in psql, use \\copy (SELECT * FROM %s) TO FILE CSV HEADER"
-              .formatted(name, Sql.identifier(name)));
+          "%s is a view, and export takes only tables; in psql, use \\copy (SELECT * FROM %1$s) TO FILE CSV HEADER"
+              .formatted(name));
+    }
+  }
+
+  private static boolean hasShards(WireConnection connection, String name) throws SQLException {
+    try {
+      connection.describe("SELECT sys_shard FROM " + name);
+      return true;
+    } catch (SQLException e) {
+      if (!ServerError.is(e, SqlState.UNDEFINED_COLUMN)) {
+        throw e;
+      }
+      return false;
     }
   }
 

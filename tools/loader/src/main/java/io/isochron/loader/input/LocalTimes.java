@@ -17,6 +17,7 @@ import java.time.ZoneOffset;
 import java.time.zone.ZoneRules;
 import java.util.Locale;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses a clock time for a TIMESTAMPTZ, where COPY would have to guess the instant. */
 final class LocalTimes {
@@ -32,11 +33,21 @@ final class LocalTimes {
    * @param named the zone that the text ends in, or empty
    */
   static void requireOneInstant(String text, String named, ZoneId zone) {
-    if (named.isEmpty() && !zone.getRules().isFixedOffset()) {
-      requireShownOnce(clock(text), zone, text);
-    } else if (SHARED_NAMES.contains(named.toLowerCase(Locale.ROOT))) {
+    if (SHARED_NAMES.contains(named.toLowerCase(Locale.ROOT))) {
       requireUsedIn(zone, named, text);
+      return;
     }
+    ZoneId meant = named.isEmpty() ? zone : placeNamed(named);
+    if (meant != null && !meant.getRules().isFixedOffset()) {
+      requireShownOnce(clock(text), meant, text);
+    }
+  }
+
+  /** Null for an offset, and for a name that COPY will refuse. */
+  private static @Nullable ZoneId placeNamed(String name) {
+    TimeZones.Meaning meaning =
+        Character.isLetter(name.charAt(0)) ? TimeZones.inValue(name, ZoneOffset.UTC) : null;
+    return meaning == null ? null : meaning.at(0);
   }
 
   static void requireShownOnce(LocalDateTime time, ZoneId zone, String text) {
