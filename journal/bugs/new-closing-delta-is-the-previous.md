@@ -9,6 +9,9 @@ one always works. And `DROP TABLE t PURGE; SELECT last_commit_delta(), read_delt
 
 **Fix.** Rows commit ahead of it too, with or without definitions, so that `IF NOT EXISTS` does not decide the answer. It is answered from what the gateway knows.
 
+**What stays.** A second model tester noted that it still gives the commit before if the Sync comes later, or inside an expression. The write is open then, so that is its last
+commit, as in format 1. Refusing it would roll back scripts that format 1 ran. The manual says when to `COMMIT` first.
+
 **Test.** `DefinitionsTest.aClosingLastCommitDelta...` and `aClosingQuestion...`, both seen to fail first. The first trigger passes with psql on real processes; the second was not rerun there.
 
 **Cost.** A change of behaviour for `INSERT ...; SELECT last_commit_delta()` in one query.

@@ -13,6 +13,9 @@ after it. The premise then holds the table to that delta, and a later change giv
 **The first fix left a gap,** which a second model tester found: an early effect between the tag and the drop cleared those notes. They now last to the
 transaction's end (`anEarlyEffectForgetsNothing...`).
 
-**Test.** `DefinitionsTest.whatATransactionHasReadIsNotDropped...`, seen to fail first. The find passes on real processes.
+That tester also found the same loss with `TRUNCATE` or `UPSERT` in place of the drop, since the tag is made before the write takes the table. A commit now gets 40001 if
+a table that it holds, and has read at its own tag, had changed since (`aTableIsNotRewritten...`, seen to fail first).
+
+**Test.** `DefinitionsTest.whatATransactionHasReadIsNotDropped...`, seen to fail first. The finds pass on real processes.
 
 **Cost.** Such a query is refused for as long as the table's writers go on.

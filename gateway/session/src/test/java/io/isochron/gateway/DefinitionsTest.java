@@ -433,6 +433,21 @@ class DefinitionsTest extends GatewayTest {
   }
 
   @Test
+  void aTableIsNotRewrittenFromItsQuerysTagOverRowsThatCameSince() throws SQLException {
+    String copy = "UPSERT INTO # SELECT * FROM # FOR SYSTEM_TIME AS OF TAG #_tag";
+    for (String between : List.of("", "TRUNCATE #;", "TABLE sys.events LIMIT 1;")) {
+      beforeFirst(Command.Open.class, "UPDATE # SET n = n + 1");
+      one.refuses(SqlState.ROLLED_BACK, "CREATE TAG #_tag FOR TABLE #;" + between + copy);
+    }
+    one.run("CREATE TAG #_tag FOR TABLE #; TRUNCATE #;" + copy);
+    assertThat(two.rows()).isEqualTo("1,a,13;2,b,23");
+
+    beforeFirst(Command.Open.class, "UPDATE # SET n = n + 1");
+    one.run("CREATE TAG #_other FOR TABLE #;" + copy);
+    assertThat(two.rows()).isEqualTo("1,a,13;2,b,23");
+  }
+
+  @Test
   void anOldDeltaIsNeverReadUnderColumnsThatAnotherHasMadeSince() throws SQLException {
     assertThat(one.run("ALTER TABLE # ADD x INT; BEGIN; SELECT sum(n) FROM #")).isEqualTo("30");
     two.run("ALTER TABLE # DROP n; ALTER TABLE # ADD n INT DEFAULT 0");

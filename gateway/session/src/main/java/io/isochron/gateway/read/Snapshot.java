@@ -16,6 +16,7 @@ import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.gateway.session.Cluster;
+import io.isochron.gateway.session.DroppedReads;
 import io.isochron.gateway.session.Prospect;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Settings;
@@ -226,13 +227,19 @@ public final class Snapshot implements Tables {
     Span span = span(reference);
     requireSameTable(reference, span);
     require(reference, Securable.table(span.table.id()));
-    if (parameters != null
-        && !prospect().isReal()
-        && (!reference.isLatest() || settings.delta() != null)) {
-      Long own = session.transaction().snapshot();
-      session.definitions().droppedReads().readPast(name, own == null ? real().lastDelta() : own);
+    if (parameters != null && (!reference.isLatest() || settings.delta() != null)) {
+      notePast(name, span.last);
     }
     return new Stored(span.table.id(), span.table.name(), span.table.schemaAt(span.last));
+  }
+
+  private void notePast(String table, long at) {
+    DroppedReads notes = session.definitions().droppedReads();
+    notes.readAt(table, at);
+    if (!prospect().isReal()) {
+      Long own = session.transaction().snapshot();
+      notes.readPast(table, own == null ? real().lastDelta() : own);
+    }
   }
 
   /** The user's view whose query holds a reference, if one does. */

@@ -7,19 +7,24 @@ import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * What a transaction may have read of the tables and columns that it drops. A pending drop takes no
- * lock, so it must not go through if they have since had rows that the transaction has missed. One
+ * lock, so it must not go through if they have since had rows that the transaction has missed. Nor
+ * may a change that rests on the transaction's own tag, which was made ahead of the lock. One
  * thread at a time.
  */
 public final class DroppedReads {
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Map<String, Long> pastReadAt = new HashMap<>();
+  private final Set<String> readAtTag = new HashSet<>();
   private long readAhead = NEVER;
   private long taggedAt = NEVER;
   private long lastOwnDelta;
@@ -44,6 +49,22 @@ public final class DroppedReads {
   /** After a definition, a statement whose own delta is this one reads a table's past. */
   public void readPast(String table, long delta) {
     pastReadAt.merge(table, Math.min(delta, taggedAt), Math::min);
+  }
+
+  /** A statement reads a table at a delta that it names. */
+  public void readAt(String table, long delta) {
+    if (delta >= taggedAt) {
+      readAtTag.add(table);
+    }
+  }
+
+  /** Refuses if one of the tables that its write holds had changed since it was read at the tag. */
+  void requireUnchangedSinceTag(Supplier<List<Table>> held) {
+    if (!readAtTag.isEmpty()) {
+      held.get().stream()
+          .filter(table -> readAtTag.contains(table.name()))
+          .forEach(table -> requireUnchanged(table, taggedAt));
+    }
   }
 
   /** For each such table, the last delta that may have changed it. Refuses if a later one has. */
@@ -81,6 +102,7 @@ public final class DroppedReads {
 
   void forget() {
     pastReadAt.clear();
+    readAtTag.clear();
     readAhead = NEVER;
     taggedAt = NEVER;
     lastOwnDelta = 0;

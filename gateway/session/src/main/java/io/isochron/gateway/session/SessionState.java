@@ -309,6 +309,11 @@ public final class SessionState {
   }
 
   private void commitWrite(Transaction ending) {
+    try {
+      definitions.droppedReads().requireUnchangedSinceTag(ending::heldTables);
+    } catch (IsochronException e) {
+      throw ending.releaseAfter(e, settings());
+    }
     Long delta = ending.commit(settings(), rowRules, client::requireConnected);
     lastCommitDelta = delta == null ? lastCommitDelta : delta;
   }

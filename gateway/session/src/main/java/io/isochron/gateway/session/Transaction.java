@@ -144,6 +144,15 @@ public final class Transaction {
     return write != null;
   }
 
+  /** Those of its own write, as they were when it took them. */
+  List<Table> heldTables() {
+    CatalogState state = cluster.catalog().state();
+    OpenWrite open = write == null ? null : state.writes().get(write.id());
+    return open == null
+        ? List.of()
+        : open.tables().stream().map(id -> requireNonNull(state.tables().get(id))).toList();
+  }
+
   public Cursors cursors() {
     if (cursors == null) {
       cursors = new Cursors(memory);
