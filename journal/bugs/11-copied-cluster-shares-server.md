@@ -17,8 +17,28 @@ that is only in PostgreSQL has no peer, and a cluster that was merely moved woul
 **Cost.** Moving a cluster to another file system needs one file deleted for each such node. A node whose data and secrets are both
 new leaves its old schema behind.
 
-**What is left.** A block-level snapshot keeps its inodes, and is bit for bit the original with an older disk, which must heal unaided. A token in the server for
-each start would only give the server to whichever started first, and would refuse every old disk. The machine's id is in the snapshot too, and device numbers
-change between boots. `CopiedClusterTest.aSnapshotOfWholeDisksLeavesTheOriginalsRowsAlone` is expected to fail.
-
 **Rerun.** Both finds exit 0, with PostgreSQL. They were not rerun with Valkey, which goes through the same code.
+
+## Snapshots of whole disks
+
+**How it showed.** A snapshot keeps its inodes, and is bit for bit the original with an older disk. To stand in for one, a stopped cluster's files were saved, it ran
+`UPDATE invoices SET amount = 0`, and the files were put back in the same folders. Its `postgres` node stopped on an unknown delta. After `UPDATE invoices SET amount = 200`
+and a restart it gave a sum of 0, where the row engine gave 200000 at the same delta.
+
+**Cause.** A copy that is opened believes its mark, whoever moved it.
+
+**Fix.** A token in the server, which a node notes on its disk and swaps before it writes anything new (`Lease`). Of two nodes made from one disk, only the first to write can swap it.
+The other sees that when it opens, checks or changes a copy, and goes to a new namespace (`LeasedServer`). So it neither serves nor drops the first one's rows, and an old disk still heals unaided.
+
+**Wrong guess.** A token had been rejected, since it would refuse every old disk. The loser can rebuild elsewhere instead. A token for each start is not enough either, since a snapshot of a running machine shares it.
+
+**Tests.** `CopiedClusterTest.theOriginalNeverServesWhatASnapshotWroteFirst` and `aSnapshotOfARunningNodeNeitherServesNorChangesWhatThatWroteSince`, seen to fail first. `aServerThatWasSetBackIsStillTheNodesOwn` and
+`ValkeyContractTest.theWriterIsReplacedOnlyByOneWhoKnowsItEvenInAFullServer` came with the fix.
+
+**Rerun.** The case above gives 200000, with PostgreSQL and with Valkey.
+
+**Cost.** For each new delta, or group of small ones, a node syncs its disk and commits once more in its server. An old disk means a rebuild, and leaves a schema to be dropped.
+
+**What is left.** If the snapshot writes first, the original is the one to rebuild, and a table that is only in servers is unreadable there. Nothing can tell the two apart before one writes:
+the machine's id is in the snapshot too, and device numbers change between boots. `CopiedClusterTest.aSnapshotOfWholeDisksLeavesTheOriginalsRowsAlone` is expected to fail.
+A server that loses the token alone, or is set back while two such nodes use it, can still mix their rows.

@@ -11,6 +11,7 @@ import io.isochron.engine.server.Store;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /** The one schema that a node has in the server. */
 final class Namespace implements Server {
@@ -25,6 +26,8 @@ final class Namespace implements Server {
           THEN 'the user may not create a schema in its database'
       END
       """;
+
+  private static final String WRITER = ".writer";
 
   private final Sessions sessions;
   private final String name;
@@ -58,10 +61,14 @@ final class Namespace implements Server {
 
   @Override
   public Store create(Generation generation, Schema schema) {
+    ensureSchema();
+    return PostgresStore.create(sessions, Tables.of(name, generation), schema);
+  }
+
+  private void ensureSchema() {
     if (isMissing()) {
       Locks.holding(creating, this::createIfMissing);
     }
-    return PostgresStore.create(sessions, Tables.of(name, generation), schema);
   }
 
   /** A write waits behind every apply, so the lock must not cover one for each new copy. */
@@ -102,6 +109,40 @@ final class Namespace implements Server {
       sessions.write(
           session -> session.update("COMMENT ON SCHEMA " + name + " IS '" + number + "'"));
     }
+  }
+
+  @Override
+  public Optional<String> writer() {
+    String table = name + WRITER;
+    return sessions
+        .read(
+            session ->
+                session.query("SELECT to_regclass(?)", table).isEmpty()
+                    ? List.<byte[]>of()
+                    : session.query("SELECT token FROM " + table))
+        .stream()
+        .map(text -> new String(text, UTF_8))
+        .findFirst();
+  }
+
+  @Override
+  public boolean replaceWriter(@Nullable String expected, String next) {
+    String table = name + WRITER;
+    if (expected != null) {
+      String update = "UPDATE " + table + " SET token = ? WHERE token = ?";
+      return sessions.write(session -> session.update(update, next, expected)) == 1;
+    }
+    ensureSchema();
+    return sessions.write(
+        session -> {
+          session.execute(
+              "CREATE TABLE IF NOT EXISTS "
+                  + table
+                  + " (one boolean PRIMARY KEY, token text NOT NULL)");
+          return session.update(
+                  "INSERT INTO " + table + " VALUES (true, ?) ON CONFLICT DO NOTHING", next)
+              == 1;
+        });
   }
 
   @Override

@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.disk.LocalDisk;
 import io.isochron.core.disk.WriteBackDisk;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
@@ -69,19 +71,81 @@ class CopiedClusterTest {
     assertThat(rows("original", SECRETS)).isEqualTo(10);
   }
 
-  /** A snapshot of whole disks keeps the identity of each folder, which the test stands in for. */
-  @Test
-  @ExpectedToFail("it is, bit for bit, the original with an older disk, which must heal unaided")
-  void aSnapshotOfWholeDisksLeavesTheOriginalsRowsAlone() throws IOException {
-    Disk snapshot = disk("copy");
-    snapshot.list().stream().filter(name -> name.startsWith("home.")).forEach(snapshot::delete);
+  /** A snapshot of whole disks keeps the identity of each folder, which this stands in for. */
+  private ServerEngine openSnapshot(String name) throws IOException {
+    Disk snapshot = disk(name);
+    snapshot.list().stream().filter(it -> it.startsWith("home.")).forEach(snapshot::delete);
     Files.createFile(
-        folder.resolve("copy").resolve("home.%x.%x".formatted(snapshot.identity(), SECRETS)));
+        folder.resolve(name).resolve("home.%x.%x".formatted(snapshot.identity(), SECRETS)));
+    return open(name, SECRETS);
+  }
 
-    try (ServerEngine copy = open("copy", SECRETS)) {
+  @Test
+  @ExpectedToFail("until one of the two writes, nothing tells which is the original")
+  void aSnapshotOfWholeDisksLeavesTheOriginalsRowsAlone() throws IOException {
+    try (ServerEngine copy = openSnapshot("copy")) {
       assertThatThrownBy(() -> addRows(copy, 20)).hasMessageContaining("belongs to the original");
     }
     assertThat(rows("original", SECRETS)).isEqualTo(10);
+  }
+
+  @Test
+  void theOriginalNeverServesWhatASnapshotWroteFirst() throws IOException {
+    try (ServerEngine copy = openSnapshot("copy")) {
+      addRows(copy, 20);
+    }
+    try (ServerEngine original = open("original", SECRETS)) {
+      rebuildWith(original, 5);
+    }
+    assertThat(rows("original", SECRETS)).isEqualTo(5);
+    assertThat(rows("copy", SECRETS)).isEqualTo(20);
+  }
+
+  @Test
+  void aSnapshotOfARunningNodeNeitherServesNorChangesWhatThatWroteSince() throws IOException {
+    try (ServerEngine original = open("original", SECRETS)) {
+      addRows(original, 15);
+      copyTo("live");
+      try (ServerEngine snapshot = openSnapshot("live");
+          Copy stale = snapshot.open(ID)) {
+        addRows(original, 20);
+
+        assertThatThrownBy(() -> NumberedRows.apply(stale, NumberedRows.upserts(LongStream.of(99))))
+            .isInstanceOf(IsochronException.class);
+        rebuildWith(snapshot, 5);
+      }
+      addRows(original, 30);
+    }
+    assertThat(rows("live", SECRETS)).isEqualTo(5);
+    assertThat(rows("original", SECRETS)).isEqualTo(30);
+  }
+
+  @Test
+  void aServerThatWasSetBackIsStillTheNodesOwn() {
+    String namespace =
+        disk("original").list().stream()
+            .filter(it -> it.startsWith("namespace."))
+            .findAny()
+            .orElseThrow()
+            .substring("namespace.".length());
+    try (Server bare = client(namespace);
+        ServerEngine original = open("original", SECRETS)) {
+      String earlier = bare.writer().orElseThrow();
+      addRows(original, 20);
+      assertThat(bare.replaceWriter(bare.writer().orElseThrow(), earlier)).isTrue();
+      addRows(original, 30);
+    }
+    assertThat(rows("original", SECRETS)).isEqualTo(30);
+  }
+
+  /** Does what a host does with a copy that turns out to be lost. */
+  private static void rebuildWith(ServerEngine engine, int rows) {
+    assertThatThrownBy(() -> engine.open(ID))
+        .isInstanceOfSatisfying(
+            IsochronException.class, e -> assertThat(e.state()).isEqualTo(SqlState.DAMAGED));
+    engine.drop(ID);
+    addRows(engine, rows);
+    engine.sweep();
   }
 
   @Test

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Which namespace in the server is a data folder's, and whether the folder is where it was. A copy
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param foreign the file that shows this folder to be a copy; null if it is none
  */
 record Home(String namespace, @Nullable String foreign) {
+  private static final Logger LOG = LoggerFactory.getLogger(Home.class);
   private static final Pattern NAMESPACE = Pattern.compile("namespace\\.(isochron_[a-z0-9_]+)");
   private static final Pattern PLACE = Pattern.compile("home\\.([0-9a-f]+)\\.([0-9a-f]+)");
 
@@ -45,6 +48,20 @@ record Home(String namespace, @Nullable String foreign) {
     places.stream().map(Matcher::group).filter(it -> !it.equals(place)).forEach(disk::delete);
     disk.sync();
     return new Home(namespace, null);
+  }
+
+  /** Gives a folder a new namespace, since another has written in the one that it had. */
+  static String leave(Disk disk, String node, long random) {
+    List<Matcher> earlier = matching(disk, NAMESPACE);
+    String namespace = ServerEngine.namespace(disk.clusterId(), node, "#" + random);
+    record(disk, "namespace." + namespace);
+    earlier.forEach(it -> disk.delete(it.group()));
+    disk.sync();
+    LOG.warn(
+        "Another copy of this node's disk, or a later state of it, has written in {}. The node rebuilds its copies in {}; drop the old one once nothing needs it",
+        earlier.stream().map(it -> it.group(1)).toList(),
+        namespace);
+    return namespace;
   }
 
   /**

@@ -3,6 +3,7 @@ package io.isochron.engine.server;
 import io.isochron.core.schema.Schema;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's namespace in a database server. Thread-safe, and no call waits for ever.
@@ -31,6 +32,21 @@ public interface Server extends AutoCloseable {
 
   /** Keeps a number with the namespace, if that can keep one. */
   default void setNote(long number) {}
+
+  /** The token last given to {@link #replaceWriter}, if the namespace still has it. */
+  default Optional<String> writer() {
+    return Optional.empty();
+  }
+
+  /**
+   * Keeps a token, in one atomic step, unless the namespace has another than the one expected. A
+   * server that keeps none cannot tell two copies of a node's disk apart.
+   *
+   * @return whether it did
+   */
+  default boolean replaceWriter(@Nullable String expected, String next) {
+    return true;
+  }
 
   @Override
   void close();

@@ -58,13 +58,18 @@ public final class ServerEngine implements Engine {
     if (foreign != null) {
       return new ServerEngine(new ForeignServer(foreign), disk);
     }
-    Server server = clients.apply(home.namespace());
+    SecureRandom random = new SecureRandom();
+    Server server =
+        new LeasedServer(
+            clients.apply(home.namespace()),
+            new Lease(disk, random),
+            () -> clients.apply(Home.leave(disk, node, random.nextLong())));
     String name = namespace(disk.clusterId(), node);
     FirstNamespace first = new FirstNamespace(clients, name, secretsFolder);
     return new ServerEngine(
         server,
         disk,
-        new SecureRandom(),
+        random,
         home.namespace().equals(name) ? () -> first.claim(server) : first::clearIfOurs);
   }
 

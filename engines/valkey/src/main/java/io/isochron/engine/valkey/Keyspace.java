@@ -11,6 +11,7 @@ import io.isochron.engine.server.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.Protocol.Command;
 
@@ -26,7 +27,18 @@ final class Keyspace implements Server {
       return redis.call('ZCARD', KEYS[1])
       """;
 
+  /** A script that has removed something may add, even in a server that is full. */
+  private static final String REPLACE =
+      """
+      if (redis.call('ZRANGE', KEYS[1], 0, 0)[1] or '') ~= ARGV[1] then
+        return 0
+      end
+      redis.call('ZREM', KEYS[1], ARGV[1])
+      return redis.call('ZADD', KEYS[1], 0, ARGV[2])
+      """;
+
   private static final String NOTE = "note";
+  private static final String WRITER = "writer";
 
   private final Connections connections;
   private final String prefix;
@@ -93,11 +105,29 @@ final class Keyspace implements Server {
   }
 
   @Override
+  public Optional<String> writer() {
+    return onlyMember(WRITER);
+  }
+
+  @Override
+  public boolean replaceWriter(@Nullable String expected, String next) {
+    Object added =
+        connections.run(
+            new CommandArguments(Command.EVAL)
+                .addObjects(REPLACE, 1, prefix + WRITER, expected == null ? "" : expected, next));
+    return added.equals(1L);
+  }
+
+  @Override
   public Optional<String> note() {
-    List<?> notes =
+    return onlyMember(NOTE);
+  }
+
+  private Optional<String> onlyMember(String key) {
+    List<?> members =
         (List<?>)
-            connections.run(new CommandArguments(Command.ZRANGE).addObjects(prefix + NOTE, 0, 0));
-    return notes.stream().map(text -> new String((byte[]) text, UTF_8)).findFirst();
+            connections.run(new CommandArguments(Command.ZRANGE).addObjects(prefix + key, 0, 0));
+    return members.stream().map(text -> new String((byte[]) text, UTF_8)).findFirst();
   }
 
   @Override

@@ -77,6 +77,25 @@ class ValkeyContractTest extends ServerContract {
   }
 
   @Test
+  void theWriterIsReplacedOnlyByOneWhoKnowsItEvenInAFullServer() {
+    String namespace = ServerEngine.namespace(UUID.randomUUID(), "writer");
+    try (Server keys = plugin().client(ServerUrl.parse(url()), namespace);
+        Jedis client = connect()) {
+      assertThat(keys.replaceWriter(null, "a")).isTrue();
+      assertThat(keys.replaceWriter(null, "b")).isFalse();
+      assertThat(keys.replaceWriter("b", "c")).isFalse();
+      client.configSet("maxmemory", "1");
+      try {
+        assertThat(keys.replaceWriter("a", "d")).isTrue();
+      } finally {
+        client.configSet("maxmemory", "0");
+      }
+      assertThat(keys.writer()).contains("d");
+      assertThat(keys.list()).isEmpty();
+    }
+  }
+
+  @Test
   void anApplyFailsIfTheServerIsSetBackInTheMiddleOfIt() {
     String namespace = ServerEngine.namespace(UUID.randomUUID(), "middle");
     try (Engine engine =

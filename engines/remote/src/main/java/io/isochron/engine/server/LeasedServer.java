@@ -1,0 +1,212 @@
+package io.isochron.engine.server;
+
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Schema;
+import io.isochron.engine.Copy;
+import io.isochron.engine.Scan;
+import io.isochron.engine.Snapshot;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A namespace for as long as the node holds its {@link Lease}. Once another has written there, the
+ * node leaves all of it alone and goes to a new one, where its copies are found lost and rebuilt.
+ *
+ * <p>Reads need no check. They stop at a delta that the node applied itself, or found in a mark
+ * while it held the lease, and another's later deltas change nothing up to there.
+ */
+final class LeasedServer implements Server {
+  private static final long PATIENCE_SECONDS = 60;
+
+  private final Lease lease;
+  private final Supplier<Server> elsewhere;
+  private final ReentrantLock lock = new ReentrantLock();
+
+  /** The last is in use. The others may still have reads running. */
+  private final List<Server> clients = new CopyOnWriteArrayList<>();
+
+  /**
+   * Deltas up to here were committed before the lease was last renewed, so any copy of the disk
+   * that has the present token has them in its history too.
+   */
+  private volatile long covered;
+
+  /** {@code elsewhere} records a new namespace as the node's, and gives a client for it. */
+  LeasedServer(Server first, Lease lease, Supplier<Server> elsewhere) {
+    clients.add(first);
+    this.lease = lease;
+    this.elsewhere = elsewhere;
+  }
+
+  private Server current() {
+    return clients.getLast();
+  }
+
+  /**
+   * Runs a step of the lease, and moves on if that fails. False if the server is no longer ours.
+   */
+  private boolean keeps(Server server, Supplier<Boolean> step) {
+    takeLock();
+    try {
+      if (server.equals(current()) && !step.get()) {
+        clients.add(elsewhere.get());
+        covered = 0;
+      }
+      return server.equals(current());
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void takeLock() {
+    try {
+      if (!lock.tryLock(PATIENCE_SECONDS, TimeUnit.SECONDS)) {
+        throw SqlState.NODE_UNREACHABLE.error(
+            "its server does not answer the writes ahead of this");
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw SqlState.NODE_UNREACHABLE.error("the wait for its server was interrupted", e);
+    }
+  }
+
+  /** A namespace in which the lease has just been renewed. */
+  private Server renewed() {
+    while (true) {
+      Server server = current();
+      if (keeps(server, () -> lease.renew(server))) {
+        return server;
+      }
+    }
+  }
+
+  @Override
+  public void check() {
+    current().check();
+  }
+
+  @Override
+  public List<Generation> list() {
+    return current().list();
+  }
+
+  @Override
+  public Store create(Generation generation, Schema schema) {
+    Server server = renewed();
+    return new LeasedStore(server, server.create(generation, schema));
+  }
+
+  @Override
+  public Store open(Generation generation) {
+    Server server = current();
+    return new LeasedStore(server, server.open(generation));
+  }
+
+  @Override
+  public void drop(Generation generation) {
+    renewed().drop(generation);
+  }
+
+  @Override
+  public Optional<String> note() {
+    return current().note();
+  }
+
+  @Override
+  public void setNote(long number) {
+    current().setNote(number);
+  }
+
+  @Override
+  public void close() {
+    clients.forEach(Server::close);
+  }
+
+  private final class LeasedStore implements Store {
+    private final Server server;
+    private final Store store;
+
+    /** The floor that the last purge was for. */
+    private long purged;
+
+    LeasedStore(Server server, Store store) {
+      this.server = server;
+      this.store = store;
+    }
+
+    private void require(Supplier<Boolean> step) {
+      if (!keeps(server, step)) {
+        throw SqlState.DAMAGED.error("another copy of this node's disk has written in its server");
+      }
+    }
+
+    /** The lease is looked at afterwards, since whoever moved the mark had renewed it before. */
+    @Override
+    public Mark mark() {
+      Mark mark = store.mark();
+      if (!server.equals(current()) || !lease.isHeldIn(server)) {
+        require(() -> lease.isHeldIn(server));
+      }
+      return mark;
+    }
+
+    private void cover(long delta) {
+      if (delta > covered || !server.equals(current())) {
+        require(() -> delta <= covered || renewFor(delta));
+      }
+    }
+
+    private boolean renewFor(long delta) {
+      boolean held = lease.renew(server);
+      if (held) {
+        covered = delta;
+      }
+      return held;
+    }
+
+    @Override
+    public void apply(long previous, long delta, Schema schema, BatchCursor changes) {
+      cover(delta);
+      store.apply(previous, delta, schema, changes);
+    }
+
+    @Override
+    public void applyAll(long previous, Schema schema, List<Copy.Delta> deltas) {
+      cover(deltas.getLast().delta());
+      store.applyAll(previous, schema, deltas);
+    }
+
+    @Override
+    public void fill(Snapshot snapshot, BatchCursor versions) {
+      store.fill(snapshot, versions);
+    }
+
+    @Override
+    public List<StoredRow> lookup(Mark needed, long delta, BytesVector keys) {
+      return store.lookup(needed, delta, keys);
+    }
+
+    @Override
+    public BatchCursor scan(Mark needed, Scan scan) {
+      return store.scan(needed, scan);
+    }
+
+    /** Each start purges again up to the old floor, which is no news and so takes no lease. */
+    @Override
+    public byte @Nullable [] purge(long floor, byte[] from) {
+      if (floor > purged && floor > mark().floor()) {
+        require(() -> lease.renew(server));
+      }
+      purged = floor;
+      return store.purge(floor, from);
+    }
+  }
+}
