@@ -74,10 +74,26 @@ final class BackupMethods {
 
   record Begin(UUID cluster, String node) {}
 
-  /** A file for a copy's seed or, with no copy, for the cold store. */
-  record Delivery(UUID cluster, @Nullable CopyId copy, String name, byte[] bytes) {}
+  /** A request for which a node holds a file until it answers. */
+  interface WithFile {
+    long fileBytes();
+  }
 
-  record Stored(UUID cluster, ColdFile file) {}
+  /** A file for a copy's seed or, with no copy, for the cold store. */
+  record Delivery(UUID cluster, @Nullable CopyId copy, String name, byte[] bytes)
+      implements WithFile {
+    @Override
+    public long fileBytes() {
+      return bytes.length;
+    }
+  }
+
+  record Stored(UUID cluster, ColdFile file) implements WithFile {
+    @Override
+    public long fileBytes() {
+      return file.bytes();
+    }
+  }
 
   record Sealed(UUID cluster, CopyId copy, RestoreFiles.Seed seed) {}
 }

@@ -17,8 +17,10 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
+import io.isochron.core.run.Turns;
 import io.isochron.engine.Scan;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.Route;
@@ -27,6 +29,8 @@ import io.isochron.rpc.Network;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -36,24 +40,58 @@ import java.util.stream.Stream;
 public final class Encoder {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  /** Half as long as the command waits for an answer. */
+  private static final Duration TURN_PATIENCE = Duration.ofMinutes(1);
+
+  /**
+   * A request holds a file several times over, as pages, laid out and in its reply, beside its
+   * scan's batches. With long rows that comes to a quarter of this.
+   */
+  private static final long HEAP_A_TURN = 384 << 20;
+
   private final Peers peers;
   private final ColdStore cold;
   private final List<String> preference;
+  private final Turns turns;
 
-  private Encoder(Peers peers, ColdStore cold, String role) {
+  private Encoder(Peers peers, ColdStore cold, String role, long heapBytes) {
+    turns = new Turns(Math.max(1, heapBytes / HEAP_A_TURN));
     this.peers = peers;
     this.cold = cold;
     preference = Stream.concat(Stream.of(role), Route.FOR_RANGES.stream()).distinct().toList();
   }
 
   public static void serve(
-      Network network, Catalog catalog, Scheduler threads, ColdStore cold, String role) {
+      Network network,
+      Catalog catalog,
+      Scheduler threads,
+      ColdStore cold,
+      String role,
+      long heapBytes) {
     Scheduler scheduler = threads.forRequests();
-    Encoder encoder = new Encoder(new Peers(catalog, network, scheduler), cold, role);
-    network.serve(BackupMethods.ENCODE, wanted -> scheduler.spawn(() -> encoder.encode(wanted)));
+    Encoder encoder = new Encoder(new Peers(catalog, network, scheduler), cold, role, heapBytes);
+    network.serve(BackupMethods.ENCODE, wanted -> encoder.inTurn(() -> encoder.encode(wanted)));
     network.serve(
         BackupMethods.FETCH_COLD,
-        file -> scheduler.compute(Scheduler.Pool.COLD, () -> encoder.fetch(file)));
+        file ->
+            encoder.inTurn(() -> scheduler.call(Scheduler.Pool.COLD, () -> encoder.fetch(file))));
+  }
+
+  private <T> CompletableFuture<T> inTurn(Supplier<T> work) {
+    return peers
+        .scheduler()
+        .spawn(
+            () -> {
+              CompletableFuture<Done> turn = turns.take();
+              try {
+                if (!peers.scheduler().awaitDone(turn, TURN_PATIENCE)) {
+                  throw SqlState.UNAVAILABLE.error("it has no memory for another file of a backup");
+                }
+                return work.get();
+              } finally {
+                turns.abandon(turn);
+              }
+            });
   }
 
   private Parquet fetch(ColdFile file) {

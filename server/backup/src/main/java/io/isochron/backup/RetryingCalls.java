@@ -7,12 +7,15 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Backoff;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Futures;
+import io.isochron.core.run.Turns;
 import io.isochron.nodeapi.Refusals;
 import io.isochron.rpc.Method;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -22,12 +25,26 @@ import java.util.stream.Stream;
  * Runs a backup's or a restore's requests a few at a time, and tries each again while nodes are
  * away.
  */
-record RetryingCalls(Operator operator) {
+final class RetryingCalls {
   /** Each task holds a few copies of one file. */
   private static final int AT_ONCE = 12;
 
   private static final Duration ANSWER = Duration.ofMinutes(2);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  /** A node cannot put off a file that has arrived, so it is sent no more than this at once. */
+  private static final long FILE_BYTES_A_NODE = 40 << 20;
+
+  private final Operator operator;
+  private final Map<String, Turns> roomByNode = new ConcurrentHashMap<>();
+
+  RetryingCalls(Operator operator) {
+    this.operator = operator;
+  }
+
+  Operator operator() {
+    return operator;
+  }
 
   /** Runs every task, or stops at the first failure and throws it. */
   void runAll(List<Runnable> tasks) {
@@ -60,7 +77,16 @@ record RetryingCalls(Operator operator) {
   }
 
   <Q, R> R call(Node node, Method<Q, R> method, Q request) {
-    return operator.call(node.address(), method, request, ANSWER);
+    if (!(request instanceof BackupMethods.WithFile file)) {
+      return operator.call(node.address(), method, request, ANSWER);
+    }
+    Turns room = roomByNode.computeIfAbsent(node.name(), _ -> new Turns(FILE_BYTES_A_NODE));
+    Futures.join(room.take(file.fileBytes()));
+    try {
+      return operator.call(node.address(), method, request, ANSWER);
+    } finally {
+      room.giveBack(file.fileBytes());
+    }
   }
 
   /** Waits until the catalog answers, which takes an election after its members have started. */

@@ -299,7 +299,7 @@ public final class Wiring {
                             .fileToTouch(
                                 CatalogMethods.Members.among(catalog.state().nodes()).addresses()))
             : coldStore(disk.clusterId());
-    Encoder.serve(network, catalog, scheduler, cold, node.role());
+    Encoder.serve(network, catalog, scheduler, cold, node.role(), size.heapBytes());
     Supplier<HealthCalls.Report> reports =
         Host.start(
             settings,

@@ -7,6 +7,7 @@ import io.isochron.core.batch.StoredRow;
 import io.isochron.core.schema.IndexKey;
 import io.isochron.core.schema.Schema;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +82,17 @@ public interface Copy extends AutoCloseable {
    * merged or dropped after this call returns. The caller closes it.
    */
   BatchCursor scan(Scan scan);
+
+  /**
+   * The same, for a node that runs many scans at once. An engine whose cursor can hold more than a
+   * megabyte beside the batches that it gives must override this.
+   *
+   * @param memory is told how many more bytes the cursor holds, or fewer. If it refuses them by
+   *     throwing, the cursor passes that on, and is then only closed.
+   */
+  default BatchCursor scan(Scan scan, LongConsumer memory) {
+    return scan(scan);
+  }
 
   /**
    * Names the indexes to keep from now on, which {@link #maintain} builds. It is an upkeep call. An

@@ -20,6 +20,9 @@ public record HostSettings(
     StageLimits stage) {
   private static final long LEAST_SCAN_BYTES = 16 << 20;
 
+  /** A rebuild holds a backup's file whole, and several batches of what may be long rows. */
+  private static final long HEAP_A_REBUILD = 192 << 20;
+
   /** The memory for small changes that are applied and not yet checkpointed. */
   long redoBytes() {
     return stage.cacheBytes() / 8;
@@ -53,7 +56,7 @@ public record HostSettings(
     StageLimits stage = new StageLimits(heapBytes / 4, mergeBytes, 4L << 30, 256 << 20);
     return new HostSettings(
         applyRowsPerSecond,
-        Math.max(1, cores / 2),
+        Math.max(1, (int) Math.min(cores / 2, heapBytes / HEAP_A_REBUILD)),
         Duration.ofSeconds(2),
         Duration.ofSeconds(10),
         stage);

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Merges streams that are each in key order. Equal keys come in the order of their streams. */
 public final class KeyMerge implements BatchCursor {
   private static final BytesVector NO_KEYS = new BytesVector(0);
+  private static final Batch NO_ROWS = new Batch(0, new int[0], new Vector[0]);
 
   /**
    * An input that has won so often in a row is likely to go on, as a large run among small ones.
@@ -180,6 +181,7 @@ public final class KeyMerge implements BatchCursor {
     positions[input] = 0;
     sourceOfInput[input] = -1;
     if (batch == null) {
+      batches[input] = NO_ROWS;
       keys[input] = NO_KEYS;
       prefixes[input][0] = Long.MAX_VALUE;
       return;

@@ -36,6 +36,17 @@ public final class Turns {
     return line.getLast().turn;
   }
 
+  /** Takes up to so many turns that are free and that nobody waits for, and says how many. */
+  public synchronized long takeSpare(long count) {
+    long taken = line.isEmpty() ? Math.clamp(count, 0, free) : 0;
+    free -= taken;
+    return taken;
+  }
+
+  public long count() {
+    return all;
+  }
+
   /** How many turns have been given back, which shows whether the line moves. */
   public synchronized long ended() {
     return ended;

@@ -8,6 +8,7 @@ import io.isochron.core.batch.KeyMerge;
 import io.isochron.core.batch.LongVector;
 import io.isochron.engine.Scan;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +23,9 @@ final class MergedVersions implements BatchCursor {
   /** The SINCE of the next row's key if an earlier row had that key too, or else -1. */
   private long keySince = -1;
 
-  MergedVersions(List<Part> parts, Scan scan) {
+  MergedVersions(List<Part> parts, Scan scan, LongConsumer memory) {
     int[] ids = ColumnIds.union(scan.columns(), ColumnIds.SYS_FROM, ColumnIds.KEY, Part.SINCE);
-    rows = KeyMerge.all(parts.stream().map(part -> part.read(scan.keys(), ids)).toList());
+    rows = KeyMerge.all(parts.stream().map(part -> part.read(scan.keys(), ids, memory)).toList());
     this.scan = scan;
   }
 

@@ -5,6 +5,7 @@ import io.isochron.engine.Scan;
 import io.isochron.engine.columns.Run;
 import io.isochron.engine.columns.Versions;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -39,19 +40,20 @@ final class Overridden {
   }
 
   /** Needs every chunk to have been noted. */
-  BatchCursor scan(Scan scan) {
+  BatchCursor scan(Scan scan, LongConsumer memory) {
     return BatchCursor.chain(
         IntStream.range(0, bits.length)
-            .<Supplier<BatchCursor>>mapToObj(part -> () -> scan(part, scan))
+            .<Supplier<BatchCursor>>mapToObj(part -> () -> scan(part, scan, memory))
             .toList());
   }
 
-  private BatchCursor scan(int part, Scan scan) {
+  private BatchCursor scan(int part, Scan scan, LongConsumer memory) {
     return parts
         .get(part)
         .run()
         .read(
             scan.keys(),
+            memory,
             (index, chunk) ->
                 Versions.mayMatter(chunk, scan)
                     ? Versions.readExcept(chunk, scan, bits[part][index])

@@ -9,6 +9,7 @@ import io.isochron.engine.columns.Layout;
 import io.isochron.engine.columns.Picked;
 import io.isochron.engine.columns.Piece;
 import io.isochron.engine.columns.Run;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -46,9 +47,10 @@ record Part(Run run) implements Piece {
   }
 
   /** Some columns of the rows in a range, as they are stored. */
-  BatchCursor read(KeyRange range, int[] ids) {
+  BatchCursor read(KeyRange range, int[] ids, LongConsumer memory) {
     return run.read(
         range,
+        memory,
         (_, chunk) -> {
           byte[] end = range.to();
           int from = chunk.lowerBound(range.from());

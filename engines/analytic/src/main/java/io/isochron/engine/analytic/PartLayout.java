@@ -8,6 +8,7 @@ import io.isochron.engine.DeltaGroup;
 import io.isochron.engine.Scan;
 import io.isochron.engine.ValidityBounds;
 import io.isochron.engine.columns.DeltaColumn;
+import io.isochron.engine.columns.HeldBytes;
 import io.isochron.engine.columns.Layout;
 import io.isochron.engine.columns.Lookup;
 import io.isochron.engine.columns.MergePolicy;
@@ -16,7 +17,7 @@ import io.isochron.engine.columns.RunStore;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Parts that never change, of which a newer one overrides an older one key by key. */
@@ -60,30 +61,25 @@ final class PartLayout implements Layout<Part> {
   }
 
   @Override
-  public List<BatchCursor> scan(List<Part> parts, Scan scan, long applied) {
+  public List<BatchCursor> scan(List<Part> parts, Scan scan, long applied, LongConsumer memory) {
     if (!scan.ordered() && scan.first() >= applied && parts.size() > 1) {
-      return List.of(scanLatest(parts, scan));
+      return List.of(scanLatest(parts, scan, memory));
     }
     List<Part> begun = begunBy(parts, scan.last());
-    if (!scan.ordered()) {
-      return List.of(Sweep.ofAll(begun, scan));
-    }
-    if (scan.changedOnly() || ValidityBounds.of(scan).firstFrom() > 1) {
+    if (!scan.ordered() || scan.changedOnly() || ValidityBounds.of(scan).firstFrom() > 1) {
       // Few of the rows may be wanted, so they are picked before the merge and not after it.
-      return IntStream.range(0, begun.size())
-          .<BatchCursor>mapToObj(part -> Sweep.ofOldest(begun.subList(part, begun.size()), scan))
-          .toList();
+      return List.of(Sweep.ofAll(begun, scan, memory));
     }
-    return List.of(new MergedVersions(begun, scan).map(versions -> wanted(versions, scan)));
+    return List.of(new MergedVersions(begun, scan, memory).map(versions -> wanted(versions, scan)));
   }
 
-  private BatchCursor scanLatest(List<Part> parts, Scan scan) {
+  private BatchCursor scanLatest(List<Part> parts, Scan scan, LongConsumer memory) {
     Overridden known = overridden;
     if (known != null && known.describes(parts)) {
-      return known.scan(scan);
+      return known.scan(scan, memory);
     }
     Overridden findings = new Overridden(parts);
-    Sweep sweep = Sweep.ofLatest(parts, scan, findings);
+    Sweep sweep = Sweep.ofLatest(parts, scan, findings, memory);
     boolean coversAll = scan.keys().from().length == 0 && scan.keys().to() == null;
     return () -> {
       Batch batch = sweep.next();
@@ -143,7 +139,7 @@ final class PartLayout implements Layout<Part> {
     if (oldest) {
       deltasSinceAllMerged.set(0);
     }
-    BatchCursor versions = new MergedVersions(parts, everything);
+    BatchCursor versions = new MergedVersions(parts, everything, HeldBytes.UNCOUNTED);
     // With nothing older to end, deletes and SINCE have done their work.
     return oldest ? versions.map(batch -> withoutDeletes(batch.without(Part.SINCE))) : versions;
   }

@@ -4,12 +4,15 @@ import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.LongVector;
+import io.isochron.core.packed.RowSelection;
 import io.isochron.engine.Scan;
 import io.isochron.engine.columns.ColumnChunk;
+import io.isochron.engine.columns.HeldBytes;
 import io.isochron.engine.columns.Run;
 import io.isochron.engine.columns.Versions;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One part's place in a {@link Sweep}: a chunk, and what is known so far of its rows' ends. */
@@ -19,6 +22,7 @@ final class PartReader {
 
   private final Run run;
   private final KeyRange range;
+  private final HeldBytes held;
   private int index;
   private @Nullable ColumnChunk chunk;
   private @Nullable ColumnChunk spent;
@@ -28,12 +32,17 @@ final class PartReader {
   private long @Nullable [] sysTo;
   private long @Nullable [] overridden;
 
+  // Read once for all the chunk's windows, and only if one needs them.
+  private long @Nullable [] sysFrom;
+  private @Nullable Batch values;
+
   /** The rows of the chunk that the sweep is working on. */
   int from;
 
   int to;
 
-  PartReader(int number, Part part, KeyRange range) {
+  PartReader(int number, Part part, KeyRange range, LongConsumer memory) {
+    held = new HeldBytes(memory);
     this.number = number;
     run = part.run();
     this.range = range;
@@ -68,6 +77,18 @@ final class PartReader {
   void advanceTo(byte[] lastKey) {
     from = to;
     to = chunk().lowerBound(Arrays.copyOf(lastKey, lastKey.length + 1));
+    countMemory();
+  }
+
+  /** The values count twice if there can be a copy of some, which a window holds. */
+  void countMemory() {
+    long numbers = keyNumbers.length + length(since) + length(sysFrom) + length(sysTo);
+    long unpacked = values == null ? 0 : Math.min(2, values.rows()) * values.byteSize();
+    held.set(chunk().heldBytes() + Long.BYTES * numbers + unpacked);
+  }
+
+  private static long length(long @Nullable [] numbers) {
+    return numbers == null ? 0 : numbers.length;
   }
 
   long[] keyNumbers() {
@@ -103,6 +124,22 @@ final class PartReader {
     return Versions.mayMatter(chunk(), scan) ? Versions.read(chunk(), scan, sysTo) : null;
   }
 
+  /** What a scan asks for of the window, if anything, once its keys have been matched. */
+  @Nullable Batch readWindow(Scan scan) {
+    sysFrom = sysFrom != null ? sysFrom : chunk().longs(ColumnIds.SYS_FROM);
+    RowSelection rows = Versions.wanted(chunk(), scan, from, to, sysFrom, sysTo);
+    if (rows.count() > 0 && values == null) {
+      values = chunk().read(scan.columns());
+    }
+    countMemory();
+    if (rows.count() == 0 || values == null) {
+      return null;
+    }
+    Batch picked =
+        rows.count() == values.rows() ? values : values.select(rows.rows(), 0, rows.count());
+    return Versions.withEnds(picked, scan, rows, sysTo);
+  }
+
   /** A bit for each row that is known to have ended. */
   long[] overridden() {
     if (overridden == null) {
@@ -134,6 +171,11 @@ final class PartReader {
     overridden = null;
     since = null;
     sysTo = null;
+    sysFrom = null;
+    values = null;
     to = 0;
+    if (hasEnded()) {
+      held.set(0);
+    }
   }
 }

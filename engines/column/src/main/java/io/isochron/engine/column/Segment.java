@@ -11,6 +11,7 @@ import io.isochron.engine.columns.Run;
 import io.isochron.engine.columns.Versions;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +32,8 @@ record Segment(Run run, Stamps[] stamps, long ended, long memoryBytes) implement
     return run.rows() - ended;
   }
 
-  BatchCursor scan(Scan scan) {
-    return run.read(scan.keys(), (index, chunk) -> read(chunk, stamps[index], scan));
+  BatchCursor scan(Scan scan, LongConsumer memory) {
+    return run.read(scan.keys(), memory, (index, chunk) -> read(chunk, stamps[index], scan));
   }
 
   private static @Nullable Batch read(ColumnChunk chunk, Stamps stamps, Scan scan) {

@@ -9,6 +9,7 @@ import io.isochron.engine.DeltaGroup;
 import io.isochron.engine.Scan;
 import io.isochron.engine.columns.DeltaColumn;
 import io.isochron.engine.columns.HeapAllowance;
+import io.isochron.engine.columns.HeldBytes;
 import io.isochron.engine.columns.Layout;
 import io.isochron.engine.columns.Lookup;
 import io.isochron.engine.columns.MergePolicy;
@@ -19,6 +20,7 @@ import io.isochron.engine.columns.SideFile;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
 
 /** Segments in which each row knows its own life, so that each can be read without the others. */
 final class StampedLayout implements Layout<Segment> {
@@ -105,10 +107,11 @@ final class StampedLayout implements Layout<Segment> {
   }
 
   @Override
-  public List<BatchCursor> scan(List<Segment> segments, Scan scan, long applied) {
+  public List<BatchCursor> scan(
+      List<Segment> segments, Scan scan, long applied, LongConsumer memory) {
     return segments.stream()
         .filter(segment -> segment.run().mayBeValid(scan.first(), scan.last()))
-        .map(segment -> segment.scan(scan))
+        .map(segment -> segment.scan(scan, memory))
         .toList();
   }
 
@@ -135,7 +138,7 @@ final class StampedLayout implements Layout<Segment> {
 
   @Override
   public BatchCursor merge(List<Segment> segments, Scan everything, boolean oldest) {
-    return KeyMerge.versions(scan(segments, everything, everything.last()));
+    return KeyMerge.versions(scan(segments, everything, everything.last(), HeldBytes.UNCOUNTED));
   }
 
   @Override

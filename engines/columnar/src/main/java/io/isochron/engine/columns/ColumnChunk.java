@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One reader's view of a chunk. It reads only the blocks that it is asked about. One thread. */
 public final class ColumnChunk {
+  /** Only a chunk of one long row has a larger block, and a buffer for it is not kept. */
+  private static final int MOST_BUFFER_BYTES = 2 * PendingRows.CHUNK_BYTES;
+
   private final ChunkSummary summary;
   private final Blocks blocks;
   private final Compression compression;
@@ -29,6 +32,7 @@ public final class ColumnChunk {
   private @Nullable ByteSource unread;
   private int lastId = -1;
   private @Nullable PackedVector packedKeys;
+  private int expandedKeyBytes;
   private @Nullable BytesVector keys;
 
   // The keys stay packed where they were read. Any other block is done with before the next.
@@ -54,6 +58,15 @@ public final class ColumnChunk {
     return summary.rows();
   }
 
+  /** About what it keeps on the heap, beside what it has given out. */
+  public long heldBytes() {
+    return (long) Integer.BYTES * rows()
+        + keyBuffer.length
+        + expandedKeyBytes
+        + buffer.length
+        + (keys == null ? 0 : keys.byteSize());
+  }
+
   public BytesVector keys() {
     if (keys == null) {
       keys = (BytesVector) packedKeys().unpack();
@@ -63,7 +76,9 @@ public final class ColumnChunk {
 
   public PackedVector packedKeys() {
     if (packedKeys == null) {
-      packedKeys = open(requireNonNull(entry(ColumnIds.KEY)));
+      ColumnEntry entry = requireNonNull(entry(ColumnIds.KEY));
+      expandedKeyBytes = entry.expandedLength();
+      packedKeys = open(entry);
     }
     return packedKeys;
   }
@@ -152,7 +167,9 @@ public final class ColumnChunk {
   private ByteSource load(BlockRef block, boolean isKeys) {
     int needed = (int) (block.end() - block.position());
     byte[] room = isKeys ? keyBuffer : buffer;
-    if (room.length < needed) {
+    if (needed > MOST_BUFFER_BYTES) {
+      room = new byte[needed];
+    } else if (room.length < needed) {
       room = new byte[needed + needed / 8];
       keyBuffer = isKeys ? room : keyBuffer;
       buffer = isKeys ? buffer : room;

@@ -20,6 +20,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -144,10 +145,17 @@ final class ColumnarCopy<P extends Piece> implements Copy {
 
   @Override
   public BatchCursor scan(Scan scan) {
+    return scan(scan, HeldBytes.UNCOUNTED);
+  }
+
+  @Override
+  public BatchCursor scan(Scan scan, LongConsumer memory) {
     Scan sortable = scan.ordered() ? withSortColumns(scan) : scan;
     RunSet.Pinned<P> loan = shelf.borrow();
-    List<BatchCursor> cursors = new ArrayList<>(History.scan(loan.contents().history(), sortable));
-    cursors.addAll(layout.scan(loan.contents().current(), sortable, loan.contents().applied()));
+    List<BatchCursor> cursors =
+        new ArrayList<>(History.scan(loan.contents().history(), sortable, memory));
+    cursors.addAll(
+        layout.scan(loan.contents().current(), sortable, loan.contents().applied(), memory));
     BatchCursor rows =
         scan.ordered()
             ? KeyMerge.versions(cursors).map(batch -> batch.project(scan.columns()))

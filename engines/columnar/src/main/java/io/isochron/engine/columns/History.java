@@ -6,6 +6,7 @@ import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.engine.Scan;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads runs of ended versions. A read of the latest delta passes over them all, unopened. */
@@ -13,10 +14,10 @@ final class History {
   private History() {}
 
   /** One ordered cursor for each run that matters. */
-  static List<BatchCursor> scan(List<Run> runs, Scan scan) {
+  static List<BatchCursor> scan(List<Run> runs, Scan scan, LongConsumer memory) {
     return runs.stream()
         .filter(run -> run.mayBeValid(scan.first(), scan.last()))
-        .map(run -> run.read(scan.keys(), (_, chunk) -> read(chunk, scan)))
+        .map(run -> run.read(scan.keys(), memory, (_, chunk) -> read(chunk, scan)))
         .toList();
   }
 

@@ -6,6 +6,7 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.engine.DeltaGroup;
 import io.isochron.engine.Scan;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * How one copy keeps the rows that have not yet moved to history: the part in which the column-wise
@@ -39,7 +40,7 @@ public interface Layout<P extends Piece> {
   Apply<P> apply(DeltaGroup group, List<P> pieces);
 
   /** The versions that a scan asks for, in cursors that are each ordered if the scan is. */
-  List<BatchCursor> scan(List<P> pieces, Scan scan, long applied);
+  List<BatchCursor> scan(List<P> pieces, Scan scan, long applied, LongConsumer memory);
 
   /** Answers the keys whose versions are here. The others are sought in history. */
   void lookup(List<P> pieces, Lookup lookup);

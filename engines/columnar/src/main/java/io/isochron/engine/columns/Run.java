@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,20 +112,29 @@ public final class Run {
         && range.overlaps(chunks.get(index).firstKey(), chunks.get(index).lastKey());
   }
 
-  /** What {@code reader} makes of each chunk in a range, and its index, less nulls. */
+  /**
+   * What {@code reader} makes of each chunk in a range, and its index, less nulls. The last batch
+   * counts as held, since a merge keeps one of each input, with a number for each row.
+   */
   public BatchCursor read(
-      KeyRange range, BiFunction<Integer, ColumnChunk, @Nullable Batch> reader) {
+      KeyRange range,
+      LongConsumer memory,
+      BiFunction<Integer, ColumnChunk, @Nullable Batch> reader) {
     int[] next = {firstChunkFrom(range.from())};
     @Nullable ColumnChunk[] last = {null};
+    HeldBytes held = new HeldBytes(memory);
     return () -> {
       while (reaches(next[0], range)) {
         ColumnChunk chunk = chunk(next[0], last[0]);
         last[0] = chunk;
         Batch batch = reader.apply(next[0]++, chunk);
         if (batch != null && batch.rows() > 0) {
+          held.set(chunk.heldBytes() + batch.byteSize() + (long) Long.BYTES * batch.rows());
           return batch;
         }
       }
+      last[0] = null;
+      held.set(0);
       return null;
     };
   }

@@ -97,7 +97,8 @@ final class Upkeep<P extends Piece> {
         run -> run,
         (basis, inputs) -> {
           BatchCursor versions =
-              KeyMerge.versions(History.scan(inputs, basis.everythingIn(inputs)));
+              KeyMerge.versions(
+                  History.scan(inputs, basis.everythingIn(inputs), HeldBytes.UNCOUNTED));
           List<Run> written = store.write(versions, List.of(Picked::all));
           shelf.publish(
               written,

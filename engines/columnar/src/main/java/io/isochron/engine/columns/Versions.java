@@ -8,6 +8,7 @@ import io.isochron.core.packed.RowSelection;
 import io.isochron.engine.Scan;
 import io.isochron.engine.ValidityBounds;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Picks out versions by their lives. One whose SYS_FROM is NULL is valid at no delta. */
@@ -70,9 +71,28 @@ public final class Versions {
     }
     Batch batch =
         count == chunk.rows() ? chunk.read(scan.columns()) : chunk.select(scan.columns(), rows);
+    return withEnds(batch, scan, rows, sysTo);
+  }
+
+  /** Which of a chunk's rows {@code from} up to {@code to} a scan asks for. */
+  public static RowSelection wanted(
+      ColumnChunk chunk, Scan scan, int from, int to, long[] sysFrom, long @Nullable [] sysTo) {
+    byte[] end = scan.keys().to();
+    int[] rows =
+        IntStream.range(
+                Math.max(from, chunk.lowerBound(scan.keys().from())),
+                end == null ? to : Math.min(to, chunk.lowerBound(end)))
+            .toArray();
+    return new RowSelection(
+        rows, keepWanted(scan, ValidityBounds.of(scan), sysFrom, sysTo, rows, rows.length));
+  }
+
+  /** A batch of these rows of a chunk, with their SYS_TO if the scan returns it. */
+  public static Batch withEnds(Batch batch, Scan scan, RowSelection rows, long @Nullable [] sysTo) {
     if (!scan.returns(ColumnIds.SYS_TO)) {
       return batch;
     }
+    int count = rows.count();
     LongVector ends = LongVector.filled(ColumnIds.CURRENT, count);
     for (int i = 0; sysTo != null && i < count; i++) {
       ends.values()[i] = scan.clip(sysTo[rows.rows()[i]]);

@@ -72,12 +72,15 @@ public final class ColdHistory {
   /**
    * The versions that a scan asks for. The caller closes the cursor.
    *
-   * @param memory is told how many more bytes the open cold files hold, or fewer, and may refuse
+   * @param hotMemory is told how many more bytes the engine's cursors hold, or fewer, and may
+   *     refuse
+   * @param memory is told the same of the open cold files
    */
-  public BatchCursor scan(CopyHandle handle, CopyId id, Scan scan, LongConsumer memory) {
+  public BatchCursor scan(
+      CopyHandle handle, CopyId id, Scan scan, LongConsumer hotMemory, LongConsumer memory) {
     long cut = handle.copy().historyFloor();
     if (scan.first() >= cut) {
-      return scanHot(handle, scan);
+      return scanHot(handle, scan, hotMemory);
     }
     int[] columns = ColumnIds.union(scan.columns(), ColumnIds.SYS_FROM, ColumnIds.SYS_TO);
     if (scan.ordered() || !scan.keys().isAll()) {
@@ -87,7 +90,7 @@ public final class ColdHistory {
     List<Supplier<BatchCursor>> parts = new ArrayList<>();
     for (Scan hot : hotScans(cold, cut)) {
       ValidityBounds lives = ValidityBounds.of(hot);
-      parts.add(() -> scanHot(handle, hot).map(batch -> pick(batch, scan, lives)));
+      parts.add(() -> scanHot(handle, hot, hotMemory).map(batch -> pick(batch, scan, lives)));
     }
     ValidityBounds ended =
         new ValidityBounds(1, scan.last(), Math.min(cut, ValidityBounds.of(scan).lastTo()));
@@ -152,9 +155,13 @@ public final class ColdHistory {
 
   /** A scan of the engine alone, which is refused if that has dropped any of the versions. */
   public static BatchCursor scanHot(CopyHandle handle, Scan scan) {
+    return scanHot(handle, scan, _ -> {});
+  }
+
+  private static BatchCursor scanHot(CopyHandle handle, Scan scan, LongConsumer memory) {
     BatchCursor rows = () -> null;
     try {
-      rows = handle.copy().scan(scan);
+      rows = handle.copy().scan(scan, memory);
       handle.requireHistory(scan.first());
       return translating(rows, handle::screen);
     } catch (IsochronException e) {

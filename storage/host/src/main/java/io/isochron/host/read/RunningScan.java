@@ -2,6 +2,7 @@ package io.isochron.host.read;
 
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Futures;
@@ -11,6 +12,7 @@ import io.isochron.engine.fragment.PageCursor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
@@ -44,6 +46,7 @@ final class RunningScan {
   // Used by one step at a time.
   private @Nullable BatchCursor rows;
   private @Nullable PageCursor pages;
+  private @Nullable Batch unread;
   private long batchBytes;
 
   // Guarded by this.
@@ -72,7 +75,11 @@ final class RunningScan {
   }
 
   private CompletableFuture<Step> startStep() {
-    return memory.awaitTurn().thenCompose(_ -> scheduler.compute(pool, this::runStep));
+    return memory
+        .awaitTurn()
+        .thenCompose(_ -> scheduler.compute(pool, this::runStep))
+        .thenCompose(
+            done -> done.map(CompletableFuture::completedFuture).orElseGet(this::startStep));
   }
 
   /** The step that follows so many pages, or null for a request that has been overtaken. */
@@ -109,8 +116,12 @@ final class RunningScan {
     memory.close();
   }
 
-  private Step runStep() {
-    PageCursor running = pages != null ? pages : open();
+  /** Empty if the scan must wait for more turns before it can begin. */
+  private Optional<Step> runStep() {
+    return Optional.ofNullable(pages != null ? pages : open()).map(this::readStep);
+  }
+
+  private Step readStep(PageCursor running) {
     Deadline soon = scheduler.deadline(STEP_TIME);
     List<Page> found = new ArrayList<>();
     long bytes = 0;
@@ -132,15 +143,27 @@ final class RunningScan {
     return new Step(found, ended, ended || !rests && resumable);
   }
 
-  private PageCursor open() {
+  /** A merge fills its inputs for its first batch, which is therefore read before the program. */
+  private @Nullable PageCursor open() {
     BatchCursor opened = unlessClosed(source);
     rows = opened;
+    try {
+      unread = opened.next();
+    } catch (IsochronException e) {
+      rows = null;
+      opened.close();
+      if (memory.startsAgain()) {
+        return null;
+      }
+      throw e;
+    }
     pages =
         memory.start(
             () ->
                 program.apply(
                     () -> {
-                      Batch batch = unlessClosed(opened::next);
+                      Batch batch = unlessClosed(() -> unread != null ? unread : opened.next());
+                      unread = null;
                       batchBytes = batch == null ? batchBytes : batch.byteSize();
                       return batch;
                     },

@@ -15,11 +15,18 @@ import java.util.function.Supplier;
  * The memory that all of a node's scans share. Thread-safe.
  *
  * <p>What an engine needs to read a batch is not known beforehand, so a scan works only in its
- * turn, and the number of turns follows the budget. All else is counted: a program's bytes, its
- * groups and sorts, its open cold files, and what a scan holds while it waits for its client.
+ * turn, and the number of turns follows the budget. One that turns out to hold more than a turn is
+ * worth takes several. All else is counted: a program's bytes, its groups and sorts, its open cold
+ * files, and what a scan holds while it waits for its client.
  */
 final class ScanMemory {
   private static final long BYTES_A_TURN = 8 << 20;
+
+  /** The part of a scan's first turn that goes to the batches and pages that it gives. */
+  private static final long OUTPUT_BYTES = BYTES_A_TURN / 2;
+
+  /** Writing a cold file, or reading it back, holds it whole and more than once. */
+  private static final long TURNS_A_MOVE = 5;
 
   /** An open scan's buffers, such as a page of each run. */
   private static final long CURSOR_BYTES = 1 << 20;
@@ -43,13 +50,23 @@ final class ScanMemory {
 
   /** Refuses if there is no room for the request. Its client tries another node, or again. */
   Share admit(long requestBytes, boolean cold) {
+    return admit(requestBytes, cold ? coldTurns : hotTurns, OUTPUT_BYTES);
+  }
+
+  /** Admits a scan that exports history or confirms it. Two may always work at once. */
+  Share admitMove() {
+    long turns = Math.min(TURNS_A_MOVE, coldTurns.count() / 2);
+    return admit(0, coldTurns, (turns - 1) * BYTES_A_TURN + OUTPUT_BYTES);
+  }
+
+  private Share admit(long requestBytes, Turns turns, long outputBytes) {
     Hold request = waiting.open().hold("a query's constants");
     if (!request.trySet(requestBytes, Need.LASTING)) {
       throw request.isHopeless(requestBytes)
           ? request.refusal(requestBytes)
           : SqlState.UNAVAILABLE.error("it has no memory for another scan");
     }
-    return new Share(request, budget.open(), cold ? coldTurns : hotTurns);
+    return new Share(request, budget.open(), turns, outputBytes);
   }
 
   /** One scan's part. Its calls come one at a time. */
@@ -57,17 +74,27 @@ final class ScanMemory {
     private final Hold request;
     private final Account account;
     private final Turns turns;
+    private final long outputBytes;
     private final Hold resting;
     private final Hold program;
     private final Hold coldFiles;
-    private boolean hasTurn;
+    private final Hold beyondTurns;
+    private long turnsHeld;
 
-    private Share(Hold request, Account account, Turns turns) {
+    /** What its engine's cursor says that it holds. */
+    private long cursorBytes;
+
+    /** The turns to wait for before it starts again, if it has been refused for want of them. */
+    private long turnsToStart;
+
+    private Share(Hold request, Account account, Turns turns, long outputBytes) {
+      this.outputBytes = outputBytes;
       this.request = request;
       this.account = account;
       this.turns = turns;
       resting = account.hold("a scan");
       coldFiles = account.hold("reading cold history");
+      beyondTurns = account.hold("merging a shard's versions");
       program = account.hold("a shard's part of a query");
     }
 
@@ -89,6 +116,44 @@ final class ScanMemory {
     }
 
     /**
+     * Counts more for its engine's cursor, or less: against spare turns, and then the budget. If
+     * others hold both, it starts again with more turns, or else its client tries again.
+     */
+    void addForCursor(long bytes) {
+      cursorBytes += bytes;
+      if (turnsNeeded() > turnsHeld) {
+        turnsHeld += turns.takeSpare(turnsNeeded() - turnsHeld);
+      }
+      long beyond = Math.max(0, outputBytes + cursorBytes - turnsHeld * BYTES_A_TURN);
+      if (beyondTurns.trySet(beyond, Need.LASTING)) {
+        return;
+      }
+      if (turnsHeld < turns.count()) {
+        turnsToStart = Math.min(turns.count(), Math.max(turnsNeeded(), 2 * turnsHeld));
+      } else if (beyondTurns.isHopeless(beyond)) {
+        throw SqlState.OUT_OF_MEMORY.error(
+            "merging a shard's versions needs over %d MB, more than this engine node has for scans; read fewer columns or deltas, or give it more memory"
+                .formatted(cursorBytes >> 20));
+      }
+      throw SqlState.UNAVAILABLE.error("it has no memory for another scan");
+    }
+
+    private long turnsNeeded() {
+      return Math.min(turns.count(), Math.ceilDiv(outputBytes + cursorBytes, BYTES_A_TURN));
+    }
+
+    /** If it was refused for want of turns, forgets its cursor, and will wait for more of them. */
+    boolean startsAgain() {
+      if (turnsToStart <= turnsHeld) {
+        return false;
+      }
+      cursorBytes = 0;
+      beyondTurns.set(0);
+      endTurn();
+      return true;
+    }
+
+    /**
      * Starts the program. If others seem to hold the memory that it lacks, its client tries again.
      */
     <T> T start(Supplier<T> starter) {
@@ -103,11 +168,12 @@ final class ScanMemory {
 
     /** Completes when the scan may work. */
     CompletableFuture<Done> awaitTurn() {
-      if (hasTurn) {
+      if (turnsHeld > 0) {
         return CompletableFuture.completedFuture(Done.DONE);
       }
-      hasTurn = true;
-      return turns.take().thenApply(this::wake);
+      turnsHeld = Math.max(turnsNeeded(), turnsToStart);
+      turnsToStart = 0;
+      return turns.take(turnsHeld).thenApply(this::wake);
     }
 
     private Done wake(Done turn) {
@@ -118,7 +184,8 @@ final class ScanMemory {
 
     /** Trades the turn for the memory of some pages and batches, if that can be spared. */
     boolean tryToRest(long bytes, boolean readsOn) {
-      if (!resting.trySet(bytes + (readsOn ? CURSOR_BYTES : 0), Need.SPARE)) {
+      long cursor = readsOn ? Math.max(CURSOR_BYTES, cursorBytes - beyondTurns.bytes()) : 0;
+      if (!resting.trySet(bytes + cursor, Need.SPARE)) {
         return false;
       }
       endTurn();
@@ -126,9 +193,10 @@ final class ScanMemory {
     }
 
     private void endTurn() {
-      if (hasTurn) {
-        hasTurn = false;
-        turns.giveBack();
+      long held = turnsHeld;
+      if (held > 0) {
+        turnsHeld = 0;
+        turns.giveBack(held);
       }
     }
 

@@ -101,7 +101,8 @@ public final class ScanServer {
       if (applied < request.needed()) {
         throw handle.isBehind(applied, request.needed());
       }
-      share = memory.admit(Programs.byteSize(request.program()), isCold);
+      share =
+          moving ? memory.admitMove() : memory.admit(Programs.byteSize(request.program()), isCold);
     } catch (IsochronException e) {
       handle.close();
       throw e;
@@ -117,7 +118,13 @@ public final class ScanServer {
                 FilledScan.open(
                     request.scan(),
                     request.program().backfills(),
-                    scan -> cold.scan(handle, request.copy(), scan, share::addForColdFiles)),
+                    scan ->
+                        cold.scan(
+                            handle,
+                            request.copy(),
+                            scan,
+                            share::addForCursor,
+                            share::addForColdFiles)),
             (rows, check) ->
                 programs.run(
                     request,
@@ -133,7 +140,7 @@ public final class ScanServer {
   private ReadCalls.Pages standIn(ReadCalls.OpenScan request) {
     Route route =
         new Route(request.copy(), request.needed(), _ -> true, Route.FOR_SCANS, Duration.ZERO);
-    ScanMemory.Share share = memory.admit(0, true);
+    ScanMemory.Share share = memory.admitMove();
     return begin(
         new RunningScan(
             scheduler,

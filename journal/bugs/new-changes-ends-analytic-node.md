@@ -1,0 +1,22 @@
+# `changes()` ended the analytic node
+
+**Found by** the model tester of the core.
+
+**How it showed.** A table of 980,000 rows took twelve COPYs of a seventh of them. One `SELECT count(*) FROM changes(t, 2, last)` then ran an
+analytic node of 600 MB out of heap. With 3.5 million rows and six readers, so it did at the default size.
+
+**Cause.** An ordered scan of changes opened one sweep for each part, and each sweep had a chunk of every later part open: n(n+1)/2 chunks
+for n parts. Besides, no engine said what its cursors hold. A scan counted as 8 MB at work and 1 MB at rest, whereas an ordered scan of the column or
+analytic engine holds a chunk of each of up to 56 runs. The row and memory engines share a megabyte among their runs and read long rows late, and
+the real engines read a page at a time, so those are unchanged.
+
+**Fix.** One `Sweep` serves all the parts, and merges the wanted rows of each window of keys. The column and analytic engines report what each open
+run holds, through `Copy.scan(Scan, LongConsumer)`. `ScanMemory` sets that against spare turns and then against the budget. If neither has
+room for its first batch, the scan lets go of everything and waits in line for more turns. One that can never fit gets 53200.
+
+An estimate made before the scan was considered and dropped: a run's index does not say how large its chunks are when unpacked.
+
+**Test.** `ManyPartsTest.changesOpenEachPartOnceAsHistoryDoes`, seen to fail first. Its other test and `RunningScanTest` use the new methods, and so
+were not run on the old code. `changes-ends-analytic-node` exits 0, and every query is answered.
+
+**Cost.** A chunk with one wanted row is now unpacked whole. Fewer scans of many runs work or stay open at once on a small node. Neither was measured.

@@ -1,0 +1,110 @@
+package io.isochron.host.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.MemoryBudget;
+import io.isochron.core.run.Scheduler;
+import io.isochron.core.run.SystemScheduler;
+import io.isochron.engine.fragment.Page;
+import io.isochron.engine.fragment.PageCursor;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What an engine's cursor holds counts against a node's memory for scans. */
+@Timeout(120)
+class RunningScanTest {
+  private static final long MB = 1 << 20;
+  private static final long SCAN_BYTES = 64 * MB;
+
+  @AutoClose private final SystemScheduler scheduler = new SystemScheduler(8, _ -> {});
+  private final ScanMemory memory = new ScanMemory(new MemoryBudget(2 * SCAN_BYTES), SCAN_BYTES);
+  private final AtomicLong held = new AtomicLong();
+  private final AtomicLong mostHeld = new AtomicLong();
+
+  @Test
+  void scansThatDoNotFitTogetherAllGetTheirTurn() {
+    ScanMemory.Share gate = memory.admit(0, false);
+    Futures.join(gate.awaitTurn());
+    gate.addForCursor(60 * MB);
+    List<RunningScan> scans = Stream.generate(() -> start(50)).limit(40).toList();
+    gate.close();
+
+    List<CompletableFuture<RunningScan.Step>> steps = scans.stream().map(this::finish).toList();
+
+    assertThat(steps).allMatch(step -> Futures.join(step).ended());
+    assertThat(mostHeld.get()).isBetween(50 * MB, 100 * MB);
+  }
+
+  @Test
+  void aScanThatCanNeverFitFailsAndLeavesItsMemory() {
+    assertThatThrownBy(() -> Futures.join(finish(start(200))))
+        .hasMessageContaining("give it more memory");
+    assertThat(Futures.join(finish(start(90))).ended()).isTrue();
+  }
+
+  @Test
+  void aScanIsNotKeptOpenForAnIdleClientWithMoreThanCanBeSpared() {
+    try (ScanMemory.Share share = memory.admit(0, false)) {
+      Futures.join(share.awaitTurn());
+      share.addForCursor(40 * MB);
+      assertThat(share.tryToRest(0, true)).isFalse();
+      share.addForCursor(-30 * MB);
+      assertThat(share.tryToRest(0, true)).isTrue();
+    }
+  }
+
+  private CompletableFuture<RunningScan.Step> finish(RunningScan scan) {
+    CompletableFuture<RunningScan.Step> step = Objects.requireNonNull(scan.stepAfter(0));
+    Futures.always(step, scan::close);
+    return step;
+  }
+
+  /** A scan whose cursor fills so many inputs of a megabyte, and finds nothing. */
+  private RunningScan start(int inputs) {
+    ScanMemory.Share share = memory.admit(0, false);
+    return new RunningScan(
+        scheduler,
+        Scheduler.Pool.QUERY,
+        () -> {},
+        share,
+        true,
+        () -> cursor(share, inputs),
+        (_, _) -> new NoPages());
+  }
+
+  private BatchCursor cursor(ScanMemory.Share share, int inputs) {
+    AtomicLong own = new AtomicLong();
+    BatchCursor rows =
+        () -> {
+          while (own.get() < inputs * MB) {
+            share.addForCursor(MB);
+            own.addAndGet(MB);
+            mostHeld.accumulateAndGet(held.addAndGet(MB), Math::max);
+          }
+          held.addAndGet(-own.getAndSet(0));
+          share.addForCursor(-inputs * MB);
+          return null;
+        };
+    return rows.onClose(() -> held.addAndGet(-own.get()));
+  }
+
+  private static final class NoPages implements PageCursor {
+    @Override
+    public @Nullable Page next() {
+      return null;
+    }
+
+    @Override
+    public void close() {}
+  }
+}
