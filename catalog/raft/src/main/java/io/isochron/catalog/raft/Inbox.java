@@ -96,9 +96,15 @@ final class Inbox implements AutoCloseable {
     }
   }
 
-  /** The callers of messages that still wait run out of time. */
+  /**
+   * Waits for a message that is being handled, which may write to the folder though Ratis is
+   * closed. The callers of messages that still wait run out of time.
+   */
   @Override
-  public synchronized void close() {
-    thread.shutdown();
+  public void close() {
+    synchronized (this) {
+      thread.shutdown();
+    }
+    thread.close();
   }
 }
