@@ -12,7 +12,9 @@ import io.isochron.testkit.sim.SimProcess;
 import io.isochron.testkit.sim.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +122,44 @@ class RisingFloorTest {
           scene.awaitApplied();
           assertThat(scene.table().floor()).isGreaterThan(5);
           assertThat(asked).hasSizeGreaterThan(1).filteredOn(KeyRange::isAll).hasSize(1);
+        });
+  }
+
+  @Test
+  void rebuildsThatOutlastBothTheStagesAndTheRetainedHistoryComeToAnEnd() {
+    Scene.play(
+        SimCluster.ENGINES,
+        scene -> {
+          List<String> keys = Scene.keys(5000);
+          scene.upsert(keys, 150);
+          scene.catalog.submit(
+              new Command.SetPolicies(scene.table().id(), null, Age.parse("5 deltas")),
+              scene.clock.deadline(Scene.WAIT));
+          scene.await(() -> scene.catalog.state().stages().isEmpty());
+          String wiped = scene.holder("column");
+          Set<Long> rebuiltAsOf = new HashSet<>();
+          scene.network.tap(
+              (from, _, _, request) -> {
+                if (from.equals(wiped)
+                    && request instanceof ReadCalls.OpenScan open
+                    && !open.scan().changedOnly()
+                    && rebuiltAsOf.add(open.scan().last())) {
+                  keepBusy(scene.node(wiped).process, Duration.ofMinutes(4));
+                }
+              });
+          scene.kill(wiped);
+          scene.node(wiped).disk.wipe();
+          scene.restart(wiped, Scene.Setup.USUAL);
+
+          for (int round = 0; round < 100; round++) {
+            scene.upsert(keys.subList(round, round + 100), 2000);
+            scene.clock.sleep(Duration.ofSeconds(6));
+          }
+
+          assertThat(rebuiltAsOf).hasSize(1);
+          scene.awaitApplied();
+          scene.await(() -> scene.table().history().kept() == scene.table().floor());
+          assertThat(scene.table().floor()).isGreaterThan(90);
         });
   }
 

@@ -17,9 +17,11 @@ import io.isochron.engine.CopyId;
 import io.isochron.host.stage.ShardStage;
 import io.isochron.host.stage.StageKeeper;
 import io.isochron.nodeapi.HealthCalls;
+import io.isochron.nodeapi.HistoryHolds;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +47,7 @@ final class ApplyLoop {
   private final StageKeeper keeper;
   private final SmallChanges small;
   private Deadline nextLook;
+  private HistoryHolds.@Nullable Held held;
 
   ApplyLoop(HostServices context, CopyId id, Signal advanced, Runnable onPurged) {
     this.context = context;
@@ -79,12 +82,31 @@ final class ApplyLoop {
   }
 
   private void follow() {
-    boolean moved = true;
-    while (moved) {
-      Table table = context.tableIfPlacedHere(id);
-      moved = table == null ? drop() : step(table, table.shards().get(id.shard()));
-      advanced.raise();
+    try {
+      boolean moved = true;
+      while (moved) {
+        Table table = context.tableIfPlacedHere(id);
+        moved = table == null ? drop() : step(table, table.shards().get(id.shard()));
+        advanced.raise();
+      }
+    } finally {
+      replaceHold(null);
     }
+  }
+
+  /**
+   * A copy that needs a peer keeps the history that follows until it is level, or fails. Else a
+   * rebuild that outlasts the stages and a retention policy would have to begin again, for ever.
+   */
+  private void holdHistoryFrom(long delta) {
+    replaceHold(context.sources().hold(id, delta));
+  }
+
+  private void replaceHold(HistoryHolds.@Nullable Held next) {
+    if (held != null) {
+      held.close();
+    }
+    held = next;
   }
 
   /** Returns false if there was nothing to do. */
@@ -92,8 +114,14 @@ final class ApplyLoop {
     HealthCalls.CopyReport now = slot.report();
     switch (now.condition()) {
       case OPENING -> open(table, shard);
-      case FENCED, REBUILDING -> upkeep.excluding(() -> rebuild(now.condition()));
+      case FENCED, REBUILDING -> {
+        holdHistoryFrom(shard.released());
+        upkeep.excluding(() -> rebuild(now.condition()));
+      }
       case SERVING -> {
+        if (held != null || now.applied() < shard.released()) {
+          holdHistoryFrom(now.applied());
+        }
         long unstaged =
             Math.max(shard.released(), shard.neededFor(context.catalog().state().lastRecovery()));
         if (now.applied() < unstaged && small.redo(table, now.applied())) {

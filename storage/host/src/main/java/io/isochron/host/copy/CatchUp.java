@@ -70,7 +70,7 @@ final class CatchUp {
   private boolean run(long applied) {
     Table table = context.tableToApply(id);
     // Truncated history no longer shows which rows were deleted.
-    if (table == null || applied < table.floor()) {
+    if (table == null || applied < table.history().kept()) {
       return table == null;
     }
     return run(table, applied, table.shards().get(id.shard()).released(), PeerVersions.SOURCE_WAIT);

@@ -87,6 +87,11 @@ public final class PeerVersions {
     }
   }
 
+  /** Keeps a copy's history from a delta on stored in its peers, whatever a policy says. */
+  HistoryHolds.Held hold(CopyId id, long delta) {
+    return holds.hold(Map.of(id.table(), delta));
+  }
+
   /** Hands work the versions of a scan, once it is clear which lane they need and that is free. */
   <T> T scan(
       CopyId id,
@@ -95,7 +100,7 @@ public final class PeerVersions {
       Duration wait,
       BiFunction<BatchCursor, Lane, T> work) {
     Program program = new Program.Versions(List.of());
-    try (var _ = holds.hold(Map.of(id.table(), scan.first()));
+    try (var _ = hold(id, scan.first());
         ReadAhead pages =
             new ReadAhead(new ShardScan(peers, route(id, scan, disputed, wait), scan, program))) {
       return inLane(pages.endsWithin(FEW_BYTES), lane -> work.apply(new VersionScan(pages), lane));
