@@ -12,4 +12,4 @@ a catalog entry that has passed its checksum. The redo log, and the claims of a 
 
 **Cost.** Large blocks are read twice when a log is recovered or a file is checked.
 
-**Rerun.** `damaged-length-ends-node` and `stray-file-in-redo` exit 0. `damaged-length-in-data-file` found no file large enough, since rows now pack smaller; with a third more data it exits 0.
+**Rerun.** `damaged-length-ends-node` and `stray-file-in-redo` exit 0. `damaged-length-in-data-file` found no file large enough, since rows now pack smaller; a copy with values of 14,000 bytes in place of 10,000, and the same check, exits 0. It exits 1 at c05cd8d.

@@ -16,4 +16,5 @@ cold store start from what is stored, so a held read loses nothing to them. `TRU
 **Cost.** Expired versions are deleted 5 to 10 s later, and not while a statement that reads their table is open. An engine node that is marked down holds nothing, nor does a gateway after five minutes.
 Format 2 has a new entry and a new field.
 
-**Rerun.** Both finds exit 0 on real processes.
+**Rerun.** Both finds exit 0 on real processes. `rebuild-restarts-as-floor-rises` once exited 2 on a crowded machine. Run again unchanged, it rebuilt the copy in 15 s with no failed try,
+and on the same machine it showed the bug at c05cd8d, with 16 failed tries.

@@ -1,12 +1,26 @@
-# Engines disagree after a recovery whose log ends in a delta that never committed (open)
+# Engines disagreed after a recovery whose log ended in a delta that never committed
 
 **Found by** the model tester of the core. A leader logs a write and dies. The others commit another write under that number, and are then lost, and
-every node stops. After `cluster recover` from the old leader, the engines that had applied the second write serve it, and one that was down applies the first.
-It repeats on real processes.
+every node stops. After `cluster recover` from the old leader, the engines that had applied the second write served it, and one that was down applied the first.
 
-**Cause.** A recovery keeps its log's uncommitted end, and records the last delta of it. `LostDeltas` keeps any copy that has applied no more than that.
+**Cause.** A recovery keeps its log's uncommitted end, and recorded only the last delta of it. `LostDeltas` kept any copy that had applied no more than that.
 
-**Why it is open.** Recording the last delta that is known to have committed would rewind copies past deltas that did commit, whose stages may be gone. That would
-lose data in the usual recovery. A copy has to store which write each of its last deltas was, which is a change of format. It was found too late for that, and no fix was tried.
+**Fix.** A term has one leader, so a delta's term says which write it is. The state lists where each term begins (`Lineage`), and an engine node stores that list before it applies
+a delta of a new term. After a recovery it rewinds to where its list parts from the catalog's, as in [the other bug](new-second-recovery-skips-rewind.md).
+If a running node shows that the log's end never committed, the recovery leaves it out (`Salvage`). The plan and `MovedHistory` compare lists too, where they compared numbers.
 
-**Test.** `RecoveryTest.aRecoveryDoesNotVouchForADeltaWhoseNumberAnotherWriteTook` is expected to fail.
+**Not taken.** Keeping only what is known to have committed would lose acknowledged deltas in the usual recovery. A random name for each leader, put in its entries,
+could outlive its term between being read and being logged.
+
+**What is left.** With no such node the first write is kept. If it was staged, its rollback may have deleted the rows. Its tables then refuse reads from that delta on, as after the loss of
+any stage on all its disks. That follows from reading the code. Deltas that format 1 logged have no term in the list.
+
+**Tests.** `ReusedDeltasTest.enginesGiveUpADeltaWhoseNumberTheKeptLogGaveToAnotherWrite` on real processes, `AppliedLineageTest`, and the catalog's
+`RecoveryTest.aDeltaThatARunningNodeKnowsNeverCommittedIsNotKept`, all run only with the fix. `aRecoveryDoesNotVouchForADeltaWhoseNumberAnotherWriteTook` was expected to fail, and now compares the lists.
+
+The first of those once hung by a race in its own set-up: the write that stands for the uncommitted one was released before its copies were put back, so its rows were nowhere, and
+the engines rightly refused. It now keeps an engine down during that write.
+
+**Rerun.** With the leader cut off by a firewall during COMMIT, the four engines gave `second first second second` at that delta before, and give `first` now.
+
+**Cost.** As in the other bug.

@@ -64,6 +64,8 @@ class ReusedDeltasTest extends OnRecoveredCluster {
     }
     cluster.up();
     connect();
+    // No copy has a delta that never committed, so the log must not say that it is released.
+    cluster.config().withRole("column").forEach(node -> cluster.kill(node.name()));
     set(2, 3);
     survivor = first.rows("SELECT name FROM sys.nodes WHERE is_leader").getFirst();
     members.forEach(cluster::kill);
