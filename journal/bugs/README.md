@@ -7,14 +7,15 @@ commit is this round's. Each file here is one bug, and begins with the bug's num
 
 | State | Bugs |
 | --- | --- |
-| Fixed | 1, 3, 5, 6, 9, 10, 12 to 19, 21 to 23, 25 to 27, 29 to 34, 36 to 50, D6 to D8, E1, E2 (as 44), part H's first four leads, and the `new-` files unless they say otherwise |
-| Fixed but for a case in the README's known issues | 7 and D2, 8, 11, 20 and D1, 24, 28, 35, D4 |
-| New and open, in the README's known issues | Two faults of `cluster recover`; a follower's early acknowledgement; an unnamed statement beside `ALTER TABLE` |
+| Fixed | 1, 3, 5, 6, 9, 10, 12 to 19, 21 to 23, 25 to 27, 29 to 34, 36 to 50, D4, D6 to D8, E1, E2 (as 44), part H's first four leads, and the `new-` files unless they say otherwise |
+| Fixed but for a case in the README's known issues | 7 and D2, 8, 11, 20 and D1, 24, 28, 35, D9's rebuild |
+| New and open, in the README's known issues | Scans of long rows; `last_commit_delta()`; a kept write whose stage is gone; an unnamed statement that was described before `ALTER TABLE`; two small faults of `backup` |
 | Fixed, for any node that runs or starts beside the old members | 2 |
 | Right at a243c91 already | A1 to A12, B1 to B11, 4, C1 to C3, most of C5, C7's formulas, D12, E6, the catalog's untrimmed history |
 | Tried, and no safe fix exists | D10 |
 | Loses nothing, and unchanged | D9's placement; E8's `memory_mb`, which is no container limit |
-| Not reached | E3 at a billion versions; D5's and E5's seeds for thirty minutes; D9's rebuild that outlasts the stage budget; D3, D11 and E4, which are about speed; E9 |
+| Did not show at 9165071 | E3: 1,025 million versions were archived in 70 s, and 14,773 reads of old deltas during and after it were right. D5 and E5: each seed passed thirty minutes of faults |
+| Not reached | D3, D11 and E4, which are about speed; E9 |
 | Features, so left as they were | C4, C6, `--version`, resuming a backup |
 
 E7: the change to `MovesTest` is not in this history, and `LimitsTest` has only gained cases.
@@ -26,21 +27,24 @@ E7: the change to `MovesTest` is not in this history, and `LimitsTest` has only 
 | a243c91 | Core, clients, operator's tools | In every part | 18,321 commits and 77 faults broke only the rules of known bugs |
 | 1c9bbdd | The same three parts, with new testers | 21 | Seed 70107, 15 minutes: 20,814 commits, 72,509 reads and 65 faults broke no promise. The one case flagged was a read that `TRUNCATE HISTORY` may cut off |
 | 37732c3, ccc1a71 | Core and operator's tools, on the fixes since. The tester of clients only read code | 8, one of them a lost delta that a fix had caused | Seed 90210377, 15 minutes: 29,291 commits, 91,867 reads and 80 faults broke no rule |
+| 9165071 | The same three parts, with new testers | 16 | Seeds 7710001, 7710002 and 7710008: 16,010 commits, 58,720 reads and 34 faults broke no rule. A record of definitions beside rows showed [one bug](new-leading-if-exists-is-forgotten.md) |
+| 3b11bb2 to ea6e6ed | The fixes to the gateway and the loader | 7 | Not checked |
 
-No tester has seen the commits after ccc1a71, or run 90bf3c1, 2e5b053 and 4c9c5c5.
+No tester has seen afcebe7, 2103e60, 9b8158e, c4fe720, a49afe3, 7274de6, 566ce60, ea6e6ed, 4fda051 or the latest fixes to `cluster add`. Their cost is not measured.
+Their changes to `BadDiskTest`, `SlowDiskTest`, `Simulation` and the catalog's `RecoveryTest` have had no independent check.
 
-At befbc03, 75 of the 83 scripts from before the round were right, three were cut off for time, and four could not set their trigger up (`failed-install-wedges-follower`,
-`damaged-length-in-data-file`, `rebuild-restarts-as-floor-rises`, `leader-snapshot-stops-follower`). `like-ignores-timeout` timed out rightly but found the gateway busy
+At befbc03, 75 of the 83 scripts from before the round were right, three were cut off for time and were right at 9165071, and four could not set their trigger up (`failed-install-wedges-follower`,
+`damaged-length-in-data-file`, `rebuild-restarts-as-floor-rises`, `leader-snapshot-stops-follower`). Those four have since passed, three of them as adapted copies. `like-ignores-timeout` timed out rightly but found the gateway busy
 afterwards, at a load average of 150. A second run passed, with the gateway as busy as in the control. Warming up is the likely cause.
 
 The tester of the operator's tools also read every change to a fault test. All were as strict or stricter but one, in `ScrubTest`, which is now back as it was
-([bug 48](48-archive-needs-both-copies.md)). The later changes to `ScrubTest`'s late witness and to `BadDiskTest` have had no such check.
+([bug 48](48-archive-needs-both-copies.md)). The later changes to `ScrubTest`'s late witness and to `BadDiskTest`, up to 9165071, were checked separately, and none was weaker.
 
 ## Generated tests on more seeds
 
 | Test | Size | Failures |
 | --- | --- | --- |
-| `PostgresOracleTest` | 81 seeds from 459834069 early in the round, and 83 from 600736563 at ccc1a71; the suite draws 4 | None |
+| `PostgresOracleTest` | 81 seeds from 459834069 early in the round, 83 from 600736563 at ccc1a71, and 200 at 9165071; the suite draws 4 | None |
 | `BadInputTest` | 50 runs early; 50 runs and 2.4 million more mutations at ccc1a71 | Bug 32; [a star as a name](new-star-as-function-name.md), and the test's own heap |
 | `PostgresAgreementTest`'s two generated cases, `PartialChangesTest` | 50 runs | None |
 | `StatementFuzzTest`, `CopyAgreementTest` | 75,000 and 7,500 rounds | None |
@@ -66,10 +70,10 @@ A usual delta takes about 2 s in both. With the fixes, some deltas of each run w
 
 ## Leads that nobody has tried
 
-- A sync slower than the 2 s timeout of an append may make a follower acknowledge early too. `NetworkRpc.takeAppend` could refuse a success beyond the flush index.
-- `PendingDefinitions.over` may move a transaction's snapshot when another connection defines something.
-- A label may be dropped by `CREATE ...; BEGIN; SAVEPOINT s; INSERT ...; ROLLBACK TO s; COMMIT`.
-- `rehearseAgain` compares only ids and schemas, so it may miss a concurrent index, change of engines or `REVOKE`.
-- Table ids set aside for an aborted `CREATE; COPY` are given out again, and such a stage may lie on nodes that hold no copy.
-- `KnownMembers` counts recoveries, so it may refuse a healthy node after two of them.
-- `load`: `10:30:00Z` in a TIMESTAMP column ignores `--time-zone`; `CST` is guessed; a label loads twice with and without `--delta-size`. `export` of a view fails with a misleading message.
+- Merges, `RangeServer`, `LateWitness` and `LostDeltas` hold long rows that no budget counts, and so do the row and memory engines' scans.
+- Installing a snapshot over a longer matching log would lower Ratis's flush index, and could wedge that follower.
+- The catalog's list of terms grows by about 30 bytes an election, and is never trimmed.
+- `recover --yes`, run again after an interruption, advises restoring a backup, though `cluster up` finishes the recovery.
+- A labelled repeat may get 42804, 42883 or 42P01 in place of 23505 after a column's type was swapped, or when it reads a table that it dropped.
+- `load`: label `2027` is refused after an unrelated `2027/1`; `CDT` under `America/Havana` is read as Chicago's; a byte-order mark enters a key under `--encoding latin1 --no-header`.
+- The guard against a copied folder in `env` does nothing under dash.

@@ -8,7 +8,7 @@ analytic node of 600 MB out of heap. With 3.5 million rows and six readers, so i
 **Cause.** An ordered scan of changes opened one sweep for each part, and each sweep had a chunk of every later part open: n(n+1)/2 chunks
 for n parts. Besides, no engine said what its cursors hold. A scan counted as 8 MB at work and 1 MB at rest, whereas an ordered scan of the column or
 analytic engine holds a chunk of each of up to 56 runs. The row and memory engines share a megabyte among their runs and read long rows late, and
-the real engines read a page at a time, so those are unchanged.
+the real engines' paging was not read. Those are unchanged.
 
 **Fix.** One `Sweep` serves all the parts, and merges the wanted rows of each window of keys. The column and analytic engines report what each open
 run holds, through `Copy.scan(Scan, LongConsumer)`. `ScanMemory` sets that against spare turns and then against the budget. If neither has
