@@ -77,19 +77,15 @@ class ValkeyContractTest extends ServerContract {
   }
 
   @Test
-  void theWriterIsReplacedOnlyByOneWhoKnowsItEvenInAFullServer() {
-    String namespace = ServerEngine.namespace(UUID.randomUUID(), "writer");
-    try (Server keys = plugin().client(ServerUrl.parse(url()), namespace);
-        Jedis client = connect()) {
+  void theWriterIsReplacedOnlyByOneWhoKnowsItEvenInAFullServer() throws IOException {
+    try (ValkeyServer full = new ValkeyServer(0);
+        Server keys = plugin().client(ServerUrl.parse(full.url()), "writer")) {
       assertThat(keys.replaceWriter(null, "a")).isTrue();
       assertThat(keys.replaceWriter(null, "b")).isFalse();
       assertThat(keys.replaceWriter("b", "c")).isFalse();
-      client.configSet("maxmemory", "1");
-      try {
-        assertThat(keys.replaceWriter("a", "d")).isTrue();
-      } finally {
-        client.configSet("maxmemory", "0");
-      }
+      full.run("CONFIG SET maxmemory 1");
+      assertThat(keys.replaceWriter("a", "d")).isTrue();
+      full.run("CONFIG SET maxmemory 0");
       assertThat(keys.writer()).contains("d");
       assertThat(keys.list()).isEmpty();
     }
