@@ -9,9 +9,12 @@ one always works. And `DROP TABLE t PURGE; SELECT last_commit_delta(), read_delt
 
 **Fix.** Rows commit ahead of it too, with or without definitions, so that `IF NOT EXISTS` does not decide the answer. It is answered from what the gateway knows.
 
-**What stays.** A second model tester noted that it still gives the commit before if the Sync comes later, or inside an expression. The write is open then, so that is its last
-commit, as in format 1. Refusing it would roll back scripts that format 1 ran. The manual says when to `COMMIT` first.
+**That was not enough.** A second model tester still got the commit before if the call was cast, or if a pipeline's Sync came late. The manual was at first
+narrowed to say so. Now a cast to an integer or to text commits ahead too, and such an Execute waits for the message after it, which the protocol allows. Any other query that
+calls the function after a change outside `BEGIN` gets 25001. Committing ahead of any expression was not taken: one that failed would report an error for a saved write.
+A change that calls it after a pending `CREATE TABLE` had the same fault, and is refused too.
 
-**Test.** `DefinitionsTest.aClosingLastCommitDelta...` and `aClosingQuestion...`, both seen to fail first. The first trigger passes with psql on real processes; the second was not rerun there.
+**Test.** `DefinitionsTest.aClosingLastCommitDelta...` (three), `aClosingQuestion...` and `lastCommitDeltaIsRefused...`, each seen to fail first. On real processes the first trigger passes, the cast
+and the late Sync give the right delta, and a fetch ahead of the Sync gets 25001. The trigger with the catalog away was not rerun there.
 
-**Cost.** A change of behaviour for `INSERT ...; SELECT last_commit_delta()` in one query.
+**Cost.** A change of behaviour for `INSERT ...; SELECT last_commit_delta()` in one query, and that 25001. Format 1 gave the delta before in both, but its manual only ever asked after `COMMIT`.

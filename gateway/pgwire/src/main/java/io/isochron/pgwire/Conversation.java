@@ -393,7 +393,13 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
     if (copy != null) {
       return !inbox.isEmpty();
     }
-    return !waiting && channel.isWritable() && (queries.isMidway() || !inbox.isEmpty());
+    return !waiting && channel.isWritable() && (queries.isMidway() || hasMessageToTake());
+  }
+
+  private boolean hasMessageToTake() {
+    return inbox.size() == 1 && isOfType(inbox.getFirst(), 'E')
+        ? !queries.mustSeePastExecute()
+        : !inbox.isEmpty();
   }
 
   private void step() {

@@ -118,7 +118,9 @@ record ParsedStatement(
           }
           return bound.execute(values);
         };
-    return new Portal(step, columns, formats, this::noteTold, unseen::get, held);
+    Portal portal = new Portal(step, columns, formats, this::noteTold, unseen::get, held);
+    portal.needsSync = bound::needsSync;
+    return portal;
   }
 
   private void noteTold(@Nullable List<ResultColumn> columns) {

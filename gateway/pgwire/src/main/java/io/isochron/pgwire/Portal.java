@@ -23,6 +23,9 @@ final class Portal {
   /** The latest when it was made, or once it has started, when it did. */
   long savepoint;
 
+  /** As {@link Prepared#needsSync}. */
+  BooleanSupplier needsSync = () -> false;
+
   private Session.@Nullable Step unstarted;
   private @Nullable RowSource source;
   private ValueFormat[] formats = {};

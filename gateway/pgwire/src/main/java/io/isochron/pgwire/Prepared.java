@@ -36,6 +36,11 @@ public interface Prepared {
   /** From now on, adds to a hold whatever it keeps beyond what its text counts for. */
   default void countIn(Hold memory) {}
 
+  /** Whether a run that began now could be answered only if it knew that Sync comes next. */
+  default boolean needsSync() {
+    return false;
+  }
+
   /** Runs the statement with one vector of one row for each parameter. */
   CompletableFuture<Result> execute(Vector[] parameters);
 

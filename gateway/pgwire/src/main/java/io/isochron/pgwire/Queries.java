@@ -53,6 +53,9 @@ final class Queries {
    */
   private @Nullable Portal undescribed;
 
+  /** The portal of the latest Bind, as long as nothing but Describe and Flush has followed. */
+  private @Nullable Portal justBound;
+
   private boolean atRest;
 
   /** Whether a message has come since the session last knew it to be the client's turn. */
@@ -80,6 +83,14 @@ final class Queries {
     return mode == Mode.SCRIPT || mode == Mode.SYNCING;
   }
 
+  /**
+   * Whether an Execute should wait for the message after it. No answer is due to the client until
+   * that has come.
+   */
+  boolean mustSeePastExecute() {
+    return mode == Mode.EXTENDED && justBound != null && justBound.needsSync.getAsBoolean();
+  }
+
   void carryOn() {
     if (mode == Mode.SYNCING || !script.hasNext()) {
       conversation.await(session.sync(), _ -> readyForQuery());
@@ -102,6 +113,7 @@ final class Queries {
     awaitsSync = true;
     executing = null;
     char type = message.type();
+    justBound = type == 'D' || type == 'H' ? justBound : null;
     if (mode == Mode.SKIPPING && type != 'S' && type != 'X') {
       return;
     }
@@ -289,6 +301,7 @@ final class Queries {
         bound -> {
           bound.savepoint = session.latestSavepoint();
           names.addPortal(portal, bound);
+          justBound = bound;
           pending = null;
           replies.bindComplete();
         });

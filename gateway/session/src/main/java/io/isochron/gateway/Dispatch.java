@@ -98,9 +98,7 @@ final class Dispatch {
           blocking(
               () -> {
                 CompiledPlan plan = planning.plan(query, snapshot);
-                return last || endsQuery && !session.transaction().isExplicit()
-                    ? queries.selectLast(plan)
-                    : queries.select(plan);
+                return last || endsQuery ? queries.selectLast(plan) : queries.select(plan);
               });
       case Statement.Explain explain ->
           blocking(

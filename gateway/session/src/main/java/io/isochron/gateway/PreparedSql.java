@@ -223,6 +223,12 @@ final class PreparedSql implements Prepared {
   }
 
   @Override
+  public boolean needsSync() {
+    return statement instanceof Statement.Query
+        && Queries.commitsAhead(session, requireNonNull(plan));
+  }
+
+  @Override
   public CompletableFuture<Result> execute(Vector[] values) {
     return execute(values, false);
   }

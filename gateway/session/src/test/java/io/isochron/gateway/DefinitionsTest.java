@@ -489,11 +489,55 @@ class DefinitionsTest extends GatewayTest {
         assertThat(sql.run(first + "UPDATE # SET n = " + ++n + "; SELECT last_commit_delta()"))
             .isEqualTo(two.run("SELECT max(sys_from) FROM # WHERE n = " + n));
       }
-      sql.refuses(
-          SqlState.DIVISION_BY_ZERO, "DELETE FROM #; SELECT last_commit_delta(); SELECT 1 / 0");
       sql.run("BEGIN; DELETE FROM #; SELECT last_commit_delta()");
       assertThat(sql.run("ROLLBACK; SELECT count(*) FROM #")).isEqualTo("2");
     }
+  }
+
+  @Test
+  void aClosingLastCommitDeltaIsThatOfItsQuerysRowsThoughItIsCast() throws SQLException {
+    for (Sql sql : List.of(one, two)) {
+      for (String type : List.of("int", "bigint", "text")) {
+        assertThat(sql.run("UPDATE # SET n = n + 1; SELECT last_commit_delta()::" + type))
+            .isEqualTo(two.run("SELECT max(sys_from) FROM #"));
+      }
+    }
+  }
+
+  @Test
+  void aClosingLastCommitDeltaWaitsForItsSync() throws Exception {
+    try (SlowPath path = new SlowPath(0)) {
+      Sql late = new Sql(path.connect(""), table);
+      // A write that has been left waiting for its client is no longer brief.
+      path.holdSyncUntil(
+          () -> catalogOfOne.state().writes().values().stream().anyMatch(it -> !it.brief()));
+      assertThat(late.run("UPDATE # SET n = 1 WHERE id = 1; SELECT last_commit_delta()"))
+          .isEqualTo(two.run("SELECT sys_from FROM # WHERE n = 1"));
+    }
+  }
+
+  @Test
+  void lastCommitDeltaIsRefusedWhereItWouldPassForThatOfAnUncommittedWrite() throws Exception {
+    for (Sql sql : List.of(one, two)) {
+      for (String script :
+          List.of(
+              "DELETE FROM #; SELECT last_commit_delta() + 1",
+              "DELETE FROM #; SELECT await_applied(last_commit_delta())",
+              "DELETE FROM #; SELECT last_commit_delta(); SELECT 1",
+              "DELETE FROM #; SELECT 1 FROM sys.deltas WHERE delta = last_commit_delta()",
+              CREATE + "; INSERT INTO #_new VALUES (last_commit_delta())")) {
+        sql.refuses(SqlState.ACTIVE_TRANSACTION, script);
+      }
+    }
+    try (SlowPath path = new SlowPath(0)) {
+      Sql flushing = new Sql(path.connect(""), table);
+      path.flushBeforeSync(true);
+      flushing.refuses(SqlState.ACTIVE_TRANSACTION, "DELETE FROM #; SELECT last_commit_delta()");
+    }
+    assertThat(two.rows()).isEqualTo(UNCHANGED);
+
+    one.run("DELETE FROM # WHERE id = 2; UPDATE # SET n = last_commit_delta()");
+    assertThat(two.rows()).isEqualTo("1,a," + loaded);
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 
 /**
  * A way to a gateway that can hold a request or its Sync, and never passes on that its client has
@@ -30,6 +31,7 @@ final class SlowPath implements AutoCloseable {
   private volatile boolean holds;
   private volatile boolean flushes;
   private volatile boolean awaitsAnswer;
+  private volatile BooleanSupplier syncIsDue;
 
   SlowPath(int number) throws IOException {
     gateway =
@@ -72,6 +74,20 @@ final class SlowPath implements AutoCloseable {
     out.writeTo(gateway.getOutputStream());
   }
 
+  /** Keeps back the Sync that ends each request, until something is so. */
+  void holdSyncUntil(BooleanSupplier due) {
+    syncIsDue = due;
+  }
+
+  private void sendWithLateSync(byte[] request, int count)
+      throws IOException, InterruptedException {
+    gateway.getOutputStream().write(request, 0, count - SYNC.length);
+    while (!syncIsDue.getAsBoolean()) {
+      Thread.sleep(20);
+    }
+    gateway.getOutputStream().write(SYNC);
+  }
+
   /** Completes once it holds the next request. */
   CompletableFuture<?> holdNext() {
     holds = true;
@@ -84,7 +100,7 @@ final class SlowPath implements AutoCloseable {
     answered.join();
   }
 
-  private void carryRequests() throws IOException {
+  private void carryRequests() throws IOException, InterruptedException {
     try (Socket client = listener.accept()) {
       Thread.startVirtualThread(
           () -> {
@@ -96,6 +112,8 @@ final class SlowPath implements AutoCloseable {
           count = client.getInputStream().read(buffer)) {
         if (holds) {
           held.complete(Arrays.copyOf(buffer, count));
+        } else if (syncIsDue != null) {
+          sendWithLateSync(buffer, count);
         } else if (flushes) {
           sendWithFlush(buffer, count);
         } else {

@@ -82,7 +82,10 @@ public record CompiledPlan(
     return planned instanceof Planned.Select select ? select.pointRead() : null;
   }
 
-  /** The function of each column, if it selects only the session's deltas; otherwise none. */
+  /**
+   * The function of each column, if it selects only the session's deltas, as they are or cast to an
+   * integer or text; otherwise none.
+   */
   List<SessionFunction> askedDeltas() {
     if (!(planned.plan() instanceof Plan.Project(Plan input, List<Expr> selected))
         || !input.equals(Plan.Values.ONE_ROW)) {
@@ -90,6 +93,7 @@ public record CompiledPlan(
     }
     List<SessionFunction> asked =
         selected.stream()
+            .map(CompiledPlan::uncast)
             .flatMap(
                 it ->
                     Stream.of(SessionFunction.LAST_COMMIT_DELTA, SessionFunction.READ_DELTA)
@@ -99,6 +103,13 @@ public record CompiledPlan(
                                     && call.name().equals(function.sqlName())))
             .toList();
     return asked.size() == selected.size() ? asked : List.of();
+  }
+
+  private static Expr uncast(Expr selected) {
+    return selected instanceof Expr.Cast cast
+            && List.of(DataType.INTEGER, DataType.BIGINT, DataType.TEXT).contains(cast.type())
+        ? cast.operand()
+        : selected;
   }
 
   public boolean readsTables() {

@@ -4,6 +4,8 @@ import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.coordinator.read.Reads;
 import io.isochron.core.batch.KeyRange;
+import io.isochron.core.batch.Vector;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import io.isochron.core.schema.DataType;
@@ -51,6 +53,9 @@ public final class Queries {
           new ResultColumn("checksum", DataType.TEXT),
           new ResultColumn("agrees", DataType.BOOLEAN));
 
+  /** After an earlier delta than this, that of the next commit can be cast to INTEGER. */
+  private static final long SURE_TO_FIT_INTEGER = 2_000_000_000;
+
   private final SessionState session;
   private final Snapshot snapshot;
   private final Parameters parameters;
@@ -71,15 +76,11 @@ public final class Queries {
    * commits the transaction first, and then answers in a way that cannot fail.
    */
   public Result selectLast(CompiledPlan plan) {
-    List<SessionFunction> asked = plan.askedDeltas();
-    Transaction transaction = session.transaction();
-    boolean commits =
-        transaction.holdsWrite()
-            ? transaction.ownsWrite() && asked.contains(SessionFunction.LAST_COMMIT_DELTA)
-            : session.definitions().arePending() && !asked.isEmpty();
-    if (!commits) {
+    if (!commitsAhead(session, plan)) {
       return select(plan);
     }
+    List<SessionFunction> asked = plan.askedDeltas();
+    Transaction transaction = session.transaction();
     boolean reads = asked.contains(SessionFunction.READ_DELTA);
     Long fixed =
         reads && (transaction.holdsWrite() || session.settings().delta() != null)
@@ -90,15 +91,30 @@ public final class Queries {
     if (reads) {
       session.noteRead(read);
     }
-    Object[] row =
-        asked.stream()
-            .<@Nullable Object>map(
-                it ->
-                    it == SessionFunction.READ_DELTA
-                        ? Long.valueOf(read)
-                        : session.lastCommitDelta())
-            .toArray();
+    @Nullable Object[] row = new Object[asked.size()];
+    for (int i = 0; i < row.length; i++) {
+      Long delta =
+          asked.get(i) == SessionFunction.READ_DELTA
+              ? Long.valueOf(read)
+              : session.lastCommitDelta();
+      boolean asText = delta != null && plan.columns().get(i).type().equals(DataType.TEXT);
+      row[i] = asText ? String.valueOf(delta) : delta;
+    }
     return Cells.result(plan.columns(), List.of(Cells.row(row)));
+  }
+
+  /** Whether a query would commit its transaction first, if it ran now as the last statement. */
+  public static boolean commitsAhead(SessionState session, CompiledPlan plan) {
+    Transaction transaction = session.transaction();
+    List<SessionFunction> asked = plan.askedDeltas();
+    boolean fits =
+        session.cluster().catalog().state().lastDelta() < SURE_TO_FIT_INTEGER
+            || plan.columns().stream().noneMatch(it -> it.type().equals(DataType.INTEGER));
+    return fits
+        && !transaction.isExplicit()
+        && (transaction.holdsWrite()
+            ? transaction.ownsWrite() && asked.contains(SessionFunction.LAST_COMMIT_DELTA)
+            : session.definitions().arePending() && !asked.isEmpty());
   }
 
   /** Rows that are read only as the client takes them. */
@@ -304,7 +320,21 @@ public final class Queries {
   }
 
   private Run run(Settings settings) {
-    return new Run(session, settings, snapshot, parameters, table -> table);
+    boolean uncommitted = session.transaction().ownsWrite() && !session.transaction().isExplicit();
+    return new Run(session, settings, snapshot, parameters, table -> table) {
+      @Override
+      public Vector call(Expr.SessionCall function, Rows arguments) {
+        if (uncommitted && function.name().equals(SessionFunction.LAST_COMMIT_DELTA.sqlName())) {
+          throw SqlState.ACTIVE_TRANSACTION
+              .error(
+                  "last_commit_delta() cannot give the delta of the changes before it, since they have not committed yet")
+              .with(
+                  IsochronException.Field.HINT,
+                  "Put COMMIT before it, or end the query with a plain SELECT last_commit_delta().");
+        }
+        return super.call(function, arguments);
+      }
+    };
   }
 
   /** Between fetches it is the client's turn, since sending rows waits for it. */

@@ -66,7 +66,7 @@ final class SessionCalls {
       }
       case LAST_READ_DELTA -> previousReadDelta;
       case LAST_COMMIT_DELTA -> {
-        if (!session.transaction().holdsWrite() && session.definitions().makeDeltas()) {
+        if (session.definitions().makeDeltas()) {
           snapshot.settle();
         }
         yield session.lastCommitDelta();
