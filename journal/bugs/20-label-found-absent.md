@@ -25,3 +25,6 @@ the commit is not in the protocol, and a pooler would answer one in TCP.
 `OutcomesTest.aLabelThatWasAbsentWhileTheNetworkHeld...` is expected to fail. The manual had called a look final once the gateway saw
 the close, which a client cannot know. It now names only what a client can know, and for the rest the two ways that always settle
 it (`aWriteThatWasGivenUpStaysSo...`): repeat the write, or commit an empty one under its label.
+
+**Why no fix is left.** A request that the network held looks to its gateway, byte for byte, like one that a connected client sent after the look, as a retry.
+That one must commit. Messages carry no time of sending, and the look is an ordinary query, so nothing tells the two apart.

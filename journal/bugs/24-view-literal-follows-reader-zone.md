@@ -20,3 +20,6 @@ recover it. Following the reader's let them move a bound and see hidden rows, an
 where the zone matters, a reader who is not its owner or a superuser is refused outside UTC until the view is replaced
 (`aReaderCannotMoveTheTimesInAViewOfFormat1`, seen to fail first). One written in another zone is still off by that offset in UTC
 (`aTimeInAViewOfFormat1IsInItsWritersZone`, expected to fail).
+
+**Why no fix is left.** Format 1 kept only a view's text, columns and tables, and had no events. So the same statement, sent from Oslo and from UTC, left the same
+stored view, and whatever is answered is wrong for one of the two. Refusing such views in UTC too would break those that were written there, which is the default.

@@ -15,10 +15,17 @@ is stale unless Execute had already arrived.
 The first fix missed `DECLARE`, `COPY` and `EXPLAIN`, as a second model tester found. Nobody is told of their inner query's columns, so those may now always change
 (`aCursorIsDeclared...`, seen to fail first).
 
-**What stays, by design.** A client that has been sent a description before its Execute, by a Flush or by describing the statement itself, still gets
-0A000, as a named statement does. Its rows cannot have both the described columns and the latest delta.
+**A description that was sent first** still led to 0A000, and the manual was narrowed to say so. PostgreSQL 18 was then run on twelve cases. If the transaction ends
+between Describe and Execute, it gives 0A000 too. Within one it has the `ALTER TABLE` wait, and answers with the described columns. So now does Isochron, without the wait:
+a query keeps its plan and reads the latest delta under the old columns, and a change is planned again and returns only the described ones. Cutting a query's new result down
+was not taken, since `DISTINCT *` or `EXCEPT` would then give other rows.
+
+**Still open.** A dropped column has no value at the latest delta, and an earlier delta would miss acknowledged writes. Only a lock in the catalog for every Parse could hold the
+drop up, and readers take none. That gives 0A000, as does a renamed column of `RETURNING *`, which is matched by name.
+`DescribedColumnsTest.aQueryIsAnsweredThoughADescribedColumnIsDropped` is expected to fail.
 
 **Test.** `DefinitionsTest.anUnnamedStatementIsAnswered...` was expected to fail, and did; it now also checks the columns, and `RETURNING`.
 `ProtocolTest.aPortalsDescription...` guards the order of the replies. On real processes, psycopg reads beside a stream of `ALTER TABLE` with no error.
+`DescribedColumnsTest.aQueryGives...` and `aChangeReturns...` were seen to fail first, and libpq gets the same from real processes.
 
 **Cost.** None.

@@ -2,9 +2,6 @@ package io.isochron.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.isochron.coordinator.write.Writes;
-import io.isochron.core.error.IsochronException;
-import io.isochron.core.error.SqlState;
 import io.isochron.gateway.change.Alterations;
 import io.isochron.gateway.change.Changes;
 import io.isochron.gateway.change.CopyLoad;
@@ -21,15 +18,11 @@ import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.Queries;
 import io.isochron.gateway.read.Snapshot;
 import io.isochron.gateway.session.SessionState;
-import io.isochron.gateway.settings.Setting;
-import io.isochron.gateway.settings.Settings;
 import io.isochron.pgvalues.CopyOptions;
 import io.isochron.pgwire.Result;
 import io.isochron.pgwire.Session;
 import io.isochron.sql.Tables;
 import io.isochron.sql.statement.Statement;
-import java.util.EnumSet;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -40,22 +33,6 @@ final class Dispatch {
   interface Planning {
     CompiledPlan plan(Statement.Plannable statement, Tables tables);
   }
-
-  /** What a statement may get only because its own first try has committed. */
-  private static final Set<SqlState> SUPERSEDED =
-      EnumSet.of(
-          SqlState.DUPLICATE_TABLE,
-          SqlState.DUPLICATE_OBJECT,
-          SqlState.DEPENDED_ON,
-          SqlState.INVALID_TABLE_DEFINITION,
-          SqlState.NOT_PERMITTED,
-          SqlState.UNDEFINED_TABLE,
-          SqlState.UNDEFINED_COLUMN,
-          SqlState.UNDEFINED_OBJECT,
-          SqlState.WRONG_OBJECT_TYPE,
-          SqlState.HISTORY_GONE,
-          SqlState.SYNTAX_ERROR,
-          SqlState.NOT_SUPPORTED);
 
   private final SessionState session;
   private final SessionControl control;
@@ -186,38 +163,10 @@ final class Dispatch {
         });
   }
 
-  /**
-   * Runs a part of a write. One that is repeated under its label must hear that it has committed,
-   * even if what it names has come or gone since.
-   */
+  /** Runs a part of a write. */
   <T> CompletableFuture<T> writing(Supplier<T> work) {
-    return blocking(
-        () -> {
-          try {
-            return work.get();
-          } catch (IsochronException e) {
-            if (SUPERSEDED.contains(e.state())) {
-              requireFreeLabel(e);
-            }
-            throw e;
-          }
-        });
-  }
-
-  private void requireFreeLabel(IsochronException otherwise) {
-    Settings settings = session.settings();
-    String label = settings.ifSet(Setting.LABEL);
-    if (label != null
-        && settings.write() == null
-        && !session.transaction().holdsWrite()
-        && !session.definitions().holdsLabel(label)) {
-      Writes writes = session.cluster().writes();
-      try {
-        writes.letGo(writes.holdLabel(session.user(), label, settings.maxWait()));
-      } catch (IsochronException e) {
-        throw e.state() == SqlState.NOT_PERMITTED ? otherwise : e;
-      }
-    }
+    session.transaction().beginsWriting();
+    return blocking(work);
   }
 
   <T> CompletableFuture<T> blocking(Supplier<T> work) {

@@ -14,6 +14,7 @@ import io.isochron.gateway.read.PlanCache;
 import io.isochron.gateway.read.Queries;
 import io.isochron.gateway.read.Snapshot;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.session.Transaction;
 import io.isochron.pgwire.Prepared;
 import io.isochron.pgwire.Result;
 import io.isochron.pgwire.ResultColumn;
@@ -49,6 +50,9 @@ final class PreparedSql implements Prepared {
   /** The session's {@code delta}, by whose columns the types of the parameters were inferred. */
   private final @Nullable Long typedAt;
 
+  /** The transaction of its Parse, in which PostgreSQL would keep its tables from being altered. */
+  private final Transaction parsedIn;
+
   private @Nullable CompiledPlan plan;
   private @Nullable Hold memory;
 
@@ -67,6 +71,7 @@ final class PreparedSql implements Prepared {
     this.declared = declared;
     deciding = plan == null ? Set.of() : deciding(plan);
     typedAt = session.settings().delta();
+    parsedIn = session.transaction();
     parameterTypes =
         plan == null
             ? declared.stream().map(type -> type == null ? DataType.TEXT : type).toList()
@@ -246,6 +251,12 @@ final class PreparedSql implements Prepared {
     Parameters parameters = new Parameters(parameterTypes, values);
     // Nobody is told of the columns of the query within a DECLARE, a COPY or an EXPLAIN.
     boolean anyColumns = undescribed || !(toRun instanceof Statement.Plannable);
+    boolean keepsColumns =
+        !anyColumns
+            && parsedIn.equals(session.transaction())
+            && typedAt == null
+            && session.settings().delta() == null
+            && !session.definitions().needEnding();
     Supplier<CompletableFuture<Result>> general =
         () ->
             dispatch.run(
@@ -253,7 +264,10 @@ final class PreparedSql implements Prepared {
                 false,
                 false,
                 parameters,
-                (it, tables) -> currentPlan(it, tables, anyColumns));
+                (it, tables) -> currentPlan(it, tables, anyColumns, keepsColumns));
+    if (keepsColumns && toRun instanceof Statement.Change) {
+      return general.get().thenApply(result -> FewerColumns.of(result, columns));
+    }
     if (!(toRun instanceof Statement.Query)) {
       return general.get();
     }
@@ -263,9 +277,11 @@ final class PreparedSql implements Prepared {
   }
 
   private CompiledPlan currentPlan(
-      Statement.Plannable plannable, Tables tables, boolean anyColumns) {
+      Statement.Plannable plannable, Tables tables, boolean anyColumns, boolean keepsColumns) {
     CompiledPlan last = requireNonNull(plan);
-    if (last.holdsFor(tables)) {
+    if (keepsColumns && tables instanceof Snapshot snapshot
+        ? snapshot.keepsColumnsOf(last)
+        : last.holdsFor(tables)) {
       return last;
     }
     CompiledPlan next =
@@ -277,7 +293,10 @@ final class PreparedSql implements Prepared {
             session.memory(),
             session.cancellation()::check);
     if (!next.columns().equals(last.columns())) {
-      if (anyColumns) {
+      if (anyColumns
+          || keepsColumns
+              && plannable instanceof Statement.Change
+              && FewerColumns.canGive(last.columns(), next.columns())) {
         return next; // For this run alone.
       }
       throw Prepared.columnsChanged();

@@ -607,6 +607,35 @@ class DefinitionsTest extends GatewayTest {
   }
 
   @Test
+  void aRepeatHearsOfItsLabelThoughItsFirstTryChangedWhatItReads() throws SQLException {
+    int round = 0;
+    for (String script :
+        List.of(
+            "ALTER TABLE # RENAME n TO old; ALTER TABLE # ADD n DATE; UPDATE # SET n = DATE '2027-01-01' + old",
+            "SELECT sum(old) FROM #; ALTER TABLE # DROP old; ALTER TABLE # ADD old UUID",
+            "CREATE VIEW #_v AS SELECT length(name) FROM #; DROP VIEW #_v; ALTER TABLE # DROP name; ALTER TABLE # ADD name UUID",
+            "SELECT 1 / (SELECT count(*) FROM #); DELETE FROM #",
+            "SELECT * FROM # WHERE id = 1; DROP TABLE #")) {
+      String labelled = "SET LOCAL label = '#-" + round++ + "'; " + script;
+      one.run(labelled);
+      for (Sql sql : List.of(one, two)) {
+        assertThat(sql.refuses(SqlState.UNIQUE_VIOLATION, labelled).getConstraint())
+            .isEqualTo("label");
+      }
+    }
+  }
+
+  @Test
+  void aQueryHearsOfALabelOnlyIfItsConnectionDoesNotKnowThatItHasCommitted() throws SQLException {
+    one.run("SET label = '#'");
+    one.run("TABLE #; DROP TABLE #");
+    one.refuses(SqlState.UNDEFINED_TABLE, "TABLE #");
+    two.run("SET label = '#'");
+    two.refuses(SqlState.UNIQUE_VIOLATION, "TABLE #; DROP TABLE #");
+    two.refuses(SqlState.UNDEFINED_TABLE, "TABLE #");
+  }
+
+  @Test
   void pendingRowsMeetAnotherConnectionsIndexEnginesAndRevoke() throws SQLException {
     String fill = "; BEGIN; UPSERT INTO # SELECT g, 'c', g FROM generate_series(3, 30000) g";
     one.run("ALTER TABLE # ADD x INT DEFAULT 5" + fill);

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -32,6 +33,7 @@ final class SlowPath implements AutoCloseable {
   private volatile boolean flushes;
   private volatile boolean awaitsAnswer;
   private volatile BooleanSupplier syncIsDue;
+  private volatile Runnable beforeBind = () -> {};
 
   SlowPath(int number) throws IOException {
     gateway =
@@ -88,6 +90,11 @@ final class SlowPath implements AutoCloseable {
     gateway.getOutputStream().write(SYNC);
   }
 
+  /** Runs an action before it passes on a request that has a Bind. */
+  void beforeBind(Runnable action) {
+    beforeBind = action;
+  }
+
   /** Completes once it holds the next request. */
   CompletableFuture<?> holdNext() {
     holds = true;
@@ -110,6 +117,9 @@ final class SlowPath implements AutoCloseable {
       for (int count = client.getInputStream().read(buffer);
           count > 0;
           count = client.getInputStream().read(buffer)) {
+        if (hasBind(buffer, count)) {
+          beforeBind.run();
+        }
         if (holds) {
           held.complete(Arrays.copyOf(buffer, count));
         } else if (syncIsDue != null) {
@@ -121,6 +131,14 @@ final class SlowPath implements AutoCloseable {
         }
       }
     }
+  }
+
+  private static boolean hasBind(byte[] request, int count) {
+    int at = 0;
+    while (at >= 0 && at + 5 <= count && request[at] != 'B') {
+      at += 1 + ByteBuffer.wrap(request).getInt(at + 1);
+    }
+    return at >= 0 && at + 5 <= count;
   }
 
   private void carryAnswers(Socket client) throws IOException {

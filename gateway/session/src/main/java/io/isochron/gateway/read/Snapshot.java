@@ -14,6 +14,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Schema;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.DroppedReads;
@@ -61,6 +62,10 @@ public final class Snapshot implements Tables {
   private @Nullable Long delta;
   private @Nullable Prospect prospect;
   private boolean checksRights = true;
+
+  /** For some tables, earlier columns under which their latest rows are read. */
+  private Map<Integer, Schema> keptColumns = Map.of();
+
   private final Guesses guesses = new Guesses();
 
   /** The parameters are null while a statement is only being prepared. */
@@ -176,6 +181,41 @@ public final class Snapshot implements Tables {
    */
   public CompiledPlan underAnyColumns(Supplier<CompiledPlan> planning) {
     return guesses.firstThatFits(planning);
+  }
+
+  /**
+   * Whether a query's plan holds if columns that have since been added or renamed are taken to be
+   * as it knew them. If so, the statement reads them that way.
+   */
+  public boolean keepsColumnsOf(CompiledPlan plan) {
+    Map<Integer, Schema> planned = new HashMap<>();
+    plan.planned()
+        .resolved()
+        .forEach(
+            (name, relation) -> {
+              if (name.isLatest() && relation instanceof Stored table) {
+                planned.put(table.id(), table.schema());
+              }
+            });
+    keptColumns = planned;
+    boolean holds = plan.holdsFor(this);
+    keptColumns = holds ? planned : Map.of();
+    return holds;
+  }
+
+  private Table underKeptColumns(Table table, long at) {
+    Schema kept = keptColumns.get(table.id());
+    if (kept == null || kept.equals(table.schemaAt(at))) {
+      return table;
+    }
+    Set<Integer> present = new HashSet<>();
+    table.schemaAt(at).columns().forEach(column -> present.add(column.id()));
+    return table.schemas().stream()
+        .filter(it -> it.since() <= at && it.schema().equals(kept))
+        .filter(_ -> kept.columns().stream().map(Column::id).allMatch(present::contains))
+        .reduce((_, later) -> later)
+        .map(it -> table.withColumnsUpTo(it.since()))
+        .orElse(table);
   }
 
   /** Whether, by what this gateway knows without waiting, a plan is for the right columns. */
@@ -425,7 +465,7 @@ public final class Snapshot implements Tables {
           "\"%s\" was another table at delta %d; the present one begins at delta %d"
               .formatted(name, first, table.createdAt()));
     }
-    return new Span(table, first, last);
+    return new Span(latest ? underKeptColumns(table, last) : table, first, last);
   }
 
   /** The table that had a name at a real delta, as the engines have it. */

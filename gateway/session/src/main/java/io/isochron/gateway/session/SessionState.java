@@ -38,6 +38,7 @@ public final class SessionState {
   private @Nullable Long lastCommitDelta;
 
   private final PendingDefinitions definitions;
+  private final Repeats repeats = new Repeats(this);
   private @Nullable IsochronException notUndone;
 
   public SessionState(
@@ -221,6 +222,7 @@ public final class SessionState {
 
   public void noteCommit(long delta) {
     lastCommitDelta = delta;
+    repeats.noteSpent();
   }
 
   public PendingDefinitions definitions() {
@@ -248,14 +250,17 @@ public final class SessionState {
     watchdog.stop();
     Transaction failing = transaction();
     failing.fail(settings());
-    if (!failing.holdsWrite() && !definitions.needEnding()) {
+    repeats.noteTold(error);
+    boolean mayBeRepeat = repeats.mayHide(error);
+    if (!mayBeRepeat && !failing.holdsWrite() && !definitions.needEnding()) {
       return completedFuture(error);
     }
     return cluster
         .scheduler()
         .spawn(
             () -> {
-              IsochronException told = failing.releaseAfter(error, settings());
+              IsochronException told =
+                  failing.releaseAfter(mayBeRepeat ? repeats.explain(error) : error, settings());
               // A savepoint is later than every definition, so going back to it keeps them.
               if (failing.latestSavepoint() == 0) {
                 notUndone = definitions.rollBack(told.state() != SqlState.OUTCOME_UNKNOWN);
@@ -315,7 +320,9 @@ public final class SessionState {
       throw ending.releaseAfter(e, settings());
     }
     Long delta = ending.commit(settings(), rowRules, client::requireConnected);
-    lastCommitDelta = delta == null ? lastCommitDelta : delta;
+    if (delta != null) {
+      noteCommit(delta);
+    }
   }
 
   private void commit(Transaction ending) {

@@ -44,6 +44,7 @@ public final class Transaction {
   private final Instant startedAt;
   private boolean explicit;
   private boolean failed;
+  private boolean meansToWrite;
   private @Nullable Long snapshot;
   private @Nullable Write write;
 
@@ -83,6 +84,15 @@ public final class Transaction {
 
   public void makeExplicit() {
     explicit = true;
+  }
+
+  /** A statement begins that changes or defines something. */
+  public void beginsWriting() {
+    meansToWrite = true;
+  }
+
+  boolean meansToWrite() {
+    return meansToWrite;
   }
 
   public boolean hasFailed() {

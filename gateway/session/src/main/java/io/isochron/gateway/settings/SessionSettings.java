@@ -55,6 +55,11 @@ public final class SessionSettings {
     return current;
   }
 
+  /** Whether the open transaction has given a setting another value. */
+  public boolean hasChanged(Setting setting) {
+    return !current.get(setting).equals(afterRollback.get(setting));
+  }
+
   /** A null value resets the setting. */
   public void set(Setting setting, @Nullable String value, boolean local) {
     String given = value == null ? atConnect.get(setting) : value;
