@@ -2,30 +2,33 @@
 
 **Found by** the model tester who read the design. With long keys, a member of 256 MB ran out of heap at 10,752 files, and again at each start.
 
-**Cause.** Every node keeps a record of every cold file on its heap, with both its keys, and nothing bounded that.
+**Cause.** Every node kept a record of every cold file on its heap, with both its keys, and nothing bounded that.
 
-**Fixed: the crash.** A record keeps at most 64 bytes of each key, so it weighs 300 to 400 bytes. The list may take an eighth of the smallest heap, a sixteenth
-on an engine node, and at most 1 GB (`ColdRoom`). Past that, a move that would add to it gets 53200 before it writes anything, and the history stays in the engines.
+**How many.** The brief's 10 million rows every two minutes are 7.2 billion versions a day. At the measured 27 bytes each that is 196 GB, or 16,000 to 21,000
+files. The brief names no period: seven years is the example in the SQL interface, and the default is for ever. Seven years are 46 million files.
 
-**Still open: Kestrel's seven years.** At 18,000 files a day that is 46 million files, or 14 GB. The cap is about three million, or five months.
-Even one file for each shard of each move would be over five million. So the list has to leave the catalog, for a listing of each range in the store. Reads,
-the sweep, the scrub, `sys.cold_files`, backup and restore would all have to page through those.
+**First fix: a cap.** A record keeps at most 64 bytes of each key, and the list may take only a share of the smallest heap (`ColdRoom`). That ended the crash,
+but refused archiving after about three million files, or five months.
 
-The brief's 10 million rows every two minutes, at the measured 27 bytes each, are 16,000 to 21,000 files a day. The brief names no period: seven years is
-the example in the SQL interface, and the default is for ever.
+**Second fix: listings.** Once the records weigh 1 MB, the engine node that tends the store writes those of the heaviest ranges to listings of 512 files (`Lister`).
+Another machine reads each back, and then one entry swaps the range's records for those of its listings. Seven years are 0.4 to 1.8 million
+such records of 270 bytes, which is within the cap. Moves are recorded as before, so a catalog of format 1 shrinks by the same path.
 
-**An attempt, not in the code.** Once the records weigh 1 MB, the engine node that tends the store writes those of the heaviest ranges to listings of 512 files.
-Another machine reads each back, and one entry swaps the range's records for those of its listings. Seven years are then 0.4 to 1.8 million records of
-270 bytes, within the cap. It passed the simulation, the tests of cold history, backup, recovery and formats, and the finds; this bug's own ended with 232 listings.
-But those checks finished too late for a tester to attack it, and it changes which files may be deleted. What it showed:
+The sweep and the scrub held every name in the store. They now count and sum names by table and epoch, and spell out only the groups that differ
+(`StoreSurvey`). The sums decide only where to look; a deletion still needs every listing of the file's group to have been read.
 
-- Listing after the move, and not in it, also shrinks a catalog of format 1, and leaves small clusters as they are.
-- The sweep and the scrub hold every name in the store too. Counting and summing names by table and epoch finds the few groups that need spelling out.
-- A listing must not end the epoch, or it restarts the table's running move. So it can outlast its truncated files by 30 minutes.
-- A restore has to name each range after an epoch of its own, or the whole table is one such group.
-- The time to list the store, and the heap of the `backup` command, still grow with the files.
+**Weighed and not done.** Having each move write its listing would leave format 1 catalogs full, and make every small cluster depend on listings. Ending the epoch
+with a listing would restart the table's running move. But a listing then outlasted its truncated files by 30 minutes, with keys in it. So a truncation that drops
+one of the current epoch ends that epoch, which can restart a move only once for each listed range.
 
-**Tests.** `RetentionTest.aFullListOfColdFilesRefusesMovesAndStillTakesRewrites` and `ColdFilesTest.longKeysDoNotSwellAFilesRecordAndAreStillFound`; neither was
-run against the old code. `RetentionTest.theCatalogCanListSevenYearsOfKestrelsColdFiles` is expected to fail.
+**Tests.** `ListingsTest`: reads, the sweep, the scrub, a damaged or missing listing, a node with a store of its own, and the fault simulation with everything listed.
+`BackupTest.historyThatIsInListingsIsRestoredWhole`, and three in `RetentionTest`. `theCatalogCanListSevenYearsOfKestrelsColdFiles` now weighs
+ranges and not files; it is arithmetic on a real record, and no run has had millions of files.
+With listing turned off, the test of a full catalog failed with 53200. The tests of a bad listing and of a store of its own each failed with its guard removed. The others
+were not seen to fail.
 
-**Rerun.** The find exits 0, with 17,472 files. That is below the cap, which only the test reaches.
+**Rerun.** The find exits 0, with 17,472 files and 232 listings. The other finds on cold history, backup, restore and `recover` exit 0. The backup test reaches listings on real processes.
+
+**Cost.** One lost listing makes up to 512 files unreadable until it is put back. `sys.cold_files` needs the store. A first cold read of a range takes one more request.
+
+**Still grows with the files.** The time to list the store, which the sweep does after each move, and the heap of the `backup` command, which holds every name.

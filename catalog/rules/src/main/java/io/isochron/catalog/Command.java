@@ -2,6 +2,7 @@ package io.isochron.catalog;
 
 import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.Node;
@@ -326,7 +327,18 @@ public sealed interface Command {
   /** Gives up the moves of an epoch, if the table is still in it, so that their files can go. */
   record EndEpoch(int table, long epoch) implements Command {}
 
-  /** Notes what a scrub found of a cold file, if the table still has it. */
+  /**
+   * Puts verified listings in the place of a range's records of its files. {@code ROLLED_BACK}
+   * unless the table is still in the epoch that they are named after, and has those files,
+   * unmarked.
+   */
+  record ListFiles(int table, long epoch, long through, List<ColdListing> listings)
+      implements Command {}
+
+  /** Notes what a scrub found of the file at a place in a listing, if the table still has that. */
+  record MarkListedFile(int table, String listing, int place, boolean damaged) implements Command {}
+
+  /** Notes what a scrub found of a cold file or a listing, if the table still has its record. */
   record MarkColdFile(int table, String name, boolean damaged) implements Command {}
 
   /**

@@ -9,6 +9,7 @@ import io.isochron.backup.BackupMethods.Wanted;
 import io.isochron.backup.Receipts.Receipt;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
@@ -17,6 +18,7 @@ import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.client.Operator;
+import io.isochron.cold.Listings;
 import io.isochron.config.ConfigFile;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.bytes.Bytes;
@@ -28,11 +30,13 @@ import io.isochron.core.run.Scheduler;
 import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.Route;
+import io.isochron.nodeapi.StoredListings;
 import io.isochron.rpc.Method;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -62,6 +66,10 @@ public final class Backup {
   private final CatalogState state;
   private final Map<Integer, Long> floors = new ConcurrentHashMap<>();
   private final Map<Span, List<ColdFile>> files = new ConcurrentHashMap<>();
+
+  /** For each range that has listings, by its first shard's span, the backup's own. */
+  private final Map<Span, List<ColdListing>> listings = new ConcurrentHashMap<>();
+
   private final Map<Long, Contents.Blob> deltas = new ConcurrentSkipListMap<>();
   private final Map<Long, Contents.Blob> events = new ConcurrentSkipListMap<>();
 
@@ -227,8 +235,13 @@ public final class Backup {
         if (table.shards().get(number).lastChange() > 0) {
           tasks.add(() -> encode(hot(table, shard), 0));
         }
-        table.history().cold().forEach(range -> tasks.add(() -> copyCold(shard, range)));
+        table.history().cold().stream()
+            .filter(range -> range.listings().isEmpty())
+            .forEach(range -> tasks.add(() -> copyCold(shard, range)));
       }
+      table.history().cold().stream()
+          .filter(range -> !range.listings().isEmpty())
+          .forEach(range -> tasks.add(() -> copyListed(table, range)));
     }
     calls.runAll(tasks);
     Map<Integer, Contents.Versions> tables = new TreeMap<>();
@@ -281,19 +294,46 @@ public final class Backup {
     return new Span(shard, range.after(), range.through(), true);
   }
 
+  /** The records of such a range's files go to listings here too, and are not held. */
+  private void copyListed(Table table, ColdRange range) {
+    List<ColdFile> saved = new ArrayList<>();
+    Map<String, List<ColdFile>> read = new HashMap<>();
+    for (int number = 0; number < Shards.COUNT; number++) {
+      CopyId shard = new CopyId(table.id(), number);
+      copyCold(shard, range, it -> read.computeIfAbsent(it.name(), _ -> filesIn(shard, it)));
+      saved.addAll(requireNonNull(files.remove(cold(shard, range))));
+    }
+    List<ColdListing> written = new ArrayList<>();
+    for (List<ColdFile> some : Listings.cut(saved)) {
+      String name =
+          "t%d_cold%d_%d%s.list".formatted(table.id(), range.through(), written.size(), suffix);
+      Listings.Encoded encoded = Listings.encode(name, 0, 0, some);
+      place.put(name, encoded.bytes());
+      written.add(encoded.listing());
+    }
+    listings.put(cold(new CopyId(table.id(), 0), range), written);
+  }
+
+  private List<ColdFile> filesIn(CopyId shard, ColdListing listing) {
+    return calls.ask(helpers(shard), StoredListings.READ, listing).files();
+  }
+
   private void copyCold(CopyId shard, ColdRange range) {
+    copyCold(shard, range, listing -> filesIn(shard, listing));
+  }
+
+  private void copyCold(
+      CopyId shard, ColdRange range, Function<ColdListing, List<ColdFile>> reader) {
     Span span = cold(shard, range);
     List<ColdFile> saved = new ArrayList<>();
     try {
-      for (ColdFile file : range.files()) {
-        if (file.shard() == shard.shard()) {
-          Supplier<Receipt> copy =
-              () -> {
-                Parquet fetched = calls.ask(helpers(shard), BackupMethods.FETCH_COLD, file);
-                return new Receipt(save(span, saved.size(), fetched), 0, null);
-              };
-          saved.add(requireNonNull(receipts.of(file, copy).file()));
-        }
+      for (ColdFile file : range.filesOf(shard.shard(), Long.MAX_VALUE, reader)) {
+        Supplier<Receipt> copy =
+            () -> {
+              Parquet fetched = calls.ask(helpers(shard), BackupMethods.FETCH_COLD, file);
+              return new Receipt(save(span, saved.size(), fetched), 0, null);
+            };
+        saved.add(requireNonNull(receipts.of(file, copy).file()));
       }
       files.put(span, saved);
     } catch (IsochronException e) {
@@ -357,8 +397,11 @@ public final class Backup {
     for (ColdRange range : old.cold()) {
       List<ColdFile> saved =
           byShard(table, shard -> cold(shard, range)).stream().flatMap(List::stream).toList();
-      if (range.through() > floor && !saved.isEmpty()) {
-        cold.add(new ColdRange(range.after(), range.through(), saved));
+      List<ColdListing> listed =
+          listings.getOrDefault(cold(new CopyId(table.id(), 0), range), List.of());
+      ColdRange copy = new ColdRange(range.after(), range.through(), saved, false, listed);
+      if (range.through() > floor && copy.fileCount() > 0) {
+        cold.add(copy);
       }
     }
     return new Contents.Versions(

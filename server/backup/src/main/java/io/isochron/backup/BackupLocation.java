@@ -6,9 +6,11 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.backup.Contents.Blob;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
 import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.cold.Listings;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.cold.store.FolderStore;
 import io.isochron.cold.store.S3Store;
@@ -64,7 +66,8 @@ public final class BackupLocation {
 
   /** The files of which each run writes its own. */
   private static final Pattern OF_A_RUN =
-      Pattern.compile("t\\d+_\\w+\\.parquet.*|(deltas|events)-\\d+(_\\p{XDigit}{8})?(\\.part)?");
+      Pattern.compile(
+          "t\\d+_\\w+\\.(parquet|list).*|(deltas|events)-\\d+(_\\p{XDigit}{8})?(\\.part)?");
 
   /** How long a bucket may be away. */
   private static final Duration OUTAGE = Duration.ofMinutes(5);
@@ -216,10 +219,10 @@ public final class BackupLocation {
 
   /** Deletes a finished backup's notes, and the files that were saved but never used. */
   void tidy(Contents contents) {
-    Set<String> used =
-        Stream.concat(contents.parquetFiles().map(ColdFile::name), contents.blobs().map(Blob::name))
-            .collect(Collectors.toSet());
     try {
+      Set<String> used =
+          Stream.concat(everyFile(contents).map(ColdFile::name), contents.blobs().map(Blob::name))
+              .collect(Collectors.toSet());
       names().stream()
           .filter(name -> NOTE.matcher(name).matches() || OF_A_RUN.matcher(name).matches())
           .filter(name -> !used.contains(name))
@@ -341,6 +344,19 @@ public final class BackupLocation {
   private ByteSource payload(byte[] bytes) {
     ByteSource in = new ByteSource(bytes, HEADER_BYTES - Integer.BYTES, bytes.length);
     return in.inFormat(Format.requireKnown(in.readInt(), description));
+  }
+
+  /** The Parquet files and the listings, which are read as the stream comes to them. */
+  Stream<ColdFile> everyFile(Contents contents) {
+    return Stream.concat(
+        contents.parquetFiles(),
+        contents
+            .listings()
+            .flatMap(it -> Stream.concat(Stream.of(it.asFile()), filesIn(it).stream())));
+  }
+
+  List<ColdFile> filesIn(ColdListing listing) {
+    return Listings.decode(read(listing.asFile()));
   }
 
   byte[] read(ColdFile file) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.core.bytes.Since;
 import java.util.List;
@@ -36,10 +37,15 @@ public record Contents(
     return requireNonNull(tables.get(id));
   }
 
+  /** All but the listings' files. */
   Stream<ColdFile> parquetFiles() {
     return tables.values().stream()
         .flatMap(
             it -> Stream.concat(it.history().files(), it.hot().stream().flatMap(List::stream)));
+  }
+
+  Stream<ColdListing> listings() {
+    return tables.values().stream().flatMap(it -> it.history().listings());
   }
 
   Stream<Blob> blobs() {
@@ -51,6 +57,8 @@ public record Contents(
         .formatted(
             tables.size(),
             state.lastDelta(),
-            parquetFiles().mapToLong(ColdFile::bytes).sum() + blobs().mapToLong(Blob::bytes).sum());
+            parquetFiles().mapToLong(ColdFile::bytes).sum()
+                + listings().mapToLong(it -> it.bytes() + it.fileBytes()).sum()
+                + blobs().mapToLong(Blob::bytes).sum());
   }
 }

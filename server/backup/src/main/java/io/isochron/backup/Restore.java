@@ -10,12 +10,9 @@ import io.isochron.catalog.machine.RestoredState;
 import io.isochron.catalog.raft.CatalogAdmin;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdFile;
-import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
-import io.isochron.catalog.state.TableHistory;
 import io.isochron.client.Operator;
-import io.isochron.cold.ColdName;
 import io.isochron.config.ClusterConfig;
 import io.isochron.config.NodeConfig;
 import io.isochron.core.batch.Shards;
@@ -30,12 +27,9 @@ import io.isochron.nodeapi.Peers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.UUID;
-import java.util.function.UnaryOperator;
-import java.util.random.RandomGenerator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -66,21 +60,12 @@ public final class Restore {
             contents.state(),
             cluster,
             config.nodes().stream().map(NodeConfig::toNode).toList(),
-            table -> renamed(contents.table(table).history(), new ColdName(cluster, table, 0)),
+            table -> renamed(cluster, table).history(),
             tag -> !Pin.owns(tag));
   }
 
-  private static TableHistory renamed(TableHistory history, ColdName names) {
-    RandomGenerator random = new SplittableRandom();
-    UnaryOperator<ColdFile> rename = file -> file.copiedTo(names.next(file.shard(), random));
-    return history.withFiles(
-        history.floor(),
-        history.cold().stream()
-            .map(
-                it ->
-                    new ColdRange(
-                        it.after(), it.through(), it.files().stream().map(rename).toList()))
-            .toList());
+  private RenamedHistory renamed(UUID cluster, int table) {
+    return new RenamedHistory(place, contents.table(table).history(), cluster, table);
   }
 
   /** Reads a whole backup back, and fails if any of it is missing or damaged. */
@@ -89,6 +74,8 @@ public final class Restore {
     contents.deltas().parallelStream().forEach(place::deltas);
     contents.events().parallelStream().forEach(place::events);
     contents.parquetFiles().toList().parallelStream().forEach(place::read);
+    contents.listings().toList().parallelStream()
+        .forEach(listing -> place.filesIn(listing).forEach(place::read));
     return contents;
   }
 
@@ -150,15 +137,14 @@ public final class Restore {
     tasks.add(() -> handOverHistory(admin, operator.scheduler()));
     boolean isShared = false;
     for (Table table : state.tables().values()) {
-      Iterator<ColdFile> names = table.history().files().iterator();
-      for (ColdFile file : contents.table(table.id()).history().files().toList()) {
-        ColdFile renamed = names.next();
-        if (isShared) {
-          tasks.add(() -> storeCold(calls, file, renamed, 1));
-        } else {
-          storeCold(calls, file, renamed, engines().size());
+      for (Supplier<List<RenamedHistory.Copy>> part :
+          renamed(state.clusterId(), table.id()).parts()) {
+        int stored = isShared ? 0 : 1;
+        if (!isShared) {
+          storeCold(calls, part.get().getFirst(), engines().size());
           isShared = true;
         }
+        tasks.add(() -> part.get().stream().skip(stored).forEach(it -> storeCold(calls, it, 1)));
       }
       IntStream.range(0, Shards.COUNT)
           .filter(shard -> table.shards().get(shard).released() > 0)
@@ -183,10 +169,11 @@ public final class Restore {
    * Stores a file, and has some nodes of other machines read it back. One machine cannot tell the
    * store from a bare mount point.
    */
-  private void storeCold(RetryingCalls calls, ColdFile file, ColdFile renamed, int witnesses) {
+  private void storeCold(RetryingCalls calls, RenamedHistory.Copy copy, int witnesses) {
+    ColdFile renamed = copy.file();
     List<Node> nodes = new ArrayList<>(engines());
-    Collections.rotate(nodes, file.shard());
-    Delivery delivery = new Delivery(state.clusterId(), null, renamed.name(), place.read(file));
+    Collections.rotate(nodes, renamed.shard());
+    Delivery delivery = new Delivery(state.clusterId(), null, renamed.name(), copy.bytes().get());
     Node writer =
         calls.persist(
             nodes,

@@ -3,9 +3,10 @@ package io.isochron.cold;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
-import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -39,8 +40,12 @@ public record ClusterStore(ColdStore store, UUID cluster, Supplier<Optional<Stri
 
   /** Whether the store has some file or mark of the cluster's. */
   public static boolean isPresent(ColdStore store, UUID cluster) {
-    return !store.list(ColdName.markPrefix(cluster)).isEmpty()
-        || !store.list(ColdName.prefix(cluster)).stream().allMatch(ColdName::isProbe);
+    AtomicBoolean found = new AtomicBoolean(!store.list(ColdName.markPrefix(cluster)).isEmpty());
+    if (!found.get()) {
+      store.forEach(
+          ColdName.prefix(cluster), name -> found.compareAndSet(false, !ColdName.isProbe(name)));
+    }
+    return found.get();
   }
 
   public static void requirePresent(ColdStore store, UUID cluster) {
@@ -68,8 +73,8 @@ public record ClusterStore(ColdStore store, UUID cluster, Supplier<Optional<Stri
   }
 
   @Override
-  public List<String> list(String prefix) {
-    return store.list(prefix);
+  public void forEach(String prefix, Consumer<String> action) {
+    store.forEach(prefix, action);
   }
 
   @Override

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 public record ColdName(UUID cluster, int table, long epoch) {
   private static final Pattern FORM =
       Pattern.compile(
-          "t(\\d{1,9})_e(\\d{1,18})_s\\d+_\\p{XDigit}{16}\\.(?:parquet|probe)(\\.part)?");
+          "t(\\d{1,9})_e(\\d{1,18})_s\\d+_\\p{XDigit}{16}\\.(?:parquet|list|probe)(\\.part)?");
 
   /** How the names of all a cluster's files begin. */
   public static String prefix(UUID cluster) {
@@ -30,14 +30,20 @@ public record ColdName(UUID cluster, int table, long epoch) {
         : Optional.empty();
   }
 
+  /** How the names of this table's and epoch's files begin. */
+  public String prefix() {
+    return prefix(cluster) + "t" + table + "_e" + epoch + "_";
+  }
+
+  /** A new name for a listing. */
+  public String listing(RandomGenerator random) {
+    return next(0, random).replace(".parquet", ".list");
+  }
+
   /** A new name. It is random, since a request to export may be carried out twice. */
   public String next(int shard, RandomGenerator random) {
-    return prefix(cluster)
-        + "t"
-        + table
-        + "_e"
-        + epoch
-        + "_s"
+    return prefix()
+        + "s"
         + shard
         + "_"
         + HexFormat.of().toHexDigits(random.nextLong())

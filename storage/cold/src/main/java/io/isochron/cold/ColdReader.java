@@ -1,6 +1,7 @@
 package io.isochron.cold;
 
 import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.ColdListing;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
@@ -134,6 +135,17 @@ public final class ColdReader {
     new Extents(store, file).fetchWhole();
   }
 
+  /** A listing's files, unmarked. */
+  public List<ColdFile> filesIn(ColdListing listing) {
+    return indexes
+        .get(
+            listing.name(),
+            Listings.Records.class,
+            () -> new Listings.Records(Listings.decode(readWhole(listing.asFile()))),
+            it -> it.files().stream().mapToLong(ColdFile::weight).sum())
+        .files();
+  }
+
   /** A file's bytes, all checked. */
   public byte[] readWhole(ColdFile file) {
     return new Extents(store, file).fetchWhole();
@@ -203,7 +215,13 @@ public final class ColdReader {
 
   private GroupReader open(ColdFile file) {
     Extents extents = new Extents(store, file);
-    return new GroupReader(extents, indexes.get(file, extents));
+    return new GroupReader(
+        extents,
+        indexes.get(
+            file.name(),
+            FileIndex.class,
+            () -> FileIndex.decode(extents.read(file.index(), 0)),
+            FileIndex::heapBytes));
   }
 
   private static boolean mayHold(ColdFile file, KeyRange keys, long last) {

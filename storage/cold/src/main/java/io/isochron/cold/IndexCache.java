@@ -1,15 +1,18 @@
 package io.isochron.cold;
 
-import io.isochron.catalog.state.ColdFile;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.run.MemoryBudget.Need;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
-/** The indexes of the files that were read last. Thread-safe. A name never gets other bytes. */
+/** The indexes and listings that were read last. Thread-safe. A name never gets other bytes. */
 final class IndexCache {
+  private record Entry(Object index, long heapBytes) {}
+
   private final Hold memory;
-  private final SequencedMap<String, FileIndex> entries = new LinkedHashMap<>(16, 0.75f, true);
+  private final SequencedMap<String, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
   private long bytes;
 
   /** It keeps what that memory can spare. */
@@ -17,21 +20,23 @@ final class IndexCache {
     this.memory = memory;
   }
 
-  FileIndex get(ColdFile file, Extents extents) {
-    FileIndex index;
+  /** What was read under a name, which is read now unless it is here. */
+  <T> T get(String name, Class<T> type, Supplier<T> read, ToLongFunction<T> heapBytes) {
+    Entry entry;
     synchronized (this) {
-      index = entries.get(file.name());
+      entry = entries.get(name);
     }
-    if (index == null) {
-      index = FileIndex.decode(extents.read(file.index(), 0));
-      add(file.name(), index);
+    if (entry != null) {
+      return type.cast(entry.index);
     }
+    T index = read.get();
+    add(name, new Entry(index, heapBytes.applyAsLong(index)));
     return index;
   }
 
-  private synchronized void add(String name, FileIndex index) {
-    if (entries.put(name, index) == null) {
-      bytes += index.heapBytes();
+  private synchronized void add(String name, Entry entry) {
+    if (entries.put(name, entry) == null) {
+      bytes += entry.heapBytes;
     }
     while (!memory.trySet(bytes, Need.SPARE)) {
       bytes -= entries.pollFirstEntry().getValue().heapBytes();

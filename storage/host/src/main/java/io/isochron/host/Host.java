@@ -14,6 +14,7 @@ import io.isochron.host.cold.ColdDuty;
 import io.isochron.host.cold.ColdHistory;
 import io.isochron.host.cold.ColdScrub;
 import io.isochron.host.cold.Exports;
+import io.isochron.host.cold.Lister;
 import io.isochron.host.cold.StoreOwnership;
 import io.isochron.host.cold.StoreProbe;
 import io.isochron.host.cold.Sweeper;
@@ -117,7 +118,7 @@ public final class Host {
             redo,
             lineage,
             new ApplyRounds(scheduler),
-            exports::confirm,
+            exports::confirmLate,
             settings.checkpointDelay());
     new LostDeltas(context).undo();
     Copies copies = new Copies(context, settings.verifyPause());
@@ -136,8 +137,9 @@ public final class Host {
     new SettleServer(scheduler, stages, settings.stage()).serve(network);
     new ScanServer(peers, copies, cold, exports, fragments, memory, settings.scanBytes())
         .serve(network);
-    Sweeper.start(catalog, scheduler, coldStore, ownership, duty);
-    ColdScrub.start(catalog, scheduler, coldStore, duty);
+    Sweeper.start(catalog, scheduler, coldStore, ownership, duty, settings.coldNamesAtOnce());
+    Lister.start(peers, network, coldStore, ownership, duty, settings.unlistedBytes());
+    ColdScrub.start(catalog, scheduler, coldStore, duty, settings.coldNamesAtOnce());
     HealthServer health = new HealthServer(catalog, scheduler, copies, stages, engine);
     health.serve(network);
     return health::report;

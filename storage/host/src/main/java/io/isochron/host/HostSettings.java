@@ -11,13 +11,18 @@ import java.time.Duration;
  * @param checkpointDelay how long applied changes may rest on the stage alone
  * @param verifyPause the time between reading back one copy's files and the next's, on a node with
  *     few copies
+ * @param unlistedBytes the weight of the records of cold files that may stay in the catalog
  */
 public record HostSettings(
     long applyRowsPerSecond,
     int rebuildsAtOnce,
     Duration checkpointDelay,
     Duration verifyPause,
-    StageLimits stage) {
+    StageLimits stage,
+    long unlistedBytes) {
+  /** Some three thousand files, and a quarter of the least room that a catalog has for them. */
+  public static final long UNLISTED_BYTES = 1_000_000;
+
   private static final long LEAST_SCAN_BYTES = 16 << 20;
 
   /** A rebuild holds a backup's file whole, and several batches of what may be long rows. */
@@ -45,6 +50,11 @@ public record HostSettings(
     return Math.clamp(scanBytes() / LEAST_SCAN_BYTES, 2, 8);
   }
 
+  /** How many names of cold files a sweep or a scrub holds, unless one move has more. */
+  int coldNamesAtOnce() {
+    return (int) Math.max(8, unlistedBytes / 50);
+  }
+
   /** How long small changes gather before they are synced together. */
   Duration redoDelay() {
     return checkpointDelay.dividedBy(8);
@@ -59,6 +69,7 @@ public record HostSettings(
         Math.max(1, (int) Math.min(cores / 2, heapBytes / HEAP_A_REBUILD)),
         Duration.ofSeconds(2),
         Duration.ofSeconds(10),
-        stage);
+        stage,
+        UNLISTED_BYTES);
   }
 }

@@ -221,7 +221,7 @@ class ArchivingTest {
           for (int move = 0; move < 8; move++) {
             scene.archive(scene.upsert(KEYS, 10));
           }
-          fillTheListOfColdFiles(scene);
+          fillTheListOfColdFiles(scene, 0);
           long delta = scene.upsert(KEYS, 10);
           assertThatThrownBy(() -> scene.archive(delta)).hasMessageContaining("has no room");
           scene.catalog.submit(
@@ -237,13 +237,13 @@ class ArchivingTest {
         });
   }
 
-  /** Gives another table a few records of files, so heavy that they just take up all the room. */
-  private static void fillTheListOfColdFiles(Scene scene) {
+  /** Gives another table a few records of files, so heavy that they leave only so much room. */
+  static void fillTheListOfColdFiles(Scene scene, long left) {
     int other = scene.create("other", TWO).id();
     ColdFile.Extent index = new ColdFile.Extent(0, 0, 0);
     for (int move = 0; move < 5; move++) {
       ColdRoom list = ColdRoom.of(scene.catalog.state());
-      byte[] key = new byte[(int) (list.room() - list.used()) / (5 - move) / 2];
+      byte[] key = new byte[(int) (list.room() - list.used() - left) / (5 - move) / 2];
       ColdFile file = new ColdFile("heavy" + move, 0, 1, 1, 0, index, key, key, 0, true);
       scene.catalog.submit(
           new Command.Archive(other, move, new ColdRange(move, move + 1, List.of(file))),

@@ -103,7 +103,7 @@ class ColdScrubTest {
     assertThat(store.files()).noneMatch(name -> name.endsWith(".parquet"));
   }
 
-  private static SqlClient archive(SimCluster cluster, Scheduler clock) {
+  static SqlClient archive(SimCluster cluster, Scheduler clock) {
     cluster.nodes.forEach(cluster::start);
     clock.sleep(Duration.ofSeconds(1));
     cluster.log.elect();

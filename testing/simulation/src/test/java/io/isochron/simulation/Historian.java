@@ -6,6 +6,7 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.history.Pace;
 import io.isochron.core.error.IsochronException;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /** A client that archives and truncates history, by hand and by policy, while others read it. */
 final class Historian {
@@ -71,8 +73,8 @@ final class Historian {
   static Done requireNoOrphans(CatalogState state, SimNode.Gateway gateway, SimColdStore cold) {
     List<String> listed =
         state.tables().values().stream()
-            .flatMap(table -> table.history().files())
-            .map(ColdFile::name)
+            .flatMap(table -> table.history().cold().stream())
+            .flatMap(range -> names(range, cold))
             .sorted()
             .toList();
     List<String> stored = files(cold);
@@ -90,6 +92,12 @@ final class Historian {
       throw SqlState.UNAVAILABLE.error("the cold store has %s, not %s".formatted(stored, listed));
     }
     return Done.DONE;
+  }
+
+  private static Stream<String> names(ColdRange range, SimColdStore cold) {
+    return Stream.concat(
+        range.names(),
+        range.listings().stream().flatMap(it -> cold.filesIn(it).stream()).map(ColdFile::name));
   }
 
   private static List<String> files(SimColdStore cold) {

@@ -217,7 +217,12 @@ final class Scene {
           StageLimits limits = new StageLimits(64 << 20, 64 << 20, 1 << 20, 0);
           HostSettings settings =
               new HostSettings(
-                  setup.applyRowsPerSecond, 2, Duration.ofMillis(200), verifyPause, limits);
+                  setup.applyRowsPerSecond,
+                  2,
+                  Duration.ofMillis(200),
+                  verifyPause,
+                  limits,
+                  cold.unlistedBytes);
           Host.start(
               settings,
               CatalogClient.join(end, process, CATALOG, name, null, setup.heapBytes),

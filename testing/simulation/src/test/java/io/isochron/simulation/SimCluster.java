@@ -209,7 +209,8 @@ final class SimCluster {
             2,
             Duration.ofMillis(random.nextInt(10, 2000)),
             Duration.ofMillis(100),
-            stageLimits);
+            stageLimits,
+            cold.unlistedBytes);
     Host.start(
         settings,
         catalog,

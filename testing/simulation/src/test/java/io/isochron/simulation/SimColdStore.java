@@ -1,17 +1,22 @@
 package io.isochron.simulation;
 
+import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.ColdListing;
 import io.isochron.cold.ClusterStore;
+import io.isochron.cold.ColdReader;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.cold.store.FolderStore;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Scheduler;
+import io.isochron.host.HostSettings;
 import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.sim.SimProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -36,6 +41,9 @@ final class SimColdStore {
   boolean foldersAreCopies;
 
   Predicate<String> undeletable = _ -> false;
+
+  /** The weight of the records of files that the nodes leave in the catalog. */
+  long unlistedBytes = HostSettings.UNLISTED_BYTES;
 
   /** What each call takes at least. */
   Duration latency = Duration.ZERO;
@@ -64,6 +72,13 @@ final class SimColdStore {
     return foldersAreCopies
         ? ours.seenFromCopy(() -> Optional.of("identity"))
         : bareMounts.containsKey(node) ? ours : store;
+  }
+
+  /** A listing's files, with no delay. None if it is gone. */
+  List<ColdFile> filesIn(ColdListing listing) {
+    return disk.files().contains(listing.name())
+        ? new ColdReader(new FolderStore(disk::mount)).filesIn(listing)
+        : List.of();
   }
 
   private Disk guarded(Disk mounted) {

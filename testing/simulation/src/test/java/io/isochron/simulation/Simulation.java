@@ -41,7 +41,18 @@ final class Simulation {
   }
 
   static Summary run(long seed, Plant plant) {
-    Simulation simulation = new Simulation(seed, plant);
+    return run(seed, new Simulation(seed, plant));
+  }
+
+  /** A run that lists every range that it can. Returns whether it ended with a listing. */
+  static boolean runWithListings(long seed) {
+    Simulation simulation = new Simulation(seed, Plant.NONE);
+    simulation.cluster.cold.unlistedBytes = 0;
+    run(seed, simulation);
+    return simulation.cluster.cold.disk.files().stream().anyMatch(name -> name.endsWith(".list"));
+  }
+
+  private static Summary run(long seed, Simulation simulation) {
     try {
       simulation.world.run(Duration.ofMinutes(10), simulation::script);
     } catch (AssertionError e) {

@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -136,6 +137,50 @@ class BackupTest extends OnCluster {
       copy.run("BEGIN", "SET LOCAL label = 'once'");
       copy.refusal("23505", "UPSERT INTO t VALUES (1, 'again')");
       assertThat(copy.commit("ROLLBACK", "UPSERT INTO t VALUES (1, 'later')")).isEqualTo(last + 1);
+    } finally {
+      restored.down();
+    }
+  }
+
+  @Test
+  void historyThatIsInListingsIsRestoredWhole(@TempDir Path folder) throws Exception {
+    List<String> tables = IntStream.range(0, 7).mapToObj(n -> "listed" + n).toList();
+    for (String table : tables) {
+      first.run(
+          "CREATE TABLE %s (k TEXT PRIMARY KEY, n INTEGER) WITH (engines = 'row,column')"
+              .formatted(table));
+      // Long keys make heavy records, and seven moves are too few to be rewritten as one.
+      for (int round = 0; round < 8; round++) {
+        long delta =
+            first.commit(
+                "UPSERT INTO %s SELECT g || '%s', %d FROM generate_series(1, 400) g"
+                    .formatted(table, "x".repeat(64), round));
+        first.run("ALTER TABLE %s ARCHIVE HISTORY BEFORE DELTA %d".formatted(table, delta));
+      }
+    }
+    Path saved = folder.resolve("backup");
+    BackupLocation place;
+    do {
+      saved = folder.resolve(saved.getFileName() + "x");
+      place = BackupLocation.of(saved.toString(), Map.of());
+    } while (Backup.take(source(), place).state().tables().values().stream()
+        .allMatch(table -> table.history().listings().findAny().isEmpty()));
+    assertThat(saved).isDirectoryContaining("glob:**.list");
+    Restore.verify(place);
+
+    LocalCluster restored = restore(place, folder.resolve("restored"));
+    try (Client copy = new Client(restored.connection().connect(0))) {
+      copy.run("SET max_wait = '5min'");
+      for (String table : tables) {
+        for (String query :
+            List.of(
+                "SELECT sys_from, sys_to, count(*), sum(n) FROM %s FOR SYSTEM_TIME ALL GROUP BY 1, 2 ORDER BY 1",
+                "SELECT count(*), sum(row_count), sum(bytes) FROM sys.cold_files WHERE table_name = '%s'")) {
+          assertThat(copy.rows(query.formatted(table)))
+              .isEqualTo(first.rows(query.formatted(table)));
+        }
+        first.run("DROP TABLE %s PURGE".formatted(table));
+      }
     } finally {
       restored.down();
     }

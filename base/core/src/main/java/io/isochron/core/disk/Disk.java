@@ -2,6 +2,7 @@ package io.isochron.core.disk;
 
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /**
  * One folder of files that are only ever appended to. Thread-safe.
@@ -32,6 +33,11 @@ public interface Disk {
 
   /** The names of the files and folders here, sorted. */
   List<String> list();
+
+  /** Those that begin with a prefix, in any order, for when they may be too many to hold. */
+  default void forEach(String prefix, Consumer<String> action) {
+    list().stream().filter(name -> name.startsWith(prefix)).forEach(action);
+  }
 
   /** Creates a file, replacing any of that name. */
   Output create(String name);

@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +99,20 @@ public final class LocalDisk implements Disk {
         () -> {
           try (Stream<Path> entries = Files.list(folder)) {
             return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
+          }
+        });
+  }
+
+  @Override
+  public void forEach(String prefix, Consumer<String> action) {
+    run(
+        folder,
+        () -> {
+          try (Stream<Path> entries = Files.list(folder)) {
+            entries
+                .map(entry -> entry.getFileName().toString())
+                .filter(name -> name.startsWith(prefix))
+                .forEach(action);
           }
         });
   }

@@ -7,6 +7,7 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.ColdClaims;
 import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.ColdRoom;
 import io.isochron.catalog.state.MovedHistory;
@@ -15,6 +16,7 @@ import io.isochron.catalog.state.TableHistory;
 import io.isochron.core.error.SqlState;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** A table's cold horizon, its floor and its policies. None of these takes a delta or a lock. */
@@ -41,14 +43,25 @@ final class Retention {
           "the retain_history of \"%s\" has changed meanwhile".formatted(table.name()));
     }
     long kept = raise.byPolicy() == null ? raise.floor() : old.kept();
-    draft.put(table.withHistory(old.raisedTo(raise.floor(), kept)));
+    raise(draft, table, raise.floor(), kept);
   }
 
   static void letGo(Draft draft, Command.LetGo letGo) {
     Table table = draft.tables.get(letGo.table());
     if (table != null) {
-      draft.put(table.withHistory(table.history().raisedTo(0, letGo.delta())));
+      raise(draft, table, 0, letGo.delta());
     }
+  }
+
+  /** A listing has keys in it, and cannot be deleted until the epoch of its name has ended. */
+  private static void raise(Draft draft, Table table, long floor, long kept) {
+    TableHistory now = table.history().raisedTo(floor, kept);
+    boolean dropsOne = newListings(now) < newListings(table.history());
+    draft.put(table.withHistory(dropsOne ? now.inNextEpoch(0) : now));
+  }
+
+  private static long newListings(TableHistory history) {
+    return history.listings().filter(it -> it.madeIn() == history.epoch()).count();
   }
 
   /** A floor that rises at no user's command does so by the table's policy. */
@@ -78,8 +91,8 @@ final class Retention {
     List<ColdRange> ranges =
         Stream.concat(
                 old.cold().stream().filter(range -> !overlaps(added, range)),
-                Stream.of(new ColdRange(added.after(), added.through(), added.files(), unwitnessed))
-                    .filter(range -> unwitnessed || !range.files().isEmpty()))
+                Stream.of(added.withUnwitnessed(unwitnessed))
+                    .filter(range -> unwitnessed || range.fileCount() > 0))
             .filter(range -> range.through() > old.kept())
             .sorted(Comparator.comparingLong(ColdRange::through))
             .toList();
@@ -121,13 +134,61 @@ final class Retention {
     }
   }
 
+  /** The epoch goes on, so that a move which is under way can still be recorded. */
+  static void list(Draft draft, Command.ListFiles list) {
+    Table table = draft.table(list.table());
+    requireEpoch(table, list.epoch());
+    ColdRange old =
+        table.history().cold().stream()
+            .filter(range -> range.through() == list.through() && range.isListable())
+            .filter(range -> haveSameFiles(range, range.listedIn(list.listings())))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    SqlState.ROLLED_BACK.error(
+                        "the cold files of \"%s\" have changed meanwhile".formatted(table.name())));
+    changeRanges(
+        draft,
+        table.id(),
+        range -> range.through() == old.through() ? old.listedIn(list.listings()) : range);
+  }
+
+  private static boolean haveSameFiles(ColdRange one, ColdRange other) {
+    return one.fileCount() == other.fileCount() && one.nameSum() == other.nameSum();
+  }
+
   static void mark(Draft draft, Command.MarkColdFile mark) {
-    Table table = draft.tables.get(mark.table());
+    changeRanges(
+        draft,
+        mark.table(),
+        range -> changeListing(marked(range, mark), mark.name(), it -> it.marked(mark.damaged())));
+  }
+
+  static void mark(Draft draft, Command.MarkListedFile mark) {
+    UnaryOperator<ColdListing> change =
+        it ->
+            mark.place() >= 0 && mark.place() < it.files()
+                ? it.marked(mark.place(), mark.damaged())
+                : it;
+    changeRanges(draft, mark.table(), range -> changeListing(range, mark.listing(), change));
+  }
+
+  private static void changeRanges(Draft draft, int id, UnaryOperator<ColdRange> change) {
+    Table table = draft.tables.get(id);
     if (table != null) {
-      List<ColdRange> ranges =
-          table.history().cold().stream().map(range -> marked(range, mark)).toList();
+      List<ColdRange> ranges = table.history().cold().stream().map(change).toList();
       draft.put(table.withHistory(table.history().withRanges(ranges)));
     }
+  }
+
+  private static ColdRange changeListing(
+      ColdRange range, String name, UnaryOperator<ColdListing> change) {
+    return range.listings().stream().noneMatch(it -> it.name().equals(name))
+        ? range
+        : range.listedIn(
+            range.listings().stream()
+                .map(it -> it.name().equals(name) ? change.apply(it) : it)
+                .toList());
   }
 
   static void claimStore(Draft draft, Boot sender, Command.ClaimColdStore claim) {

@@ -109,6 +109,8 @@ public final class Rules {
       case Command.ArchivePart part -> Retention.archivePart(draft, part);
       case Command.LetGo letGo -> Retention.letGo(draft, letGo);
       case Command.EndEpoch end -> Retention.endEpoch(draft, end);
+      case Command.ListFiles list -> Retention.list(draft, list);
+      case Command.MarkListedFile mark -> Retention.mark(draft, mark);
       case Command.MarkColdFile mark -> Retention.mark(draft, mark);
       case Command.ClaimColdStore claim -> Retention.claimStore(draft, sender, claim);
       case Command.Place place -> place.moves().forEach(move -> Tables.move(draft, move));

@@ -23,12 +23,24 @@ public record ColdRoom(long used, long room) {
     Collection<Long> heaps = state.backlog().heaps().values();
     return new ColdRoom(
         state.tables().values().stream()
-            .flatMap(table -> table.history().files())
-            .mapToLong(ColdFile::weight)
+            .mapToLong(table -> table.history().sum(ColdRange::weight))
             .sum(),
         heaps.isEmpty()
             ? Long.MAX_VALUE
             : Math.clamp(Collections.min(heaps) / HEAP_PARTS, LEAST_BYTES, MOST_BYTES));
+  }
+
+  /** Whether the list is full only until some of its records have moved to listings. */
+  public static boolean isAboutToClear(CatalogState state) {
+    ColdRoom list = of(state);
+    return list.used >= list.room && list.used - listable(state) < list.room;
+  }
+
+  /** The weight of the records that could move to listings. */
+  public static long listable(CatalogState state) {
+    return state.tables().values().stream()
+        .mapToLong(table -> table.history().sum(it -> it.isListable() ? it.weight() : 0))
+        .sum();
   }
 
   /** Refuses to move a horizon once the list is full. */

@@ -43,10 +43,7 @@ public record MovedHistory(Map<Integer, TableHistory> tables, @Nullable ColdClai
     List<ColdRange> ranges =
         now.cold().stream()
             .filter(it -> it.after() < last)
-            .map(
-                it ->
-                    new ColdRange(
-                        it.after(), Math.min(it.through(), last), it.files(), it.unwitnessed()))
+            .map(it -> it.endingAt(Math.min(it.through(), last)))
             .toList();
     long gone = Math.min(now.kept(), last);
     return new TableHistory(

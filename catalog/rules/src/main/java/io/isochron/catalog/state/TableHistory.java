@@ -4,6 +4,7 @@ import io.isochron.core.bytes.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,8 +100,17 @@ public record TableHistory(
     return Math.max(horizon, kept());
   }
 
+  public long sum(ToLongFunction<ColdRange> measure) {
+    return cold.stream().mapToLong(measure).sum();
+  }
+
+  /** The files whose records are here, and not in {@link #listings}. */
   public Stream<ColdFile> files() {
     return cold.stream().flatMap(range -> range.files().stream());
+  }
+
+  public Stream<ColdListing> listings() {
+    return cold.stream().flatMap(range -> range.listings().stream());
   }
 
   /** This history as a backup holds it. */

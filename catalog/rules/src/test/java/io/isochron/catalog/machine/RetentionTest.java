@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Age;
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.ColdRoom;
+import io.isochron.catalog.state.MovedHistory;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.SqlState;
@@ -15,7 +18,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetentionTest {
   private final Script script = new Script();
@@ -140,13 +142,61 @@ class RetentionTest {
     assertThat(history().horizon()).isEqualTo(6);
   }
 
+  private Command.ListFiles listing(String name) {
+    ColdRange range = history().cold().getLast();
+    ColdListing listing = ColdListing.of(name, history().epoch(), new byte[1], 0, range.files());
+    return new Command.ListFiles(table, history().epoch(), range.through(), List.of(listing));
+  }
+
   @Test
-  @ExpectedToFail("every node keeps the whole list on its heap, so it is capped")
   void theCatalogCanListSevenYearsOfKestrelsColdFiles() {
     List.copyOf(script.state().nodes().keySet()).forEach(node -> script.start(node, 64L << 30));
-    long files = 18_000L * 365 * 7;
-    long each = move(0, 4).range().files().getFirst().weight();
-    assertThat(ColdRoom.of(script.state()).room()).isGreaterThan(files * each);
+    script.submit(move(0, 4, 64));
+    script.submit(listing("x".repeat(80)));
+    script.restartFromSnapshot();
+    assertThat(history().sum(ColdRange::fileCount)).isEqualTo(64);
+
+    // At worst each load, one in two minutes, is moved alone and never joined to another.
+    long ranges = 720L * 365 * 7;
+    ColdRoom list = ColdRoom.of(script.state());
+    assertThat(list.room()).isGreaterThan(ranges * list.used());
+  }
+
+  @Test
+  void listingsReplaceOnlyTheFilesThatTheyWereMadeOfAndOnlyInTheirEpoch() {
+    script.submit(move(0, 4, 3));
+    Command.ListFiles late = listing("late");
+    script.submit(new Command.EndEpoch(table, late.epoch()));
+    Command.ListFiles right = listing("right");
+    ColdListing tooFew = ColdListing.of("few", 2, new byte[1], 0, move(0, 4, 2).range().files());
+    ColdListing others = ColdListing.of("others", 2, new byte[1], 0, move(1, 4, 3).range().files());
+    for (Command bad :
+        List.of(
+            late,
+            new Command.ListFiles(table, right.epoch(), 4, List.of(tooFew)),
+            new Command.ListFiles(table, right.epoch(), 4, List.of(others)))) {
+      assertThat(script.refusal(bad).state()).isEqualTo(SqlState.ROLLED_BACK);
+    }
+    script.submit(new Command.MarkColdFile(table, "0-4", true));
+    assertThat(script.refusal(right).state()).isEqualTo(SqlState.ROLLED_BACK);
+    script.submit(new Command.MarkColdFile(table, "0-4", false));
+    Command.Archive underWay = move(4, 6);
+
+    script.submit(right);
+
+    assertThat(script.refusal(right).state()).isEqualTo(SqlState.ROLLED_BACK);
+    script.submit(underWay);
+    assertThat(history().cold().stream().flatMap(ColdRange::names)).containsExactly("right", "4-6");
+    assertThat(history().sum(ColdRange::rows)).isEqualTo(4);
+  }
+
+  @Test
+  void aRecoveryKeepsTheListingsThatLostEntriesMade() {
+    CatalogState kept = script.state();
+    script.submit(move(0, 4, 3));
+    script.submit(listing("listed"));
+    TableHistory moved = MovedHistory.between(kept, script.state()).tables().get(table);
+    assertThat(moved.listings().map(ColdListing::name)).containsExactly("listed");
   }
 
   @Test

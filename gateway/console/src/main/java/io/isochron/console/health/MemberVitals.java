@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Table;
@@ -81,8 +81,8 @@ public record MemberVitals(Catalog catalog, Scheduler scheduler, BooleanSupplier
     long bytes = 0;
     long damaged = 0;
     for (Table table : state.tables().values()) {
-      bytes += table.history().files().mapToLong(ColdFile::bytes).sum();
-      damaged += table.history().files().filter(ColdFile::damaged).count();
+      bytes += table.history().sum(ColdRange::bytes);
+      damaged += table.history().sum(ColdRange::damagedFiles);
     }
     checkup.put(Metric.COLD_BYTES, (double) bytes);
     checkup.put(Metric.DAMAGED_COLD_FILES, (double) damaged);

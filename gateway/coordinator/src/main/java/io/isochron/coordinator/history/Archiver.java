@@ -3,15 +3,18 @@ package io.isochron.coordinator.history;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.ColdRoom;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import io.isochron.nodeapi.Peers;
+import io.isochron.nodeapi.StoredListings;
 import io.isochron.rpc.Network;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Archiver {
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
+  private static final Duration GLANCE = Duration.ofMillis(100);
   private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(5);
 
   /**
@@ -61,10 +65,39 @@ public final class Archiver {
   public void archive(int table, long horizon, Pace pace) {
     long wanted = Math.max(LEAST_STEP_ROWS, STEP_ROWS_A_NODE * Pace.engineNodes(catalog.state()));
     for (Table now = table(table); now.history().oldestHot() < horizon; now = table(table)) {
+      awaitRoom(pace);
       ColdRoom.of(catalog.state()).requireSome();
       Step step = nextStep(now, horizon, Math.min(wanted, MOST_STEP_ROWS));
       move(now, step, pace);
       wanted += step.rows();
+    }
+  }
+
+  /** Moves can fill the list of cold files faster than its records leave for listings. */
+  private void awaitRoom(Pace pace) {
+    Deadline deadline = peers.scheduler().deadline(pace.maxWait().plus(CATALOG_PATIENCE));
+    while (ColdRoom.isAboutToClear(catalog.state())
+        && !deadline.hasPassed()
+        && !pace.cancelled().getAsBoolean()) {
+      peers.scheduler().sleep(GLANCE);
+    }
+  }
+
+  /** The files in one of a table's listings, as the scrub has marked them. */
+  public List<ColdFile> filesIn(int table, ColdListing listing) {
+    try {
+      return listing.withMarks(StoredListings.read(peers, listing, _ -> true));
+    } catch (IsochronException e) {
+      if (e.state() == SqlState.DAMAGED) {
+        Table now = Futures.join(catalog.fresh(CATALOG_PATIENCE)).tables().get(table);
+        if (now == null
+            || now.history().listings().noneMatch(it -> it.name().equals(listing.name()))) {
+          throw SqlState.ROLLED_BACK.error(
+              "some cold files were rewritten or deleted while they were being listed; try again",
+              e);
+        }
+      }
+      throw e;
     }
   }
 
@@ -76,6 +109,9 @@ public final class Archiver {
     long epoch = table.history().epoch();
     try {
       ColdRange range = new Move(peers, table, step, pace).export();
+      if (step.through() > table.horizon()) {
+        awaitRoom(pace);
+      }
       long move = peers.scheduler().random().nextLong();
       entries(new Command.Archive(table.id(), epoch, range), move).forEach(this::submit);
       LOG.info(

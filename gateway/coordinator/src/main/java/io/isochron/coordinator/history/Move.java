@@ -86,7 +86,7 @@ final class Move {
         forEach(inTurn, "pieces are stored", this::export).stream()
             .sorted(Comparator.comparingInt(ColdFile::shard))
             .toList();
-    return new ColdRange(step.after(), step.through(), files, unwitnessed);
+    return new ColdRange(step.after(), step.through(), files).withUnwitnessed(unwitnessed);
   }
 
   /** Works on as many items at once as the pace allows, and joins what they give in their order. */

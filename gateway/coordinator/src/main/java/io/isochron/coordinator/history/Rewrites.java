@@ -1,6 +1,5 @@
 package io.isochron.coordinator.history;
 
-import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.TableHistory;
 import java.util.List;
@@ -40,11 +39,11 @@ final class Rewrites {
   }
 
   private static boolean isWhole(ColdRange range) {
-    return range.files().stream().noneMatch(ColdFile::damaged);
+    return range.damagedFiles() == 0;
   }
 
   private static Step joining(List<ColdRange> ranges, long floor) {
-    long rows = ranges.stream().flatMap(it -> it.files().stream()).mapToLong(ColdFile::rows).sum();
+    long rows = ranges.stream().mapToLong(ColdRange::rows).sum();
     return new Step(Math.max(floor, ranges.getFirst().after()), ranges.getLast().through(), rows);
   }
 }

@@ -11,7 +11,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.EngineList;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.DeltaRecord;
@@ -212,7 +211,7 @@ enum SysView {
                   .filter(rights::sees)
                   .map(write -> row(write, state)));
       case TABLES -> cursor(tables.filter(SysView::isLiving).map(SysView::row));
-      case COLD_FILES -> cursor(tables.flatMap(SysView::coldFiles));
+      case COLD_FILES -> new ColdFileRows(columns, cluster.archiver(), tables.toList());
       case SHARDS ->
           cursor(
               cluster.progress().copies(state).stream()
@@ -355,30 +354,12 @@ enum SysView {
         table.id(),
         Objects.toString(history.hotFor(), null),
         Objects.toString(history.retainFor(), null),
-        history.files().count(),
-        history.files().mapToLong(ColdFile::rows).sum(),
-        history.files().mapToLong(ColdFile::bytes).sum(),
-        history.files().filter(ColdFile::damaged).count(),
+        history.sum(ColdRange::fileCount),
+        history.sum(ColdRange::rows),
+        history.sum(ColdRange::bytes),
+        history.sum(ColdRange::damagedFiles),
         String.join(",", table.schema().shardColumns().stream().map(Column::name).toList()),
         table.createdAt());
-  }
-
-  private static Stream<List<@Nullable Object>> coldFiles(Table table) {
-    return table.history().cold().stream()
-        .flatMap(range -> range.files().stream().map(file -> row(table, range, file)));
-  }
-
-  private static List<@Nullable Object> row(Table table, ColdRange range, ColdFile file) {
-    return Cells.row(
-        table.name(),
-        table.id(),
-        file.name(),
-        file.shard(),
-        range.after(),
-        range.through(),
-        file.rows(),
-        file.bytes(),
-        file.damaged());
   }
 
   private static List<@Nullable Object> row(Progress.CopyStatus copy) {

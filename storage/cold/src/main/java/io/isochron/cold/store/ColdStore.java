@@ -1,14 +1,12 @@
 package io.isochron.cold.store;
 
-import java.util.List;
-
 /**
  * Files that are written whole, once, and that every engine node can read. Thread-safe.
  *
  * <p>Every call blocks for a bounded time if the store's medium does, and throws {@code IO_ERROR}
  * while the store cannot be reached. No failure here stops a node.
  */
-public interface ColdStore extends FileSink {
+public interface ColdStore extends FileSink, FileNames {
   /** The store of a cluster that names none. It holds nothing, and takes nothing. */
   ColdStore NONE = new NoStore();
 
@@ -18,9 +16,6 @@ public interface ColdStore extends FileSink {
 
   /** Exactly these bytes of a file; {@code DAMAGED} if it is missing or too short. */
   byte[] read(String name, int offset, int length);
-
-  /** The names that begin with a prefix. */
-  List<String> list(String prefix);
 
   /** Tells this store from a copy of it. */
   long identity();

@@ -9,8 +9,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -66,10 +64,8 @@ public final class FolderStore implements ColdStore {
   }
 
   @Override
-  public List<String> list(String prefix) {
-    List<String> names = new ArrayList<>();
-    run(disk -> disk.list().stream().filter(name -> name.startsWith(prefix)).forEach(names::add));
-    return names;
+  public void forEach(String prefix, Consumer<String> action) {
+    run(disk -> disk.forEach(prefix, action));
   }
 
   @Override

@@ -2,7 +2,7 @@ package io.isochron.cold.store;
 
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
-import java.util.List;
+import java.util.function.Consumer;
 
 /** See {@link ColdStore#NONE}. */
 final class NoStore implements ColdStore {
@@ -17,9 +17,7 @@ final class NoStore implements ColdStore {
   }
 
   @Override
-  public List<String> list(String prefix) {
-    return List.of();
-  }
+  public void forEach(String prefix, Consumer<String> action) {}
 
   @Override
   public long identity() {

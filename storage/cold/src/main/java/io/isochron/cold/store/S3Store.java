@@ -24,15 +24,14 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.time.format.DateTimeParseException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -142,8 +141,7 @@ public final class S3Store implements ColdStore {
   }
 
   @Override
-  public List<String> list(String prefix) {
-    List<String> names = new ArrayList<>();
+  public void forEach(String prefix, Consumer<String> action) {
     Optional<String> token = Optional.empty();
     do {
       Request request = client.path(bucket.name()).query("list-type", "2").query("prefix", prefix);
@@ -151,14 +149,13 @@ public final class S3Store implements ColdStore {
       XmlElement page = parse(requireOk(send(request)));
       page.childrenWithName("Contents").stream()
           .flatMap(entry -> entry.childrenWithName("Key").stream())
-          .forEach(key -> names.add(key.content()));
+          .forEach(key -> action.accept(key.content()));
       token =
           page.childrenWithName("NextContinuationToken").stream()
               .map(XmlElement::content)
               .filter(it -> !it.isEmpty())
               .findFirst();
     } while (token.isPresent());
-    return names;
   }
 
   @Override

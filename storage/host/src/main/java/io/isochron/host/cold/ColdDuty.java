@@ -61,9 +61,24 @@ public final class ColdDuty {
       unfinished.remove(chore);
       return result;
     } catch (IsochronException e) {
-      unfinished.put(chore, scheduler.deadline(Duration.ZERO));
+      hasFailed(chore);
       throw e;
     }
+  }
+
+  void hasFailed(String chore) {
+    unfinished.put(chore, peers.scheduler().deadline(Duration.ZERO));
+  }
+
+  /** Says that a chore has nothing left to do, whoever did it. */
+  void isIdle(String chore) {
+    unfinished.remove(chore);
+  }
+
+  /** Says that a chore's work is long, and does not hang. */
+  void isGettingOn(String chore) {
+    unfinished.computeIfPresent(
+        chore, (_, due) -> due.hasPassed() ? due : peers.scheduler().deadline(HUNG));
   }
 
   private void decide() {

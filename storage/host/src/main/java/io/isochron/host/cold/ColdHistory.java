@@ -2,7 +2,7 @@ package io.isochron.host.cold;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Table;
 import io.isochron.cold.ColdReader;
 import io.isochron.core.batch.Batch;
@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Reads a copy as if it had never dropped any history. Thread-safe.
@@ -52,18 +53,21 @@ public final class ColdHistory {
     if (delta >= cut) {
       return lookUpHot(handle, delta, vector(keys));
     }
-    List<List<ColdFile>> ranges = ranges(id, delta, cut);
+    List<ColdRange> ranges = ranges(id, delta, cut);
     List<byte[]> sorted = keys.stream().sorted(Arrays::compareUnsigned).toList();
     BytesVector wanted = vector(sorted);
     StoredRow[] rows =
         lookUpHot(handle, cut, wanted).stream()
             .map(row -> row.sysFrom() <= delta ? row : StoredRow.ABSENT)
             .toArray(StoredRow[]::new);
-    for (List<ColdFile> files : ranges) {
+    for (ColdRange range : ranges) {
+      if (Stream.of(rows).allMatch(StoredRow::exists)) {
+        break;
+      }
       try {
-        reader.lookUp(files, delta, wanted, rows);
+        reader.lookUp(range.filesOf(id.shard(), delta, reader::filesIn), delta, wanted, rows);
       } catch (IsochronException e) {
-        throw explain(e, id, delta, files);
+        throw explain(e, id, delta, range);
       }
     }
     return keys.stream().map(key -> rows[wanted.lowerBound(key)]).toList();
@@ -94,14 +98,21 @@ public final class ColdHistory {
     }
     ValidityBounds ended =
         new ValidityBounds(1, scan.last(), Math.min(cut, ValidityBounds.of(scan).lastTo()));
-    List<List<ColdFile>> ranges = ranges(id, scan.first(), ended.lastTo());
-    for (List<ColdFile> files : ranges) {
+    List<ColdRange> ranges = ranges(id, scan.first(), ended.lastTo());
+    for (ColdRange range : ranges) {
       int ahead = READ_AHEAD_BYTES / (scan.ordered() ? ranges.size() : 1);
+      Supplier<BatchCursor> files =
+          () ->
+              reader.scan(
+                  range.filesOf(id.shard(), scan.last(), reader::filesIn),
+                  cold,
+                  ahead,
+                  batch -> pick(batch, scan, ended),
+                  memory);
       parts.add(
           () ->
               translating(
-                  reader.scan(files, cold, ahead, batch -> pick(batch, scan, ended), memory),
-                  e -> explain(e, id, scan.first(), files)));
+                  BatchCursor.chain(List.of(files)), e -> explain(e, id, scan.first(), range)));
     }
     BatchCursor all = scan.ordered() ? merged(parts) : BatchCursor.chain(parts);
     return all.map(batch -> clip(batch, scan).project(scan.columns()));
@@ -170,29 +181,25 @@ public final class ColdHistory {
     }
   }
 
-  /**
-   * The shard's files in each range that may hold a version which ended after first, by the cut.
-   */
-  private List<List<ColdFile>> ranges(CopyId id, long first, long cut) {
+  /** The ranges that may hold a version which ended after first, by the cut. */
+  private List<ColdRange> ranges(CopyId id, long first, long cut) {
     Table table = retained(catalog.state(), id, first);
     if (table.history().keptHot() < cut) {
       throw SqlState.UNAVAILABLE.error("it has not heard where the history of its copy went");
     }
     return table.history().cold().stream()
         .filter(range -> range.through() > first && range.after() < cut)
-        .map(range -> range.filesOf(id.shard()))
         .toList();
   }
 
   /** A file that is gone may have been truncated, purged or rewritten since the read began. */
   private IsochronException explain(
-      IsochronException error, CopyId id, long first, List<ColdFile> files) {
+      IsochronException error, CopyId id, long first, ColdRange range) {
     if (error.state() != SqlState.DAMAGED) {
       return error;
     }
     Table table = retained(Futures.join(catalog.fresh(CATALOG_PATIENCE)), id, first);
-    String name = files.getFirst().name();
-    return table.history().files().anyMatch(file -> file.name().equals(name))
+    return table.history().cold().stream().anyMatch(now -> now.nameSum() == range.nameSum())
         ? error
         : SqlState.UNAVAILABLE.error("its cold files have just been rewritten", error);
   }

@@ -1,7 +1,7 @@
 package io.isochron.host.cold;
 
 import io.isochron.catalog.Catalog;
-import io.isochron.catalog.Command;
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.Table;
 import io.isochron.cold.ColdName;
@@ -17,10 +17,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,18 +40,22 @@ public final class ColdScrub {
   /** How many marked files a look reads again, to see whether they have been put back. */
   private static final int RETRIES = 4;
 
-  private record Listed(int table, ColdFile file) {}
+  /** More missing files than can be marked between two looks. */
+  private static final int MOST_SUSPECTS = 1000;
 
   private final Catalog catalog;
   private final Scheduler scheduler;
   private final ColdStore store;
   private final ColdDuty duty;
+  private final int namesAtOnce;
   private final ColdReader reader;
-  private final Deque<Listed> suspects = new ArrayDeque<>();
-  private final Deque<Listed> round = new ArrayDeque<>();
+  private final Deque<KnownFile> suspects = new ArrayDeque<>();
+  private final Deque<KnownFile> round = new ArrayDeque<>();
   private Deadline nextLook;
 
-  private ColdScrub(Catalog catalog, Scheduler scheduler, ColdStore store, ColdDuty duty) {
+  private ColdScrub(
+      Catalog catalog, Scheduler scheduler, ColdStore store, ColdDuty duty, int namesAtOnce) {
+    this.namesAtOnce = namesAtOnce;
     this.catalog = catalog;
     this.scheduler = scheduler.forRequests();
     this.store = store;
@@ -60,12 +64,13 @@ public final class ColdScrub {
     nextLook = scheduler.deadline(LOOK);
   }
 
-  public static void start(Catalog catalog, Scheduler scheduler, ColdStore store, ColdDuty duty) {
+  public static void start(
+      Catalog catalog, Scheduler scheduler, ColdStore store, ColdDuty duty, int namesAtOnce) {
     RetryingTask.repeat(
         scheduler,
         "scrubbing the cold store",
         TICK,
-        new ColdScrub(catalog, scheduler, store, duty)::step);
+        new ColdScrub(catalog, scheduler, store, duty, namesAtOnce)::step);
   }
 
   private void step() {
@@ -78,54 +83,74 @@ public final class ColdScrub {
       }
       nextLook = scheduler.deadline(LOOK);
     }
-    Deque<Listed> due = suspects.isEmpty() ? round : suspects;
+    Deque<KnownFile> due = suspects.isEmpty() ? round : suspects;
     if (due.isEmpty()) {
       scheduler.sleep(nextLook.remaining());
     } else {
-      Listed next = due.remove();
-      check(next);
-      scheduler.sleep(Duration.ofSeconds(next.file.bytes()).dividedBy(BYTES_A_SECOND));
+      boolean isOfRound = suspects.isEmpty();
+      KnownFile next = due.remove();
+      if (check(next) && isOfRound && next instanceof KnownFile.Listing listing) {
+        List<KnownFile> files = new ArrayList<>(filesIn(listing));
+        Collections.shuffle(files, scheduler.random());
+        files.forEach(round::addFirst);
+      }
+      scheduler.sleep(Duration.ofSeconds(next.file().bytes()).dividedBy(BYTES_A_SECOND));
     }
   }
 
   /** A round may take days, so a file that has gone or may have come back does not wait for it. */
   private void look() {
-    List<Listed> files = new ArrayList<>();
-    for (Table table : catalog.state().tables().values()) {
-      table.history().files().forEach(file -> files.add(new Listed(table.id(), file)));
-    }
-    // In a fixed order, a node that restarts often would never reach the last files.
-    Collections.shuffle(files, scheduler.random());
-    String prefix = ColdName.prefix(catalog.state().clusterId());
-    Set<String> stored =
-        new HashSet<>(
-            files.isEmpty() ? List.of() : duty.attempt("scrub", () -> store.list(prefix)));
+    CatalogState state = catalog.state();
+    List<KnownFile> files = new ArrayList<>();
+    state.tables().values().stream().flatMap(KnownFile::of).forEach(files::add);
+    List<KnownFile> found =
+        files.isEmpty() ? List.of() : duty.attempt("scrub", () -> suspects(state));
     suspects.clear();
-    files.stream()
-        .filter(it -> !it.file.damaged() && !stored.contains(it.file.name()))
-        .forEach(suspects::add);
-    files.stream()
-        .filter(it -> it.file.damaged() && stored.contains(it.file.name()))
-        .limit(RETRIES)
-        .forEach(suspects::add);
+    suspects.addAll(found);
     if (round.isEmpty()) {
+      // In a fixed order, a node that restarts often would never reach the last files.
+      Collections.shuffle(files, scheduler.random());
       round.addAll(files);
     }
   }
 
-  private void check(Listed listed) {
-    String fault = duty.attempt("scrub", () -> fault(listed.file)).orElse(null);
+  /** The files that are missing and unmarked, and then a few that are marked and there. */
+  private List<KnownFile> suspects(CatalogState state) {
+    List<KnownFile> gone = new ArrayList<>();
+    List<KnownFile> back = new ArrayList<>();
+    new StoreSurvey(store, state, namesAtOnce, () -> duty.isGettingOn("scrub"))
+        .visit(
+            true,
+            scheduler.random(),
+            group -> {
+              for (KnownFile known : group.known()) {
+                boolean isStored = group.stored().contains(known.file().name());
+                if (!isStored && !known.file().damaged()) {
+                  gone.add(known);
+                } else if (isStored && known.file().damaged() && back.size() < MOST_SUSPECTS) {
+                  back.add(known);
+                }
+              }
+              return gone.size() < MOST_SUSPECTS;
+            });
+    Collections.shuffle(back, scheduler.random());
+    return Stream.concat(gone.stream(), back.stream().limit(RETRIES)).toList();
+  }
+
+  /** Returns whether the file is whole. */
+  private boolean check(KnownFile known) {
+    String fault = duty.attempt("scrub", () -> fault(known.file())).orElse(null);
     boolean damaged = fault != null;
-    if (isMarked(listed, !damaged)) {
-      catalog.submit(
-          new Command.MarkColdFile(listed.table, listed.file.name(), damaged),
-          scheduler.deadline(CATALOG_PATIENCE));
+    KnownFile now = find(known).filter(it -> it.file().damaged() != damaged).orElse(null);
+    if (now != null) {
+      catalog.submit(now.mark(damaged), scheduler.deadline(CATALOG_PATIENCE));
       if (!damaged) {
-        LOG.info("the cold file {} is whole again", listed.file.name());
-      } else if (isMarked(listed, true)) {
+        LOG.info("the cold file {} is whole again", known.file().name());
+      } else if (find(known).isPresent()) {
         LOG.error("{}; put back a good copy of it", fault);
       }
     }
+    return !damaged;
   }
 
   private Optional<String> fault(ColdFile file) {
@@ -140,13 +165,33 @@ public final class ColdScrub {
     }
   }
 
-  /** False either way for a file that has since been truncated, rewritten or purged. */
-  private boolean isMarked(Listed listed, boolean damaged) {
-    Table table = catalog.state().tables().get(listed.table);
-    return table != null
-        && table
-            .history()
-            .files()
-            .anyMatch(file -> file.name().equals(listed.file.name()) && file.damaged() == damaged);
+  /** A file's record as it is now. None if it has since been truncated, rewritten or purged. */
+  private Optional<KnownFile> find(KnownFile known) {
+    CatalogState state = catalog.state();
+    Table table = state.tables().get(known.table());
+    if (table == null) {
+      return Optional.empty();
+    }
+    ColdFile file = known.file();
+    Predicate<KnownFile> isIt = it -> it.file().name().equals(file.name());
+    long epoch = ColdName.parse(state.clusterId(), file.name()).map(ColdName::epoch).orElse(-1L);
+    return KnownFile.of(table)
+        .filter(isIt)
+        .findFirst()
+        .or(
+            () ->
+                table
+                    .history()
+                    .listings()
+                    .filter(it -> it.epoch() == epoch && it.mayHold(file.shard(), file.firstFrom()))
+                    .flatMap(it -> filesIn(new KnownFile.Listing(table.id(), it)).stream())
+                    .filter(isIt)
+                    .findFirst());
+  }
+
+  /** None if it is damaged, which its own check reports. */
+  private List<KnownFile> filesIn(KnownFile.Listing listing) {
+    return duty.attempt(
+        "scrub", () -> fault(listing.file()).isPresent() ? List.of() : listing.files(reader));
   }
 }

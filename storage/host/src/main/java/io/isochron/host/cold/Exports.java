@@ -1,6 +1,8 @@
 package io.isochron.host.cold;
 
 import io.isochron.catalog.Catalog;
+import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.ColdRange;
 import io.isochron.cold.ColdName;
 import io.isochron.cold.ColdReader;
 import io.isochron.cold.ColdWriter;
@@ -86,6 +88,13 @@ public final class Exports {
                 .formatted(stored.count(), id, held.count(), catalog.boot().node()));
       }
     }
+  }
+
+  /** The same for a move that has been recorded. */
+  public void confirmLate(CopyId id, Scan scan, ColdRange range, BatchCursor versions) {
+    List<ColdFile> files =
+        range.filesOf(id.shard(), Long.MAX_VALUE, new ColdReader(store)::filesIn);
+    confirm(id, scan, new Program.Files(files), versions);
   }
 
   private static BatchCursor endedAfter(long delta, BatchCursor versions) {

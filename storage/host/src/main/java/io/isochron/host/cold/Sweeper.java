@@ -3,7 +3,6 @@ package io.isochron.host.cold;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.Table;
 import io.isochron.cold.ClusterStore;
 import io.isochron.cold.ColdName;
@@ -60,7 +59,13 @@ public final class Sweeper {
   private final ColdStore store;
   private final StoreOwnership ownership;
   private final ColdDuty duty;
-  private List<Mark> swept = List.of();
+
+  /** A look ends once it has found this many files to delete, and the next follows at once. */
+  private final int namesAtOnce;
+
+  /** Null while a sweep is only partly done. */
+  private @Nullable List<Mark> swept = List.of();
+
   private int createdWhenSwept;
   private Deadline nextRound;
 
@@ -75,7 +80,9 @@ public final class Sweeper {
       Scheduler scheduler,
       ColdStore store,
       StoreOwnership ownership,
-      ColdDuty duty) {
+      ColdDuty duty,
+      int namesAtOnce) {
+    this.namesAtOnce = namesAtOnce;
     this.catalog = catalog;
     this.scheduler = scheduler.forRequests();
     this.store = store;
@@ -89,8 +96,9 @@ public final class Sweeper {
       Scheduler scheduler,
       ColdStore store,
       StoreOwnership ownership,
-      ColdDuty duty) {
-    Sweeper sweeper = new Sweeper(catalog, scheduler, store, ownership, duty);
+      ColdDuty duty,
+      int namesAtOnce) {
+    Sweeper sweeper = new Sweeper(catalog, scheduler, store, ownership, duty, namesAtOnce);
     RetryingTask.repeat(scheduler, "sweeping the cold store", TICK, sweeper::sweepIfDue);
   }
 
@@ -115,6 +123,10 @@ public final class Sweeper {
       if (!unlisted.unwanted.isEmpty() || retry != null) {
         delete(unlisted.unwanted);
       }
+      if (unlisted.unwanted.size() >= namesAtOnce && retry == null) {
+        swept = null;
+        return;
+      }
       swept = marks;
       createdWhenSwept = created;
       if (nextRound.hasPassed()) {
@@ -124,37 +136,46 @@ public final class Sweeper {
   }
 
   private Unlisted look(CatalogState state) {
-    Set<String> listed =
-        state.tables().values().stream()
-            .flatMap(table -> table.history().files())
-            .map(ColdFile::name)
-            .collect(Collectors.toSet());
     Set<Integer> everCreated =
         state.tableIds().values().stream().flatMap(List::stream).collect(Collectors.toSet());
     Map<ColdName, Integer> moving = new LinkedHashMap<>();
     List<String> unwanted = new ArrayList<>();
-    List<String> stored = store.list(ColdName.prefix(state.clusterId()));
-    if (stored.isEmpty()
+    StoreSurvey survey =
+        new StoreSurvey(store, state, namesAtOnce, () -> duty.isGettingOn("sweep"));
+    if (survey.foundNothing()
         && state.coldClaims() != null
         && !ClusterStore.isPresent(store, state.clusterId())) {
       ownership.renew(); // Which fails if this is only a mount point.
     }
-    for (String file : stored) {
-      ColdName name = ColdName.parse(state.clusterId(), file).orElse(null);
-      if (name == null || listed.contains(file) || !everCreated.contains(name.table())) {
-        continue;
-      }
-      Table table = state.tables().get(name.table());
-      if (table == null || name.epoch() < table.history().epoch()) {
-        unwanted.add(file);
-      } else {
-        moving.merge(name, 1, Integer::sum);
-      }
-    }
+    survey.visit(
+        false,
+        scheduler.random(),
+        group -> {
+          ColdName name = group.name();
+          List<String> files = everCreated.contains(name.table()) ? unknown(group) : List.of();
+          Table table = state.tables().get(name.table());
+          if (table == null || name.epoch() < table.history().epoch()) {
+            unwanted.addAll(files);
+          } else if (!files.isEmpty()) {
+            moving.put(name, files.size());
+          }
+          return unwanted.size() < namesAtOnce;
+        });
     if (!unwanted.isEmpty()) {
       ownership.renew();
     }
     return new Unlisted(unwanted, moving);
+  }
+
+  private static List<String> unknown(StoreSurvey.Group group) {
+    if (group.damage() != null) {
+      LOG.warn(
+          "the cold files {}* are not swept for now: {}", group.name().prefix(), group.damage());
+      return List.of();
+    }
+    Set<String> known =
+        group.known().stream().map(it -> it.file().name()).collect(Collectors.toSet());
+    return group.stored().stream().filter(name -> !known.contains(name)).toList();
   }
 
   /** Each try lists the store and claims it, so a file that stays is tried ever less often. */

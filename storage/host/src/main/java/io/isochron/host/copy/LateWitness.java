@@ -10,7 +10,6 @@ import io.isochron.core.run.Scheduler;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
-import io.isochron.nodeapi.Program;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -93,9 +92,7 @@ final class LateWitness {
       long first = Math.max(settled(table, range), handle.copy().historyFloor());
       Scan scan = Scan.ended(first, range.through(), table.everyValueId());
       try (BatchCursor versions = handle.copy().scan(scan)) {
-        context
-            .coldCheck()
-            .confirm(id, scan, new Program.Files(range.filesOf(id.shard())), versions);
+        context.coldCheck().confirm(id, scan, range, versions);
       }
       confirmedThrough = range.through();
       return true;
