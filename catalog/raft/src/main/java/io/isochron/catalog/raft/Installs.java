@@ -2,12 +2,17 @@ package io.isochron.catalog.raft;
 
 import io.isochron.core.disk.Disk;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.ProtoUtils;
+import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * election in between would count an older list, or find this member in none and shut it down.
  */
 final class Installs {
+  private static final TimeDuration CUT_PATIENCE = TimeDuration.ONE_SECOND.multiply(4);
+
   private final RatisMachine machine;
   private final SteadyVoters steady = new SteadyVoters();
 
@@ -25,6 +32,9 @@ final class Installs {
 
   /** The last transfer, until what it may have left is discarded. */
   private volatile @Nullable String lastTransfer;
+
+  /** The last cut of the log that a snapshot called for. */
+  private volatile CompletableFuture<?> cut = CompletableFuture.completedFuture(null);
 
   Installs(RatisMachine machine, Disk gathered) {
     this.machine = machine;
@@ -54,10 +64,7 @@ final class Installs {
         raft.getDivision(ProtoUtils.toRaftGroupId(piece.getServerRequest().getRaftGroupId()));
     if (!follows(division, piece)) {
       // Stepping down waits for threads that need the lock, so an empty piece does that first.
-      InstallSnapshotRequestProto.Builder empty =
-          piece.toBuilder().clearLastRaftConfigurationLogEntryProto();
-      empty.getSnapshotChunkBuilder().clearFileChunks().setDone(false);
-      InstallSnapshotReplyProto reply = raft.installSnapshot(empty.build());
+      InstallSnapshotReplyProto reply = raft.installSnapshot(emptied(piece));
       if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
         return reply;
       }
@@ -67,9 +74,65 @@ final class Installs {
       discardLeftovers();
     }
     lastTransfer = transfer;
-    InstallSnapshotReplyProto reply = withoutElections(raft, division, piece);
+    cutOverruled(division, piece);
+    InstallSnapshotReplyProto reply =
+        withoutElections(
+            raft, division, hasEntries(division.getRaftLog(), piece) ? emptied(piece) : piece);
     machine.syncReceivedSnapshot();
     return reply;
+  }
+
+  /**
+   * If the log has another entry at a snapshot's end, that and all after it never committed. Ratis
+   * would keep the part up to there, and trust it over the snapshot. A shorter log it discards
+   * whole.
+   */
+  private void cutOverruled(RaftServer.Division division, InstallSnapshotRequestProto piece)
+      throws IOException {
+    TermIndex last = lastOf(piece);
+    synchronized (division) {
+      RaftLog log = division.getRaftLog();
+      TermIndex held = log.getTermIndex(last.getIndex());
+      if (held != null && !held.equals(last)) {
+        requireFollowing(division, piece);
+        cut = log.truncate(last.getIndex()).thenRun(machine::forgetNames);
+      }
+    }
+    // An install drops whatever the log has yet to write, so it waits for an earlier try's cut too.
+    IOUtils.getFromFuture(cut, () -> "cutting the log", CUT_PATIENCE);
+  }
+
+  private static TermIndex lastOf(InstallSnapshotRequestProto piece) {
+    return TermIndex.valueOf(piece.getSnapshotChunk().getTermIndex());
+  }
+
+  private static void requireFollowing(
+      RaftServer.Division division, InstallSnapshotRequestProto piece) throws IOException {
+    if (!follows(division, piece)) {
+      throw new IOException("no longer following in that term");
+    }
+  }
+
+  /** A piece that Ratis confirms, and that installs nothing. */
+  private static InstallSnapshotRequestProto emptied(InstallSnapshotRequestProto piece) {
+    InstallSnapshotRequestProto.Builder empty =
+        piece.toBuilder().clearLastRaftConfigurationLogEntryProto();
+    empty.getSnapshotChunkBuilder().clearFileChunks().setDone(false);
+    return empty.build();
+  }
+
+  /**
+   * Whether the log has all that a snapshot covers. Ratis would keep the entries after that, take
+   * them for unwritten, and never write them again.
+   */
+  private static boolean hasEntries(RaftLog log, InstallSnapshotRequestProto piece)
+      throws IOException {
+    TermIndex last = lastOf(piece);
+    boolean has = last.equals(log.getTermIndex(last.getIndex()));
+    if (has && log.getFlushIndex() < last.getIndex()) {
+      throw new IOException("entry %d is not yet on the disk".formatted(last.getIndex()));
+    }
+    return has;
   }
 
   private static boolean follows(RaftServer.Division division, InstallSnapshotRequestProto piece) {
@@ -82,9 +145,7 @@ final class Installs {
       RaftServer raft, RaftServer.Division division, InstallSnapshotRequestProto piece)
       throws IOException {
     synchronized (division) {
-      if (!follows(division, piece)) {
-        throw new IOException("no longer following in that term");
-      }
+      requireFollowing(division, piece);
       steady.beginChange(voters(division));
       try {
         return raft.installSnapshot(piece);

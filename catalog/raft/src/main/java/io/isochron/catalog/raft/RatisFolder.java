@@ -2,6 +2,7 @@ package io.isochron.catalog.raft;
 
 import io.isochron.core.disk.Disk;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RatisFolder {
   private final Disk disk;
+  private final AtomicBoolean wasCut = new AtomicBoolean();
   private List<String> durableSegments = List.of();
   private @Nullable String openSegment;
 
@@ -19,6 +21,10 @@ final class RatisFolder {
 
   /** Only for the thread that writes the log. A segment that has been cut has a new name too. */
   void syncNewSegments() {
+    if (wasCut.getAndSet(false)) {
+      durableSegments = List.of();
+      openSegment = null;
+    }
     if (openSegment != null && disk.usedBytes(openSegment) > 0) {
       return; // Each new or cut segment begins with this one's end, and a listing is slower.
     }
@@ -37,6 +43,11 @@ final class RatisFolder {
     durableSegments = segments;
     openSegment =
         segments.stream().filter(name -> name.startsWith("log_inprogress")).findAny().orElse(null);
+  }
+
+  /** After a cut, a file may be made again under its old name, which looks like no change. */
+  void forgetNames() {
+    wasCut.set(true);
   }
 
   void syncNames() {

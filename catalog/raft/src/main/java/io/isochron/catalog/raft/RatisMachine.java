@@ -156,6 +156,10 @@ final class RatisMachine extends BaseStateMachine {
     return Thread.currentThread().equals(logThread);
   }
 
+  void forgetNames() {
+    folder.forgetNames();
+  }
+
   void syncNames() {
     stoppingOnFailure(Futures.asSupplier(folder::syncNames));
   }

@@ -11,22 +11,32 @@ import io.isochron.core.run.Futures;
 import io.isochron.rpc.Lane;
 import io.isochron.rpc.Method;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.FileChunkProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A member acknowledges only what is on its disk. The test plays the leader of one that is cut off.
@@ -35,6 +45,9 @@ import org.junit.jupiter.api.io.TempDir;
 class AcknowledgementTest {
   private static final Method<byte[], byte[]> APPEND =
       Method.of("raft.append", Lane.LOG, byte[].class, byte[].class);
+
+  private static final Method<byte[], byte[]> INSTALL =
+      Method.of("raft.install", Lane.BULK, byte[].class, byte[].class);
 
   @TempDir Path root;
 
@@ -60,18 +73,62 @@ class AcknowledgementTest {
       return log().voters().toEntry(term).toBuilder().setIndex(last.index() + after).build();
     }
 
+    private UUID cluster() {
+      return Futures.join(members.member(name).clusterId());
+    }
+
+    private RaftRpcRequestProto.Builder fromTheLeader() {
+      return RaftRpcRequestProto.newBuilder()
+          .setRequestorId(RaftPeerId.valueOf(without(THREE, name).getFirst()).toByteString())
+          .setReplyId(RaftPeerId.valueOf(name).toByteString())
+          .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftGroupId.valueOf(cluster())));
+    }
+
+    /** Sends its own state as the snapshot of a later entry, by way of a scratch folder. */
+    void assertTakesSnapshot(Position at, Path scratch) throws IOException {
+      Snapshot own = log().image().snapshot();
+      SnapshotFolder folder = new SnapshotFolder(scratch, cluster());
+      folder.save(new Snapshot(at, own.voters(), false, own.replica()));
+      Path file = folder.getLatestSnapshot().getFiles().getFirst().getPath();
+      FileChunkProto.Builder whole =
+          FileChunkProto.newBuilder()
+              .setFilename(scratch.relativize(file).toString())
+              .setFileDigest(
+                  ByteString.copyFrom(MD5FileUtil.computeMd5ForFile(file.toFile()).getDigest()))
+              .setData(ByteString.copyFrom(Files.readAllBytes(file)))
+              .setDone(true);
+      InstallSnapshotRequestProto.Builder request =
+          InstallSnapshotRequestProto.newBuilder()
+              .setServerRequest(fromTheLeader())
+              .setLeaderTerm(at.term());
+      request
+          .getSnapshotChunkBuilder()
+          .setRequestId(UUID.randomUUID().toString())
+          .setTermIndex(at.toTermIndex().toProto())
+          .addFileChunks(whole)
+          .setDone(true);
+      // It refuses if it has just stood for election, and a leader then tries again.
+      AtomicReference<byte[]> reply = new AtomicReference<>();
+      members.await(
+          "it answers",
+          () ->
+              reply.updateAndGet(
+                      _ ->
+                          members
+                              .call(name, INSTALL, request.build().toByteArray())
+                              .exceptionally(_ -> null)
+                              .join())
+                  != null);
+      assertThat(InstallSnapshotReplyProto.parseFrom(reply.get()).getServerReply().getSuccess())
+          .isTrue();
+    }
+
     CompletableFuture<byte[]> send(long term, List<LogEntryProto> entries) {
-      RaftGroupId group = RaftGroupId.valueOf(Futures.join(members.member(name).clusterId()));
       return members.call(
           name,
           APPEND,
           AppendEntriesRequestProto.newBuilder()
-              .setServerRequest(
-                  RaftRpcRequestProto.newBuilder()
-                      .setRequestorId(
-                          RaftPeerId.valueOf(without(THREE, name).getFirst()).toByteString())
-                      .setReplyId(RaftPeerId.valueOf(name).toByteString())
-                      .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(group)))
+              .setServerRequest(fromTheLeader())
               .setLeaderTerm(term)
               .setPreviousLog(last.toTermIndex().toProto())
               .addAllEntries(entries)
@@ -157,6 +214,34 @@ class AcknowledgementTest {
       }
       members.await("it is synced", () -> log.synced() >= own.getIndex());
       deposed.assertTakes(term, own);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMemberTakesTheEntriesAfterASnapshotThatItsLogGoesBeyond(boolean matches)
+      throws IOException {
+    try (Members members = new Members(root, THREE, 1000).form()) {
+      Follower before = Follower.cutOff(members);
+      long old = before.log().term();
+      before.assertTakes(old, before.entry(old, 1), before.entry(old, 2), before.entry(old, 3));
+      long term = matches ? old : old + 1;
+      Position at = new Position(term, before.last().index() + 1);
+      before.assertTakesSnapshot(at, root.resolve("scratch"));
+
+      Follower after = new Follower(members, before.name(), at);
+      after.assertTakes(term, after.entry(term, 1), after.entry(term, 2));
+      after.assertTakes(term, after.entry(term, 1), after.entry(term, 2), after.entry(term, 3));
+      RaftImage stored = new RaftFolder(members.folder(after.name()), after.name()).read().image();
+      assertThat(stored.last()).isEqualTo(new Position(term, at.index() + 3));
+
+      // An overruled entry that it still held, it would also offer to others as their leader.
+      byte[] reply =
+          Futures.join(
+              new Follower(members, after.name(), new Position(old, at.index()))
+                  .send(term, List.of()));
+      assertThat(AppendEntriesReplyProto.parseFrom(reply).getResult())
+          .isEqualTo(matches ? AppendResult.SUCCESS : AppendResult.INCONSISTENCY);
     }
   }
 

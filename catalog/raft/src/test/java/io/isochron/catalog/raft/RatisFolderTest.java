@@ -34,6 +34,20 @@ class RatisFolderTest {
   }
 
   @Test
+  void aSegmentThatIsMadeAgainAfterACutSurvivesAPowerLoss() {
+    createUnsynced("log_inprogress_6");
+    folder.syncNewSegments();
+    disk.delete("log_inprogress_6");
+    disk.sync();
+    folder.forgetNames();
+    createUnsynced("log_inprogress_6");
+    folder.syncNewSegments();
+    drive.powerLoss();
+
+    assertThat(drive.mount().list()).containsExactly("log_inprogress_6");
+  }
+
+  @Test
   void anAppendToTheSameSegmentCostsNoFurtherSync() {
     createUnsynced("log_inprogress_1");
     folder.syncNewSegments();
