@@ -3,6 +3,7 @@ package io.isochron.catalog.raft;
 import io.isochron.core.run.Scheduler;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
@@ -22,6 +23,8 @@ final class PatientVotes {
   private final Scheduler scheduler;
   private final BooleanSupplier isStopped;
   private final Consumer<Throwable> failed;
+  private final ReentrantLock writing = new ReentrantLock();
+  private long storedTerm;
   private volatile boolean waiting;
 
   PatientVotes(Scheduler scheduler, BooleanSupplier isStopped, Consumer<Throwable> failed) {
@@ -55,10 +58,27 @@ final class PatientVotes {
     };
   }
 
+  /**
+   * A candidate stores its own vote outside Ratis's lock, so two may come at once, and in either
+   * order. Only the term counts, since a start takes the vote in it as spent.
+   */
+  private void persistInTurn(RaftStorageMetadataFile file, RaftStorageMetadata vote)
+      throws IOException {
+    writing.lock();
+    try {
+      if (vote.getTerm() >= storedTerm) {
+        file.persist(vote);
+        storedTerm = vote.getTerm();
+      }
+    } finally {
+      writing.unlock();
+    }
+  }
+
   private boolean tryToPersist(RaftStorageMetadataFile file, RaftStorageMetadata vote)
       throws IOException {
     try {
-      file.persist(vote);
+      persistInTurn(file, vote);
       return true;
     } catch (IOException e) {
       if (isStopped.getAsBoolean() || Thread.currentThread().isInterrupted()) {
