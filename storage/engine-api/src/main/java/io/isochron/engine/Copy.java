@@ -113,6 +113,14 @@ public interface Copy extends AutoCloseable {
     return null;
   }
 
+  /**
+   * The ids of the value columns to which it has given a type. An apply that did not finish may
+   * have added some, and after a recovery of the catalog their ids may stand for other columns.
+   */
+  default int[] typedColumns() {
+    return new int[0];
+  }
+
   /** Makes everything durable that was applied before the call. */
   void checkpoint();
 

@@ -188,6 +188,11 @@ final class PostgresStore implements Store {
   }
 
   @Override
+  public int[] typedColumns() {
+    return layout.values().stream().mapToInt(Layout.Field::id).toArray();
+  }
+
+  @Override
   public void fill(Snapshot snapshot, BatchCursor versions) {
     sessions.write(
         session -> {

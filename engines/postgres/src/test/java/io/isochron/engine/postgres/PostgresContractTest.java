@@ -9,6 +9,7 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
@@ -146,6 +147,30 @@ class PostgresContractTest extends ServerContract {
     } finally {
       execute("ALTER SYSTEM RESET synchronous_standby_names");
       reload();
+    }
+  }
+
+  @Test
+  void aCopyNamesTheColumnThatAnUnfinishedApplyHasAdded() {
+    Column key = NumberedRows.SCHEMA.keyColumns().getFirst();
+    Column added = new Column(ColumnIds.of(1, false), "added", DataType.INTEGER, false, null);
+    BatchCursor dies =
+        () -> {
+          throw SqlState.UNAVAILABLE.error("the node dies");
+        };
+    try (Engine engine =
+        new ServerEngine(
+            plugin().client(ServerUrl.parse(url()), "isochron_widened"), new SimDisk(0).mount())) {
+      try (Copy copy = engine.open(new CopyId(1, 0))) {
+        copy.apply(1, new Schema(List.of(key), List.of(key.id())), BatchCursor.of(List.of()));
+        assertThatThrownBy(
+                () -> copy.apply(2, new Schema(List.of(key, added), List.of(key.id())), dies))
+            .hasMessageContaining("dies");
+      }
+      try (Copy copy = engine.open(new CopyId(1, 0))) {
+        assertThat(copy.applied()).isEqualTo(1);
+        assertThat(copy.typedColumns()).containsExactly(added.id());
+      }
     }
   }
 

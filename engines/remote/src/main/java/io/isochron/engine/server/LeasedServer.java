@@ -185,6 +185,11 @@ final class LeasedServer implements Server {
     }
 
     @Override
+    public int[] typedColumns() {
+      return store.typedColumns();
+    }
+
+    @Override
     public void fill(Snapshot snapshot, BatchCursor versions) {
       store.fill(snapshot, versions);
     }

@@ -124,6 +124,12 @@ final class ServerCopy implements Copy {
   }
 
   @Override
+  public int[] typedColumns() {
+    Store made = store;
+    return made == null ? new int[0] : made.typedColumns();
+  }
+
+  @Override
   public void checkpoint() {}
 
   @Override

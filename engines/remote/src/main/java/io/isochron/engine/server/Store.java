@@ -36,6 +36,9 @@ public interface Store {
     }
   }
 
+  /** As {@link Copy#typedColumns}. */
+  int[] typedColumns();
+
   /** Fills a new store, with what {@link Engine#restore} is given. */
   void fill(Snapshot snapshot, BatchCursor versions);
 

@@ -5,6 +5,7 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Backoff;
@@ -102,32 +103,52 @@ public final class LostDeltas {
     }
   }
 
+  private boolean rewind(CopyId id, long kept) {
+    try (Copy copy = context.engine().open(id)) {
+      if (copy.applied() > 0) {
+        return rewind(id, copy, kept);
+      }
+    }
+    // It has no rows, but may have the shape of a lost table.
+    if (!context.rebuilds().wasFenced(id)) {
+      context.engine().drop(id);
+    }
+    return true;
+  }
+
   /**
    * Rebuilds a copy from its own history, since every peer may hold lost deltas too. Returns false
    * if that history is not enough.
    */
-  private boolean rewind(CopyId id, long kept) {
-    try (Copy copy = context.engine().open(id)) {
-      Table table = context.tableIfPlacedHere(id);
-      long shared = Math.min(copy.applied(), kept);
-      // An earlier rewind may have left it between two changes that are pending again.
-      long delta = table == null ? shared : table.shards().get(id.shard()).neededFor(shared);
-      if (delta == copy.applied()) {
-        return true;
-      }
-      LOG.warn("copy {} holds delta {}, and a recovery kept only {}", id, copy.applied(), shared);
-      if (table == null || delta < table.createdAt() || copy.historyFloor() > kept) {
-        return false;
-      }
-      // Lost entries may have had history dropped. The shard did not change from delta to kept.
-      long floor = Math.min(delta, Math.max(table.droppable(id.shard()), copy.historyFloor()));
-      try (BatchCursor versions = copy.scan(Scan.history(floor, delta, table.everyValueId()))) {
-        context
-            .engine()
-            .restore(id, new Snapshot(delta, floor, table.schemaAt(delta)), versions)
-            .close();
-      }
+  private boolean rewind(CopyId id, Copy copy, long kept) {
+    Table table = context.tableIfPlacedHere(id);
+    long shared = Math.min(copy.applied(), kept);
+    // An earlier rewind may have left it between two changes that are pending again.
+    long delta = table == null ? shared : table.shards().get(id.shard()).neededFor(shared);
+    if (table == null || delta < table.createdAt()) {
+      return delta == copy.applied();
+    }
+    int[] values = table.withColumnsUpTo(delta).everyValueId();
+    if (delta == copy.applied()
+        && ColumnIds.union(values, copy.typedColumns()).length == values.length) {
       return true;
     }
+    LOG.warn(
+        "copy {} holds delta {} or part of a later one, and a recovery kept only {}",
+        id,
+        copy.applied(),
+        shared);
+    if (copy.historyFloor() > kept) {
+      return false;
+    }
+    // Lost entries may have had history dropped. The shard did not change from delta to kept.
+    long floor = Math.min(delta, Math.max(table.droppable(id.shard()), copy.historyFloor()));
+    try (BatchCursor versions = copy.scan(Scan.history(floor, delta, values))) {
+      context
+          .engine()
+          .restore(id, new Snapshot(delta, floor, table.schemaAt(delta)), versions)
+          .close();
+    }
+    return true;
   }
 }
