@@ -12,8 +12,7 @@ If a running node shows that the log's end never committed, the recovery leaves 
 **Not taken.** Keeping only what is known to have committed would lose acknowledged deltas in the usual recovery. A random name for each leader, put in its entries,
 could outlive its term between being read and being logged.
 
-**What is left.** With no such node the first write is kept. If it was staged, its rollback may have deleted the rows. Its tables then refuse reads from that delta on, as after the loss of
-any stage on all its disks. That follows from reading the code. Deltas that format 1 logged have no term in the list.
+**What is left.** With no such node the first write is kept. If it was staged, its rollback may have deleted the rows, which is [another bug](new-recovery-keeps-write-without-rows.md). Deltas that format 1 logged have no term in the list.
 
 **Tests.** `ReusedDeltasTest.enginesGiveUpADeltaWhoseNumberTheKeptLogGaveToAnotherWrite` on real processes, `AppliedLineageTest`, and the catalog's
 `RecoveryTest.aDeltaThatARunningNodeKnowsNeverCommittedIsNotKept`, all run only with the fix. `aRecoveryDoesNotVouchForADeltaWhoseNumberAnotherWriteTook` was expected to fail, and now compares the lists.

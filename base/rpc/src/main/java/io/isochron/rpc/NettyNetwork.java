@@ -155,6 +155,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private Link link(String address, Lane lane) {
     Peer peer = peers.get(address);
     if (peer == null) {
+      if (address.isEmpty()) {
+        throw SqlState.NODE_UNREACHABLE.error("that node has no address; remove it");
+      }
       peer = peers.computeIfAbsent(address, _ -> peer(Address.parse(address)));
     }
     return switch (lane) {

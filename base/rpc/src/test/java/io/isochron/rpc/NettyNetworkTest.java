@@ -175,6 +175,12 @@ class NettyNetworkTest {
   }
 
   @Test
+  void aNodeWithNoAddressIsUnreachable() {
+    assertThat(failure(client.call("", ECHO, "", LONG)).state())
+        .isEqualTo(SqlState.NODE_UNREACHABLE);
+  }
+
+  @Test
   void aCallTimesOutWithoutDisturbingOthers() {
     var patient = client.call(address, NEVER, "", LONG);
     assertThat(failure(client.call(address, NEVER, "", Duration.ofMillis(20))))

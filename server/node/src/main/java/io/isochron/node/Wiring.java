@@ -8,6 +8,7 @@ import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.client.KnownMembers;
 import io.isochron.catalog.raft.CatalogMember;
 import io.isochron.catalog.raft.MemberSettings;
+import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.client.OperatorMethods;
@@ -41,6 +42,7 @@ import io.isochron.gateway.Gateway;
 import io.isochron.gateway.GatewaySettings;
 import io.isochron.host.Host;
 import io.isochron.host.HostSettings;
+import io.isochron.host.stage.LastSweep;
 import io.isochron.nodeapi.HealthCalls;
 import io.isochron.pgwire.Seats;
 import io.isochron.rpc.NettyNetwork;
@@ -124,6 +126,9 @@ public final class Wiring {
     LOG.info("Starting {} on {} with {} and {}", node.name(), node.rpc().listen(), size, cores);
     Optional<UUID> known = folder.cluster();
     known.ifPresent(network::belongTo);
+    if (node.toNode().isEngine()) {
+      network.serve(CatalogMethods.LAST_SWEEP, _ -> scheduler.spawn(() -> lastSweep(folder)));
+    }
     bind(node.rpc(), () -> network.listen(node.rpc().listen()));
     OperatorMethods.introduce(network, folder.path());
     Health health = new Health(scheduler, folder.path());
@@ -182,6 +187,14 @@ public final class Wiring {
     if (WarmUp.pays(size) && Sizing.servesLookups(node)) {
       rehearse(disk, catalog);
     }
+  }
+
+  private Lineage lastSweep(DataFolder folder) {
+    UUID cluster =
+        folder
+            .cluster()
+            .orElseThrow(() -> SqlState.UNAVAILABLE.error(node.name() + " has no data"));
+    return new LastSweep(scheduler, folder.disk(cluster).folder(HOST)).read();
   }
 
   private Map<String, String> listedMembers() {

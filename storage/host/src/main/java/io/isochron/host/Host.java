@@ -33,6 +33,7 @@ import io.isochron.host.copy.UpkeepPacer;
 import io.isochron.host.read.FillServer;
 import io.isochron.host.read.LookupServer;
 import io.isochron.host.read.ScanServer;
+import io.isochron.host.stage.LastSweep;
 import io.isochron.host.stage.SettleServer;
 import io.isochron.host.stage.SmallStages;
 import io.isochron.host.stage.StageFetcher;
@@ -71,7 +72,14 @@ public final class Host {
     AppliedLineage lineage = new AppliedLineage(catalog, scheduler, disk);
     Peers peers = new Peers(catalog, network, scheduler);
     MemoryBudget memory = new MemoryBudget(settings.memoryBytes(), "engine node");
-    Stages stages = new Stages(catalog, scheduler, disk.folder("stage"), settings.stage(), memory);
+    Stages stages =
+        new Stages(
+            catalog,
+            scheduler,
+            disk.folder("stage"),
+            new LastSweep(scheduler, disk),
+            settings.stage(),
+            memory);
     StageFetcher fetcher = new StageFetcher(peers, stages);
     StageMerge merge = new StageMerge(disk, settings.stage().mergeBytes(), settings.scanBytes());
     Throttle throttle = new Throttle(scheduler, settings.applyRowsPerSecond());

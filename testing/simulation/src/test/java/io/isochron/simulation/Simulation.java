@@ -182,7 +182,8 @@ final class Simulation {
       require(
           node.disk.files().stream()
               .noneMatch(
-                  file -> file.startsWith("host/") && !file.matches("host/lineage(\\.new)?")),
+                  file ->
+                      file.startsWith("host/") && !file.matches("host/(lineage|swept)(\\.new)?")),
           node.name() + " keeps stages or fences");
     }
     return Done.DONE;

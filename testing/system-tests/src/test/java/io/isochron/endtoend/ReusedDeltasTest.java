@@ -3,8 +3,10 @@ package io.isochron.endtoend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.state.Node;
+import io.isochron.config.ClusterConfig;
 import io.isochron.config.NodeConfig;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.MethodOrderer;
@@ -20,6 +22,21 @@ class ReusedDeltasTest extends OnRecoveredCluster {
   private String survivor;
   private String config;
 
+  @Override
+  ClusterConfig configure(ClusterConfig usual, Path folder) {
+    ClusterConfig config = usual;
+    for (String engine : Client.ENGINES) {
+      config = config.without(engine + "-2");
+    }
+    return config;
+  }
+
+  /** Too many rows for a commit to carry. */
+  private void stage(long delta) throws SQLException {
+    String sql = "UPSERT INTO t SELECT g, 0 FROM generate_series(1, 20000) g";
+    assertThat(first.commit(sql)).isEqualTo(delta);
+  }
+
   private void set(int value, long delta) throws SQLException {
     String sql = "UPSERT INTO t SELECT g, %d FROM generate_series(1, %d) g".formatted(value, ROWS);
     assertThat(first.commit(sql)).isEqualTo(delta);
@@ -34,7 +51,8 @@ class ReusedDeltasTest extends OnRecoveredCluster {
     rollBack(survivor, "survivor");
     Files.writeString(configFile(), config);
     cluster.start(survivor);
-    cluster.recover(plan());
+    plan(); // Waits for the member.
+    cluster.recover(cluster.planRecovery());
     connect();
   }
 
@@ -49,7 +67,10 @@ class ReusedDeltasTest extends OnRecoveredCluster {
     }
   }
 
-  /** The folder is left as that of a leader that logged a write and died. */
+  /**
+   * The folder is left as that of a leader that logged two writes and died. The second has a stage,
+   * which is gone.
+   */
   @Test
   @Order(1)
   void enginesGiveUpADeltaWhoseNumberTheKeptLogGaveToAnotherWrite() throws Exception {
@@ -65,8 +86,9 @@ class ReusedDeltasTest extends OnRecoveredCluster {
     cluster.up();
     connect();
     // No copy has a delta that never committed, so the log must not say that it is released.
-    cluster.config().withRole("column").forEach(node -> cluster.kill(node.name()));
+    cluster.kill("column-1");
     set(2, 3);
+    stage(4);
     survivor = first.rows("SELECT name FROM sys.nodes WHERE is_leader").getFirst();
     members.forEach(cluster::kill);
     stopAll();
@@ -79,6 +101,12 @@ class ReusedDeltasTest extends OnRecoveredCluster {
     connect();
     set(3, 3);
     assertEveryEngineHasFromDelta2(1, 3);
+    stage(4);
+    for (String engine : Client.ENGINES) {
+      while (!Files.exists(cluster.dataFolder(engine + "-1").resolve("host/swept"))) {
+        Thread.sleep(100);
+      }
+    }
     stopAll();
     rollBack("column-1", "before"); // As if it had been down.
 

@@ -168,7 +168,10 @@ final class ClusterCommand {
           boolean agreed) {
     place.requireOwnNodes();
     try (Operator operator = new Operator(place.file())) {
-      Recovery plan = operator.planRecovery();
+      Recovery plan =
+          place.folder != null
+              ? LocalCluster.open(place.folder).telling(ClusterCommand::tell).planRecovery()
+              : operator.planRecovery();
       System.out.println(plan.describe());
       ReviewedPlan reviewed = ReviewedPlan.beside(place.file());
       reviewed.requireAgreed(plan.describe(), agreed);

@@ -134,7 +134,8 @@ public final class CatalogAdmin {
             .orElseThrow(
                 () ->
                     SqlState.UNAVAILABLE.error(
-                        "no member that answers has the catalog; start one that does, or restore a backup"));
+                        "no member that answers has the catalog; start the stopped ones, which also finishes a recovery that was interrupted"
+                            + " (`cluster up` does, in a local cluster); restore a backup only if none of them has its data"));
     UUID clusterId = requireNonNull(best.clusterId());
     if (statuses.values().stream()
         .anyMatch(status -> status.clusterId() != null && !clusterId.equals(status.clusterId()))) {
@@ -179,6 +180,7 @@ public final class CatalogAdmin {
         preview.lastDelta(),
         preview.seenLater(),
         preview.tablesAtRisk(),
+        preview.unheardSealers(),
         !unknown.isEmpty() || before.couldCommitAlone(unheard));
   }
 

@@ -467,7 +467,8 @@ public final class CatalogMember implements AutoCloseable {
           salvage.helper(),
           salvage.guide() == null ? null : salvage.guide().node(),
           salvage.seenLater(),
-          salvage.tablesAtRisk());
+          salvage.tablesAtRisk(),
+          salvage.unheardSealers());
     } finally {
       lock.unlock();
     }

@@ -11,6 +11,7 @@ import io.isochron.rpc.Lane;
 import io.isochron.rpc.Method;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +89,8 @@ final class MemberMethods {
       @Nullable String helper,
       @Nullable String guide,
       Map<String, Long> seenLater,
-      List<String> tablesAtRisk) {}
+      List<String> tablesAtRisk,
+      Set<String> unheardSealers) {}
 
   /**
    * Makes a member's whole log the truth.

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param lastDelta the last delta that is kept
  * @param seenLater nodes that have heard of a later delta, with its number; those will be lost
  * @param tablesAtRisk those whose data lost entries are known to have put out of reach
+ * @param unheardSealers the engine nodes that alone can tell whether the rows of the log's last
+ *     writes are gone, and that did not answer
  * @param couldHaveCommitted whether the unheard voters were enough to commit on their own
  */
 public record Recovery(
@@ -34,6 +36,7 @@ public record Recovery(
     long lastDelta,
     Map<String, Long> seenLater,
     List<String> tablesAtRisk,
+    Set<String> unheardSealers,
     boolean couldHaveCommitted) {
 
   /** What the operator should read before agreeing. */
@@ -52,6 +55,11 @@ public record Recovery(
       lines.add(
           "Keep %s running until this is done: it knows where lost entries archived history, and what they truncated."
               .formatted(guide));
+    }
+    if (!unheardSealers.isEmpty()) {
+      lines.add(
+          "Start %s first, and plan again. That log ends in writes that may never have committed, and only those nodes can tell. If such a write is kept and its rows are gone, its tables WILL be unreadable from there on."
+              .formatted(unheardSealers));
     }
     if (!seenLater.isEmpty()) {
       lines.add(

@@ -17,7 +17,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.Done;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,9 +35,14 @@ import org.slf4j.LoggerFactory;
  * @param helper the node that supplied the last entries, if the log lacked any
  * @param ahead by name, the nodes that have seen entries which are lost all the same
  * @param guide the one of those that has said where those entries moved history, if any
+ * @param unheardSealers as in {@link DoubtfulStages}
  */
 record Salvage(
-    Replica replica, @Nullable String helper, Map<String, Seen> ahead, @Nullable Guide guide) {
+    Replica replica,
+    @Nullable String helper,
+    Map<String, Seen> ahead,
+    @Nullable Guide guide,
+    Set<String> unheardSealers) {
   private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
 
   record Guide(String node, MovedHistory moved) {}
@@ -50,7 +55,8 @@ record Salvage(
   static Salvage of(String self, RaftImage image, Supplier<Replica> restored, Peers peers) {
     Replica own = restored.get();
     long certain = own.state().index();
-    Set<Known> passed = replay(own, image, Long.MAX_VALUE);
+    long certainDelta = own.state().lastDelta();
+    Map<Known, Long> passed = replay(own, image, Long.MAX_VALUE);
     Collection<Node> nodes = own.state().nodes().values();
     Map<String, Seen> replies =
         peers.askAll(nodes.stream().map(Node::address).toList(), CatalogMethods.LAST_SEEN);
@@ -60,7 +66,7 @@ record Salvage(
       if (seen != null
           && seen.latest().clusterId().equals(own.clusterId())
           && seen.latest().index() > certain
-          && !passed.contains(seen.latest())) {
+          && !passed.containsKey(seen.latest())) {
         ahead.put(node.name(), seen);
       }
     }
@@ -73,7 +79,7 @@ record Salvage(
             .toList();
     for (Node node : furthestFirst) {
       Seen seen = requireNonNull(ahead.get(node.name()));
-      if (seen.keptAfter().index() > certain && !passed.contains(seen.keptAfter())) {
+      if (seen.keptAfter().index() > certain && !passed.containsKey(seen.keptAfter())) {
         continue;
       }
       // The log may end in entries that never committed, so the node's own replace all that they
@@ -83,13 +89,19 @@ record Salvage(
       if (follow(replica, node, seen, peers) && replica.state().nodes().containsKey(self)) {
         ahead.values().removeIf(it -> it.latest().index() <= replica.state().index());
         return new Salvage(
-            replica, node.name(), ahead, guide(replica, furthestFirst, ahead, peers));
+            replica, node.name(), ahead, guide(replica, furthestFirst, ahead, peers), Set.of());
       }
     }
     long through =
         ahead.values().stream()
             .mapToLong(seen -> replacedAfter(own.state().lineage(), seen.lineage()))
             .reduce(Long.MAX_VALUE, Math::min);
+    DoubtfulStages doubts =
+        DoubtfulStages.of(
+            own.state(), lastCommitted(own.state(), certainDelta, replies.values()), peers);
+    if (doubts.firstGone().isPresent()) {
+      through = Math.min(through, lastBefore(doubts.firstGone().getAsLong(), passed, certain));
+    }
     Replica kept = own;
     if (certain <= through && through < own.state().index()) {
       // What they began has been rolled back, so the rows of such a delta may be nowhere.
@@ -97,7 +109,24 @@ record Salvage(
       replay(committed, image, through);
       kept = committed.state().nodes().containsKey(self) ? committed : own;
     }
-    return new Salvage(kept, null, ahead, guide(kept, furthestFirst, ahead, peers));
+    return new Salvage(
+        kept, null, ahead, guide(kept, furthestFirst, ahead, peers), doubts.unheard());
+  }
+
+  /** The last of a state's deltas that a running node has seen, if that is later than one known. */
+  private static long lastCommitted(CatalogState state, long known, Collection<Seen> replies) {
+    return replies.stream()
+        .filter(seen -> seen.latest().clusterId().equals(state.clusterId()))
+        .mapToLong(seen -> Math.min(seen.lastDelta(), state.lastDeltaSharedWith(seen.lineage())))
+        .reduce(known, Math::max);
+  }
+
+  /** The index of the last state without a delta. */
+  private static long lastBefore(long delta, Map<Known, Long> passed, long start) {
+    return passed.entrySet().stream()
+        .filter(it -> it.getValue() < delta)
+        .mapToLong(it -> it.getKey().index())
+        .reduce(start, Math::max);
   }
 
   /** The index after which a log's entries never committed, as a node has seen a later term's. */
@@ -134,10 +163,11 @@ record Salvage(
   }
 
   /**
-   * Runs an image's entries up to an index, committed or not, and gives the states that they made.
+   * Runs an image's entries up to an index, committed or not, and gives the states that they made,
+   * each with its last delta.
    */
-  private static Set<Known> replay(Replica replica, RaftImage image, long through) {
-    Set<Known> passed = new HashSet<>();
+  private static Map<Known, Long> replay(Replica replica, RaftImage image, long through) {
+    Map<Known, Long> passed = new HashMap<>();
     image
         .decodedEntries()
         .filter(entry -> entry.hasStateMachineLogEntry() && entry.getIndex() <= through)
@@ -148,7 +178,7 @@ record Salvage(
                   entry.getIndex(),
                   entry.getStateMachineLogEntry().getLogData().toByteArray(),
                   entry.getIndex());
-              passed.add(known(replica));
+              passed.put(known(replica), replica.state().lastDelta());
             });
     return passed;
   }

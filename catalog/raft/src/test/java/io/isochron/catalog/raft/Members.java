@@ -8,6 +8,7 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.client.KnownMembers;
 import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.Standing;
@@ -248,6 +249,14 @@ final class Members implements AutoCloseable {
           known.follow(catalog);
           return catalog;
         });
+  }
+
+  /** Starts an engine node that waits for the catalog, and last deleted stages by this lineage. */
+  void startHavingSwept(String name, Lineage lineage) {
+    stop(name);
+    Run run = new Run(name);
+    runs.put(name, run);
+    run.serve(CatalogMethods.LAST_SWEEP, _ -> CompletableFuture.completedFuture(lineage));
   }
 
   /** The network goes first, so the others see a crash. */

@@ -8,11 +8,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdClaims;
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdRange;
+import io.isochron.catalog.state.Lineage;
+import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.View;
 import io.isochron.core.batch.ColumnIds;
@@ -26,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,6 +45,8 @@ class RecoveryTest {
       new ColdFile(
           "f", 0, 1, 1, 0, new ColdFile.Extent(0, 0, 0), new byte[0], new byte[0], 1, false);
 
+  private static final List<String> SEALERS = List.of("row-1", "row-2");
+
   @TempDir Path root;
 
   @Test
@@ -49,6 +56,8 @@ class RecoveryTest {
       assertThatThrownBy(() -> members.admin().planRecovery())
           .hasMessageContaining("needs no recovery");
       members.stopAll(THREE);
+      assertThatThrownBy(() -> members.admin().planRecovery())
+          .hasMessageContaining("finishes a recovery that was interrupted");
       without(THREE, "catalog-3").forEach(members::start);
       members.awaitWaitingFor("catalog-1", "cluster recover");
 
@@ -133,6 +142,20 @@ class RecoveryTest {
     }
   }
 
+  @Test
+  void aNodeThatTookTheAddressOfOneWhoseRemovalIsLostIsLetInAgain() {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      Catalog catalog = members.join("gateway-1");
+      Node successor = Node.of("gateway-3", Node.GATEWAY, members.address("gateway-2"), "here");
+      Recovery plan = loseTheMajority(members, catalog, () -> members.stop("gateway-1"));
+
+      members.admin().recover(plan, List.of(successor), members.deadline());
+      Map<String, Node> nodes = members.joinAs("gateway-3", successor).state().nodes();
+      assertThat(nodes.get("gateway-3").address()).isEqualTo(successor.address());
+      assertThat(nodes.get("gateway-2").address()).isEmpty();
+    }
+  }
+
   private static void outgrowWhatNodesKeep(Members members, Catalog catalog) {
     View large =
         new View(
@@ -150,17 +173,21 @@ class RecoveryTest {
     catalog.submit(new Command.CreateView(large, false), members.deadline());
   }
 
-  /** Delta 1 creates a table and 21 is the last that is kept. Lost entries do the rest. */
-  private static Recovery loseAMove(Members members, long horizon, boolean changesTheTable) {
-    Catalog catalog = members.join("gateway-1");
-    for (String name : List.of("row-1", "row-2")) {
+  private static int createTable(Members members, Catalog catalog) {
+    for (String name : SEALERS) {
       catalog.submit(new Command.AddNode(members.node(name)), members.deadline());
     }
     Column key = new Column(ColumnIds.of(0, false), "id", DataType.BIGINT, true, null);
     Schema schema = new Schema(List.of(key), List.of(key.id()));
     catalog.submit(
         new Command.CreateTable("t", schema, List.of("row"), "ada", null), members.deadline());
-    int table = catalog.state().table("t", 1).orElseThrow().id();
+    return catalog.state().table("t", 1).orElseThrow().id();
+  }
+
+  /** Delta 1 creates a table and 21 is the last that is kept. Lost entries do the rest. */
+  private static Recovery loseAMove(Members members, long horizon, boolean changesTheTable) {
+    Catalog catalog = members.join("gateway-1");
+    int table = createTable(members, catalog);
     return loseTheMajority(
         members,
         catalog,
@@ -287,11 +314,14 @@ class RecoveryTest {
     Catalog catalog = members.join("gateway-1");
     Command.Claim claim = new Command.Claim(List.of(), null, "never committed", false);
     long write = catalog.submit(new Command.Open("ada", claim), members.deadline()).index();
+    return loseALeaderWith(members, catalog, new Command.Commit(write, List.of(), List.of(), null));
+  }
+
+  private static String loseALeaderWith(Members members, Catalog catalog, Command commit) {
     String old = members.leaderAmong(THREE);
     List<String> others = without(THREE, old);
     members.cut("gateway-1", others);
     members.cut(old, others);
-    Command commit = new Command.Commit(write, List.of(), List.of(), null);
     assertThatThrownBy(() -> catalog.submit(commit, members.within(Duration.ofSeconds(2))));
     members.stop("gateway-1");
     members.stop(old);
@@ -325,6 +355,73 @@ class RecoveryTest {
       members.assertHolds(recoverFrom(members, old), 0);
       members.awaitHalt("gateway-2");
     }
+  }
+
+  /** Opens a write to a new table, which becomes delta 2 by the command that is returned. */
+  private static Command stage(Members members, Catalog catalog) {
+    int table = createTable(members, catalog);
+    List<Boot> sealers = SEALERS.stream().map(name -> members.join(name).boot()).toList();
+    members.stopAll(SEALERS);
+    Command.Claim claim = new Command.Claim(List.of(table), null, null, false);
+    long write = catalog.submit(new Command.Open("ada", claim), members.deadline()).index();
+    Staged staged = new Staged(table, 0, new Manifest(1, 1, 1, 1));
+    return new Command.Commit(
+        write, List.of(staged), List.of(new Command.Seal(staged, sealers)), null);
+  }
+
+  /** Has the other members go on without one, stops all, and gives the lineage that they made. */
+  private static Lineage goOnWithout(Members members, String old) {
+    Lineage later = members.join("gateway-1").state().lineage();
+    members.stop("gateway-1");
+    members.stopAll(without(THREE, old));
+    members.start(old);
+    members.awaitWaitingFor(old, "cluster recover");
+    return later;
+  }
+
+  @Test
+  void aWriteWhoseStageALaterLeaderHadDeletedIsNotKept() {
+    try (Members members = new Members(root, THREE, 200).form()) {
+      Catalog catalog = members.join("gateway-1");
+      String old = loseALeaderWith(members, catalog, stage(members, catalog));
+      Lineage later = goOnWithout(members, old);
+      CatalogAdmin admin = members.adminThrough(old);
+
+      Recovery blind = admin.planRecovery();
+      assertThat(blind.lastDelta()).isEqualTo(2);
+      assertThat(blind.describe()).contains("Start [row-1, row-2] first");
+
+      members.startHavingSwept("row-1", catalog.state().lineage());
+      assertThat(planAsking(members, admin).lastDelta()).as("row-1 has the stage").isEqualTo(2);
+
+      members.startHavingSwept("row-1", later);
+      admin.recover(planAsking(members, admin), members.nodes(), members.deadline());
+      CatalogState state = members.join("gateway-1").state();
+      assertThat(state.lastDelta()).isEqualTo(1);
+      assertThat(state.stages()).isEmpty();
+    }
+  }
+
+  @Test
+  void aStagedWriteThatCommittedIsKeptThoughItsStageHasGoneSince() {
+    try (Members members = new Members(root, THREE, 200).form()) {
+      Catalog catalog = members.join("gateway-1");
+      catalog.submit(stage(members, catalog), members.deadline());
+      String old = members.leaderAmong(THREE);
+      members.stopAll(List.of("gateway-1", old));
+      members.startHavingSwept("row-1", goOnWithout(members, old));
+
+      assertThat(planAsking(members, members.adminThrough(old)).lastDelta()).isEqualTo(2);
+    }
+  }
+
+  /** A plan for which a sealer has answered in time. */
+  private static Recovery planAsking(Members members, CatalogAdmin admin) {
+    AtomicReference<Recovery> plan = new AtomicReference<>();
+    members.await(
+        "a sealer answers",
+        () -> plan.updateAndGet(_ -> admin.planRecovery()).unheardSealers().isEmpty());
+    return plan.get();
   }
 
   @Test

@@ -68,6 +68,11 @@ final class Nodes {
         || draft.before.audit().formerNodes().contains(node.name())) {
       return;
     }
+    // It was given the address of a node whose removal is lost too.
+    draft.nodes.values().stream()
+        .filter(
+            other -> other.address().equals(node.address()) && !other.role().equals(Node.CATALOG))
+        .forEach(other -> draft.put(other.withoutAddress()));
     if (draft.nodes.values().stream().noneMatch(other -> other.address().equals(node.address()))) {
       admit(draft, node);
       draft.recorder.addOnceTimed(Deeds.about(node, "add_node"));

@@ -4,7 +4,8 @@ package io.isochron.catalog.state;
  * A member of the cluster.
  *
  * @param role {@link #CATALOG}, {@link #GATEWAY} or the name of an engine
- * @param address where it answers other nodes, as {@code host:port}
+ * @param address where it answers other nodes, as {@code host:port}; empty if a recovery has given
+ *     that to another node
  * @param machine nodes that share one are counted as one disk
  * @param zone machines that share one may fail together; empty if none was given
  * @param durable whether its engine keeps what it has applied; if not, its copies count as no disk
@@ -48,6 +49,10 @@ public record Node(
 
   public Node withDurability(boolean isDurable) {
     return new Node(name, role, address, machine, zone, isDurable, boot, up, leaving);
+  }
+
+  public Node withoutAddress() {
+    return new Node(name, role, "", machine, zone, durable, boot, up, leaving);
   }
 
   public Node asLeaving() {

@@ -4,6 +4,7 @@ import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
+import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Node;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -76,6 +77,13 @@ public final class CatalogMethods {
 
   public static final Method<Piece.Wanted, Piece> LAST_STATE_PIECE =
       Method.of("catalog.last-state-piece", Lane.BULK, Piece.Wanted.class, Piece.class);
+
+  /**
+   * The lineage of the state by which an engine node last deleted stages. It answers from its disk,
+   * even while it waits for the catalog.
+   */
+  public static final Method<Done, Lineage> LAST_SWEEP =
+      Method.of("catalog.last-sweep", Lane.CONTROL, Done.class, Lineage.class);
 
   /** Answered by every member. */
   public static final Method<Done, Time> CLOCK =

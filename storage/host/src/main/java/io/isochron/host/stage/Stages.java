@@ -43,6 +43,7 @@ public final class Stages {
   private final Catalog catalog;
   private final Scheduler scheduler;
   private final Disk disk;
+  private final LastSweep lastSweep;
   private final StageLimits limits;
   private final BulkWrites bulkWrites;
   private final Hold cache;
@@ -54,19 +55,30 @@ public final class Stages {
 
   /** Reads back the stages on a disk. */
   public Stages(
-      Catalog catalog, Scheduler scheduler, Disk disk, StageLimits limits, MemoryBudget memory) {
+      Catalog catalog,
+      Scheduler scheduler,
+      Disk disk,
+      LastSweep lastSweep,
+      StageLimits limits,
+      MemoryBudget memory) {
     this.catalog = catalog;
     this.scheduler = scheduler;
     this.disk = disk;
+    this.lastSweep = lastSweep;
     this.limits = limits;
     bulkWrites = new BulkWrites(scheduler, limits.budgetBytes() * 3 / 4);
     // What can be spared is half of a budget.
     cache = memory.part(2 * limits.cacheBytes()).open().hold("staged rows");
     shared = new SharedLog(catalog, scheduler, disk, limits.sharedBytes());
     List<CompletableFuture<Done>> recovering = new ArrayList<>();
-    for (String file : disk.list()) {
+    CatalogState state = catalog.state();
+    List<String> files = disk.list();
+    if (!files.isEmpty()) {
+      lastSweep.note(state);
+    }
+    for (String file : files) {
       if (SharedLog.owns(file)) {
-        shared.recover(file, this::recover);
+        shared.recover(file, (write, chunk, location) -> recover(state, write, chunk, location));
         continue;
       }
       Matcher name = FILE_NAME.matcher(file);
@@ -76,7 +88,8 @@ public final class Stages {
       }
       long write = Long.parseLong(name.group(1));
       recovering.add(
-          scheduler.compute(Scheduler.Pool.WRITE, Futures.asSupplier(() -> recover(write, file))));
+          scheduler.compute(
+              Scheduler.Pool.WRITE, Futures.asSupplier(() -> recover(state, write, file))));
     }
     recovering.forEach(Futures::join);
     RetryingTask.repeat(scheduler, "deleting spent stages", Duration.ofMillis(200), this::sweep);
@@ -147,16 +160,17 @@ public final class Stages {
         limits.bulkBytes());
   }
 
-  private void recover(long write, String file) {
-    if (catalog.state().isSpent(write)) {
+  private void recover(CatalogState state, long write, String file) {
+    if (state.isSpent(write)) {
       disk.delete(file);
     } else {
       stages.computeIfAbsent(write, this::newStage).recover(file);
     }
   }
 
-  private void recover(long write, StagedChunk chunk, StageFiles.Location location) {
-    if (!catalog.state().isSpent(write)) {
+  private void recover(
+      CatalogState state, long write, StagedChunk chunk, StageFiles.Location location) {
+    if (!state.isSpent(write)) {
       stages
           .computeIfAbsent(write, this::newStage)
           .shard(chunk.shard())
@@ -169,6 +183,7 @@ public final class Stages {
     long committed = 0;
     for (Map.Entry<Long, Stage> entry : stages.entrySet()) {
       if (state.isSpent(entry.getKey())) {
+        lastSweep.note(state);
         stages.remove(entry.getKey());
         entry.getValue().delete();
       } else if (state.stages().containsKey(entry.getKey())) {

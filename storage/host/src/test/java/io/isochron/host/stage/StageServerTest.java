@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.client.CatalogClient;
+import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Staged;
 import io.isochron.core.error.IsochronException;
@@ -32,6 +34,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StageServerTest {
   private static final int CHUNK_BYTES = 1000;
@@ -40,10 +44,40 @@ class StageServerTest {
   private static final Duration ANY_TIME = Duration.ofMinutes(1);
 
   /** An engine node's surroundings. */
-  private record Here(Scheduler clock, Network network, Catalog catalog, Network peer) {
+  private record Here(
+      Scheduler clock,
+      Network network,
+      Catalog catalog,
+      Network peer,
+      MemoryLog log,
+      SimDisk hostDisk) {
+    LastSweep lastSweep() {
+      return new LastSweep(clock, hostDisk.mount());
+    }
+
+    /** Has a new leader log an entry, by which the write is over. */
+    void endWriteInTerm(long term) {
+      while (!catalog.state().isSpent(WRITE)) {
+        Request start =
+            new Request.Start(
+                "peer", catalog.state().nodes().get("peer").boot(), catalog.state().index(), 0);
+        Entry entry = new Entry(clock.now(), start);
+        Futures.join(
+                log.append(
+                    catalog.state().lineage().term() == term ? entry : entry.beginning(term)))
+            .accepted();
+        Futures.join(catalog.fresh(ANY_TIME));
+      }
+    }
+
     Stages start(SimDisk disk) {
       return new Stages(
-          catalog, clock, disk.mount(), new StageLimits(0, 0, 1 << 20, 0), new MemoryBudget(0));
+          catalog,
+          clock,
+          disk.mount(),
+          lastSweep(),
+          new StageLimits(0, 0, 1 << 20, 0),
+          new MemoryBudget(0));
     }
   }
 
@@ -129,6 +163,35 @@ class StageServerTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStageGoesOnlyOnceTheDiskSaysInWhichTermUnlessItIsFull(boolean isFull) {
+    simulate(
+        here -> {
+          store(here.start(disk), 0);
+          here.hostDisk.capacity(isFull ? 0 : Long.MAX_VALUE);
+          here.endWriteInTerm(7);
+          here.clock.sleep(Duration.ofSeconds(30));
+
+          assertThat(disk.files()).isEmpty();
+          here.hostDisk.powerLoss();
+          assertThat(here.lastSweep().read().term()).isEqualTo(isFull ? 0 : 7);
+        });
+  }
+
+  @Test
+  void aStartThatDeletesAStageSaysInWhichTermToo() {
+    simulate(
+        here -> {
+          here.endWriteInTerm(7);
+          disk.mount().create(WRITE + ".1.1").close();
+          here.start(disk);
+
+          assertThat(disk.files()).isEmpty();
+          assertThat(here.lastSweep().read().term()).isEqualTo(7);
+        });
+  }
+
   @Test
   void strayFilesAreLeftAloneAtAStart() {
     simulate(
@@ -197,15 +260,24 @@ class StageServerTest {
         clock -> {
           SimNetwork wires = new SimNetwork(world);
           Network network = wires.attach((SimProcess) clock, "here");
-          MemoryLog.serve(
-              "catalog",
-              network,
-              clock,
-              new SimDisk(0).mount(),
-              List.of(
-                  Node.of("row", "row", "here", "here"), Node.of("peer", "row", "peer", "peer")));
+          MemoryLog log =
+              MemoryLog.serve(
+                  "catalog",
+                  network,
+                  clock,
+                  new SimDisk(0).mount(),
+                  List.of(
+                      Node.of("row", "row", "here", "here"),
+                      Node.of("peer", "row", "peer", "peer")));
           Catalog catalog = CatalogClient.join(network, clock, List.of("here"), "row", null);
-          body.accept(new Here(clock, network, catalog, wires.attach((SimProcess) clock, "peer")));
+          body.accept(
+              new Here(
+                  clock,
+                  network,
+                  catalog,
+                  wires.attach((SimProcess) clock, "peer"),
+                  log,
+                  new SimDisk(0)));
         });
   }
 

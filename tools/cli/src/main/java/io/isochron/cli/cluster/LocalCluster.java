@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -45,6 +46,8 @@ public final class LocalCluster {
   private static final Duration START_PATIENCE = Duration.ofMinutes(5);
   private static final Duration DRAIN_GRACE = Duration.ofSeconds(45);
   private static final Duration STOP_GRACE = Duration.ofSeconds(3);
+  private static final Duration LISTEN_PATIENCE = Duration.ofMinutes(1);
+  private static final int REPLANS = 2;
   private static final Duration BETWEEN_ROLL_CALLS = Duration.ofSeconds(10);
 
   private final Path folder;
@@ -488,6 +491,42 @@ public final class LocalCluster {
       new Roster(operator).remove(node, patience);
     }
     process(node).reap(System.nanoTime());
+  }
+
+  /** Works out a recovery, and starts the engine nodes that it has to ask. No data changes. */
+  public Recovery planRecovery() {
+    try (Operator operator = new Operator(file, listener)) {
+      Recovery plan = operator.planRecovery();
+      // A node that has just started may be slow to answer.
+      for (int again = 0; again < REPLANS && startToAsk(operator, plan.unheardSealers()); again++) {
+        plan = operator.planRecovery();
+      }
+      return plan;
+    }
+  }
+
+  /** Returns whether any of them then listens. One that cannot start must not bar a recovery. */
+  private boolean startToAsk(Operator operator, Set<String> wanted) {
+    List<String> nodes = config().names().stream().filter(wanted::contains).toList();
+    if (nodes.isEmpty()) {
+      return false;
+    }
+    listener.accept(
+        "asking %s, which staged the last writes, and starting those that are down"
+            .formatted(nodes));
+    start(nodes);
+    boolean any = false;
+    for (String node : nodes) {
+      NodeConfig entry = config().node(node);
+      Deadline deadline = operator.scheduler().deadline(LISTEN_PATIENCE);
+      while (!listens(operator, entry)
+          && process(node).process().isPresent()
+          && !deadline.hasPassed()) {
+        Operator.pause();
+      }
+      any |= listens(operator, entry);
+    }
+    return any;
   }
 
   /** Carries out a recovery of the catalog, and starts the other nodes afresh. */
