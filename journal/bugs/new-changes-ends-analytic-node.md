@@ -11,12 +11,16 @@ analytic engine holds a chunk of each of up to 56 runs. The row and memory engin
 the real engines' paging was not read. Those are unchanged.
 
 **Fix.** One `Sweep` serves all the parts, and merges the wanted rows of each window of keys. The column and analytic engines report what each open
-run holds, through `Copy.scan(Scan, LongConsumer)`. `ScanMemory` sets that against spare turns and then against the budget. If neither has
-room for its first batch, the scan lets go of everything and waits in line for more turns. One that can never fit gets 53200.
+run holds, through `Copy.scan(Scan, LongConsumer)`. `ScanMemory` sets twice that against spare turns. If there are too few
+for its first batch, the scan lets go of everything and waits in line for more. Only one that has begun, or has all the turns, draws on the budget.
+One that can never fit gets 53200.
+
+The first try counted the runs once, and let any scan draw on the budget. Three `changes()` over 24 deltas of 7 MB rows still ended an analytic node of
+400 MB, since the merges copy each row on its way out. They are now all answered.
 
 An estimate made before the scan was considered and dropped: a run's index does not say how large its chunks are when unpacked.
 
 **Test.** `ManyPartsTest.changesOpenEachPartOnceAsHistoryDoes`, seen to fail first. Its other test and `RunningScanTest` use the new methods, and so
-were not run on the old code. `changes-ends-analytic-node` exits 0, and every query is answered.
+were not run on the old code; `aScanOfLongRowsWaitsForRoomForTheirCopies` was seen to fail on the first try. `changes-ends-analytic-node` exits 0, and every query is answered.
 
 **Cost.** A chunk with one wanted row is now unpacked whole. Fewer scans of many runs work or stay open at once on a small node. Neither was measured.

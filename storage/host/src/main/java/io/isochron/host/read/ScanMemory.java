@@ -80,6 +80,7 @@ final class ScanMemory {
     private final Hold coldFiles;
     private final Hold beyondTurns;
     private long turnsHeld;
+    private boolean begun;
 
     /** What its engine's cursor says that it holds. */
     private long cursorBytes;
@@ -116,8 +117,9 @@ final class ScanMemory {
     }
 
     /**
-     * Counts more for its engine's cursor, or less: against spare turns, and then the budget. If
-     * others hold both, it starts again with more turns, or else its client tries again.
+     * Counts more for its engine's cursor, or less. If there are too few spare turns, a scan that
+     * has yet to begin starts again with more. Any other draws on the budget, or its client tries
+     * again.
      */
     void addForCursor(long bytes) {
       cursorBytes += bytes;
@@ -125,7 +127,7 @@ final class ScanMemory {
         turnsHeld += turns.takeSpare(turnsNeeded() - turnsHeld);
       }
       long beyond = Math.max(0, outputBytes + cursorBytes - turnsHeld * BYTES_A_TURN);
-      if (beyondTurns.trySet(beyond, Need.LASTING)) {
+      if ((begun || turnsHeld >= turnsNeeded()) && beyondTurns.trySet(beyond, Need.LASTING)) {
         return;
       }
       if (turnsHeld < turns.count()) {
@@ -138,8 +140,9 @@ final class ScanMemory {
       throw SqlState.UNAVAILABLE.error("it has no memory for another scan");
     }
 
+    /** The cursor counts twice, since each merge and page on the way out copies a long row. */
     private long turnsNeeded() {
-      return Math.min(turns.count(), Math.ceilDiv(outputBytes + cursorBytes, BYTES_A_TURN));
+      return Math.min(turns.count(), Math.ceilDiv(outputBytes + 2 * cursorBytes, BYTES_A_TURN));
     }
 
     /** If it was refused for want of turns, forgets its cursor, and will wait for more of them. */
@@ -157,6 +160,7 @@ final class ScanMemory {
      * Starts the program. If others seem to hold the memory that it lacks, its client tries again.
      */
     <T> T start(Supplier<T> starter) {
+      begun = true;
       try {
         return starter.get();
       } catch (IsochronException e) {

@@ -46,6 +46,20 @@ class RunningScanTest {
   }
 
   @Test
+  void aScanOfLongRowsWaitsForRoomForTheirCopies() {
+    try (ScanMemory.Share one = memory.admit(0, false);
+        ScanMemory.Share other = memory.admit(0, false)) {
+      Futures.join(one.awaitTurn());
+      Futures.join(other.awaitTurn());
+      one.addForCursor(21 * MB);
+
+      assertThatThrownBy(() -> other.addForCursor(21 * MB)).hasMessageContaining("no memory");
+      assertThat(other.startsAgain()).isTrue();
+      assertThat(other.awaitTurn()).isNotDone();
+    }
+  }
+
+  @Test
   void aScanThatCanNeverFitFailsAndLeavesItsMemory() {
     assertThatThrownBy(() -> Futures.join(finish(start(200))))
         .hasMessageContaining("give it more memory");
