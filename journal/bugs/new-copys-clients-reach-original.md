@@ -15,3 +15,11 @@ psql reaches whichever runs, as with two PostgreSQL folders on one port.
 **Test.** `InterruptedCommandsTest.aCopysCommandsNeverTakeTheOriginalForIt`. Its new lines were not run against the old code; the same commands were, by hand, and reached the original.
 
 **Rerun.** `load`, `sql`, `status` and psql refuse in a real copy. **Cost.** A listing of the folder and a look at one lock, for each command.
+
+## Under dash
+
+**Found by** a model tester, as a lead. `. copy/env` in dash gave the original's port, since only bash and zsh say which file is being sourced.
+
+**Fix.** Other shells look for the file among their open descriptors. That needs Linux's `/proc`; on macOS `sh` is bash.
+
+**Test.** The same test now sources with `sh` too, and was seen to fail first. **Rerun.** A real copy names no port under dash.

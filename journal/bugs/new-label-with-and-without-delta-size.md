@@ -12,4 +12,14 @@
 
 **Test.** `LoadingTest.aLabelLoadsOnceWithAndWithoutADeltaSize`, seen to fail first. **Rerun.** Refused by a real cluster.
 
-**Cost.** One look-up for a load with `--label`. A label `L` is refused after an unrelated `L/1`.
+**Cost.** One look-up for a load with `--label`.
+
+## A label was refused after one that looked like its part
+
+**Found by** a model tester, as a lead. After `load t jan.csv --label 2027/1`, a load with `--label 2027` got 23505.
+
+**Fix.** A part's fingerprint ends in ` part`, and only such a delta stands in the way. Parts that format 1 committed lack that: they still resume, and guard nothing, as in that release.
+
+**Not taken.** Comparing the files, since January's file may well begin the year's load.
+
+**Test.** `LoadingTest.aLabelIsFreeAfterOneThatOnlyLooksLikeItsFirstPart`, seen to fail first. **Rerun.** Loaded by a real cluster.

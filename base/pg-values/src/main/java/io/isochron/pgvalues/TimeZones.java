@@ -6,6 +6,7 @@ import io.isochron.core.schema.Moments;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.zone.ZoneRules;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -117,9 +118,13 @@ public final class TimeZones {
     }
     return micros -> {
       Instant time = instant(micros);
+      ZoneRules rules = session.getRules();
+      // Cuba's standard time has the offset of Chicago's summer time.
       boolean agrees =
-          session.getRules().getOffset(time).equals(zone)
-              || micros >= 0 && session.getRules().getStandardOffset(time).equals(zone);
+          lower.equals("cdt")
+              ? rules.isDaylightSavings(time) && rules.getOffset(time).equals(zone)
+              : rules.getOffset(time).equals(zone)
+                  || micros >= 0 && rules.getStandardOffset(time).equals(zone);
       if (!agrees) {
         throw ambiguous(name, session);
       }

@@ -36,6 +36,8 @@ class TimeZonesTest extends GatewayTest {
         .isEqualTo("2027-01-05 20:00:00");
     one.refuses(SqlState.INVALID_DATETIME, "SELECT TIMESTAMPTZ '2027-01-05 12:00 CST'");
     one.refuses(SqlState.INVALID_DATETIME, "SELECT now() AT TIME ZONE 'CST'");
+    inZone("America/Havana", "now()");
+    one.refuses(SqlState.INVALID_DATETIME, "SELECT TIMESTAMPTZ '2027-07-05 12:00 CDT'");
   }
 
   @Test

@@ -224,13 +224,15 @@ class InterruptedCommandsTest {
     }
     Tools.run(folder, List.of("cp", "original/env", "copy/env"));
     Tools.run(folder, List.of("cp", "original/env", "env-alone"));
-    assertThat(portAfterSourcing("copy/env")).doesNotContainPattern("^[0-9]");
-    assertThat(portAfterSourcing("original/env")).isEqualTo(String.valueOf(port));
-    assertThat(portAfterSourcing("env-alone")).isEqualTo(String.valueOf(port));
+    for (String shell : List.of("bash", "sh")) {
+      assertThat(portAfterSourcing(shell, "copy/env")).doesNotContainPattern("^[0-9]");
+      assertThat(portAfterSourcing(shell, "original/env")).isEqualTo(String.valueOf(port));
+      assertThat(portAfterSourcing(shell, "env-alone")).isEqualTo(String.valueOf(port));
+    }
   }
 
-  private static String portAfterSourcing(String env) throws IOException {
-    return new ProcessBuilder("bash", "-c", "source \"$1\" && printenv PGPORT", "bash", env)
+  private static String portAfterSourcing(String shell, String env) throws IOException {
+    return new ProcessBuilder(shell, "-ec", ". \"./$1\"; printenv PGPORT", shell, env)
         .directory(folder.toFile())
         .start()
         .inputReader()

@@ -246,6 +246,16 @@ class LoadingTest extends OnCluster {
   }
 
   @Test
+  void aLabelIsFreeAfterOneThatOnlyLooksLikeItsFirstPart(@TempDir Path folder) throws Exception {
+    first.run("CREATE TABLE yearly (id BIGINT PRIMARY KEY)");
+    Path january = Files.writeString(folder.resolve("a"), "1\n");
+    Path february = Files.writeString(folder.resolve("b"), "2\n");
+    load(cluster.connection(), Load.of("yearly", List.of(january)).labelled("2027/1"));
+    load(cluster.connection(), Load.of("yearly", List.of(january, february)).labelled("2027"));
+    assertThat(first.rows("SELECT * FROM yearly ORDER BY id")).containsExactly("1", "2");
+  }
+
+  @Test
   void aPlainFilesDoubtfulTimeIsRefusedWithItsLine(@TempDir Path folder) throws Exception {
     first.run("CREATE TABLE clocked (sent TIMESTAMPTZ PRIMARY KEY)");
     Path file =

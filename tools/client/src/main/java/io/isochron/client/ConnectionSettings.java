@@ -40,17 +40,25 @@ public final class ConnectionSettings {
   private static final String HERE =
       "\"$(CDPATH= cd -- \"$(dirname -- \"${BASH_SOURCE:-$0}\")\" && pwd)\"/";
 
-  /** Sourced from a copy of a cluster's folder, the file leaves no port to connect to. */
+  /**
+   * Sourced from a copy of a cluster's folder, the file leaves no port to connect to. A shell such
+   * as dash does not say which file it is reading, but has it open.
+   */
   private static final String UNLESS_COPIED =
       """
-      isochron_here=$(dirname -- "${BASH_SOURCE:-$0}")
-      if [ "${BASH_SOURCE:-${ZSH_VERSION:-}}" ] && [ -e "$isochron_here/cluster.yaml" ] &&
+      isochron_env=${BASH_SOURCE:-${ZSH_VERSION:+$0}}
+      if [ -z "$isochron_env" ] && [ -r /proc/self/stat ]; then
+        read -r isochron_env </proc/self/stat
+        isochron_env=$(for fd in "/proc/${isochron_env%% *}"/fd/*; do readlink "$fd" || :; done | sed -n '/\\/env$/h; $g; $p')
+      fi
+      isochron_here=$(dirname -- "$isochron_env")
+      if [ "$isochron_env" ] && [ -e "$isochron_here/cluster.yaml" ] &&
         [ -e "$ISOCHRON_DIR/cluster.yaml" ] && ! [ "$isochron_here" -ef "$ISOCHRON_DIR" ]; then
         echo "isochron: this folder is a copy of $ISOCHRON_DIR; stop that cluster, run cluster up here, and source env again" >&2
         PGPORT=none-in-a-copied-folder
         unset PGPASSWORD ISOCHRON_DIR
       fi
-      unset isochron_here
+      unset isochron_env isochron_here
       """;
 
   private final Map<String, String> variables;

@@ -1,5 +1,7 @@
 package io.isochron.loader.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.isochron.client.wire.WireConnection.Field;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -37,12 +39,16 @@ final class Lookalikes {
   private final Set<String> names = new HashSet<>();
   private final double[] sums;
 
+  /** The byte-order mark of UTF-8, as the file's encoding reads it. */
+  private final String markOfUtf8;
+
   /** A row that is a total if it turns out to be the last. */
   private @Nullable Cells pending;
 
   Lookalikes(CsvFile file) {
     this.file = file;
     fields = file.layout.fields();
+    markOfUtf8 = new String("\uFEFF".getBytes(UTF_8), file.dialect.encoding());
     sums = new double[fields.size()];
     file.layout.headerWords().forEach(name -> names.add(TableColumns.fold(name)));
   }
@@ -53,11 +59,16 @@ final class Lookalikes {
       throw refusal(row, "this looks like a header, as where files were joined");
     }
     Field leading = fields.getFirst();
-    if (leading != null
-        && TableColumns.isText(leading)
-        && !row.quoted().get(0)
-        && row.get(0).startsWith("\uFEFF")) {
-      throw refusal(row, "this begins with a byte-order mark, as where files were joined");
+    if (leading != null && TableColumns.isText(leading) && !row.quoted().get(0)) {
+      if (row.get(0).startsWith("\uFEFF")) {
+        throw refusal(row, "this begins with a byte-order mark, as where files were joined");
+      }
+      if (row.get(0).startsWith(markOfUtf8)) {
+        throw refusal(
+            row,
+            "this begins with the byte-order mark of UTF-8, though --encoding says "
+                + file.dialect.encoding());
+      }
     }
     String label = label(row);
     Matcher parts = TOTAL_WORDS.contains(firstWord(label)) ? LABEL.matcher(label) : null;

@@ -96,7 +96,8 @@ final class Attempt implements AutoCloseable {
         digests[file] += shares[piece++];
       }
     }
-    return commit(owner, Loader.fingerprint(load, digests));
+    return commit(
+        owner, Loader.fingerprint(load, digests) + (load.deltaBytes() > 0 ? Loader.PART : ""));
   }
 
   /** Takes the label and the table, whose columns then cannot change. */
@@ -111,8 +112,11 @@ final class Attempt implements AutoCloseable {
 
   /** The table is held, so no load into it commits between this look and this load's end. */
   private void requireUnused(WireConnection owner, String twin) throws SQLException {
+    // Anyone may give a label that looks like a part's.
+    String ifPart =
+        load.deltaBytes() > 0 ? "" : " AND fingerprint LIKE " + Sql.literal("%" + Loader.PART);
     List<String> delta =
-        owner.run("SELECT delta FROM sys.deltas WHERE label = " + Sql.literal(twin));
+        owner.run("SELECT delta FROM sys.deltas WHERE label = " + Sql.literal(twin) + ifPart);
     if (!delta.isEmpty()) {
       throw SqlState.UNIQUE_VIOLATION.error(
           "the label %s was committed as delta %s; if that was this load, repeat it %s --delta-size, and else use a new label"

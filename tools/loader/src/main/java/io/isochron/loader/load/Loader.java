@@ -38,6 +38,9 @@ public final class Loader {
   private static final int LEAST_STREAMS = 8;
   private static final int MOST_STREAMS = 128;
 
+  /** Ends the fingerprint of each delta of a load in parts. Format 1 left it out. */
+  static final String PART = " part";
+
   private final Connections gateways;
   private final Load load;
   private final boolean labelGiven;
@@ -249,7 +252,7 @@ public final class Loader {
     long delta = Long.parseLong(row.getFirst());
     if (labelGiven
         && !fingerprint(load, inputs.sources().parallelStream().mapToLong(Source::digest).toArray())
-            .equals(row.getLast())) {
+            .equals(String.valueOf(row.getLast()).replace(PART, ""))) {
       inDoubt = false;
       throw new SQLException(
           "the label %s was committed as delta %d with other input; use a new label"

@@ -196,6 +196,8 @@ class CellReadingsTest {
       UTC,         sent, 2027-10-31 02:30 Europe/Oslo, twice,        2027-10-31 01:30:00+00
       UTC,         sent, 2027-01-25 10:30 CST,   more than one zone, 2027-01-25 16:30:00+00
       Asia/Riyadh, sent, 2027-01-25 10:30 AST,   more than one zone, 2027-01-25 14:30:00+00
+      America/Havana, sent, 2027-07-25 10:30 CDT, America/Havana,
+      America/Havana, sent, 2027-01-25 10:30 CDT, America/Havana,
       Asia/Dhaka,  sent, 2027-07-25 10:30 BST,   more than one zone, 2027-07-25 09:30:00+00
       """)
   void aTimeThatItsZoneLeavesInDoubtIsRefused(

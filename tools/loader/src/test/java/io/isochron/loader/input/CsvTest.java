@@ -139,6 +139,29 @@ class CsvTest {
   }
 
   @Test
+  void theByteOrderMarkOfUtf8IsRefusedUnderAnotherEncoding() throws Exception {
+    List<String> columns = List.of("note", "id");
+    Dialect latin1 =
+        new Dialect(
+            false,
+            columns,
+            0,
+            ISO_8859_1,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            ZoneOffset.UTC,
+            false);
+    for (String text : List.of("\uFEFFa,1\n", "a,1\n\uFEFFb,2\n")) {
+      assertThatThrownBy(() -> Reading.of(file(text, UTF_8), latin1))
+          .hasMessageContaining("byte-order mark");
+    }
+  }
+
+  @Test
   void anOptionSettlesIt() throws Exception {
     String text = HEADER + "3,\"1,234\",03/04/05,,\u00e9\n";
     assertThat(read(text, dialect(UTF_8, DecimalMark.POINT, DateOrder.MDY)).rows())
