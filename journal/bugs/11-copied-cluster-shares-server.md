@@ -41,4 +41,26 @@ The other sees that when it opens, checks or changes a copy, and goes to a new n
 
 **What is left.** If the snapshot writes first, the original is the one to rebuild, and a table that is only in servers is unreadable there. Nothing can tell the two apart before one writes:
 the machine's id is in the snapshot too, and device numbers change between boots. `CopiedClusterTest.aSnapshotOfWholeDisksLeavesTheOriginalsRowsAlone` is expected to fail.
-A server that loses the token alone, or is set back while two such nodes use it, can still mix their rows.
+
+## Snapshots, and a server that is set back or loses its token
+
+**Found by** the model that wrote the fix above, by reading.
+
+**How it showed.** A snapshot wrote delta N. With the table or key `writer` dropped, the original then served those rows as its own delta N. So it did if it had written more often
+than the snapshot, and the server was restored from a backup before the snapshot wrote.
+
+**Cause.** No token, and any token with a lower count, passed for the node's own. Reads did not look at the token. A node that caught up a set-back server wrote under the old token, which both disks knew.
+
+**Fix.** A token's random part names one run of the node, and the disk keeps the last count of each run, so it knows exactly which tokens it has made. Copies without a token are left,
+like another's. Each read and apply is followed by a look at the token, and an apply renews one that is not the latest.
+
+**Not taken.** Leaving any server that was set back: a failover would then cost a rebuild, and a table that is only in servers. A token in each copy's mark would be read in the same step as
+the rows, but changes both servers' released layouts. As it is, the look is the next request. To slip between the two takes a second restore within one read, or a restore just before an apply
+and the other node's taking over just after it.
+
+**Tests.** In `CopiedClusterTest`, all seen to fail first: `aServerThatLostItsTokenIsNotTakenForTheNodesOwn`, `theOriginalNeverServesWhatASnapshotWroteInAServerThatWasSetBack`,
+`norDoesACopyThatWasOpenAllTheWhile` and `aSnapshotNeverServesWhatTheOriginalWroteAgainInAServerThatWasSetBack`.
+
+**Rerun.** On real processes, with PostgreSQL and with Valkey, the original gives the row engine's sum in both cases.
+
+**Cost.** Each lookup and each page of a scan takes one more request to Valkey, or two to PostgreSQL, and each apply twice that. A lost token means a rebuild.

@@ -22,6 +22,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
@@ -31,6 +34,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy of a cluster's folders has the original's URL, and must leave its server alone. */
@@ -121,21 +126,124 @@ class CopiedClusterTest {
   }
 
   @Test
-  void aServerThatWasSetBackIsStillTheNodesOwn() {
-    String namespace =
-        disk("original").list().stream()
-            .filter(it -> it.startsWith("namespace."))
-            .findAny()
-            .orElseThrow()
-            .substring("namespace.".length());
-    try (Server bare = client(namespace);
-        ServerEngine original = open("original", SECRETS)) {
-      String earlier = bare.writer().orElseThrow();
+  void aServerThatWasSetBackIsStillTheNodesOwn() throws SQLException {
+    backUpServer();
+    try (ServerEngine original = open("original", SECRETS)) {
       addRows(original, 20);
-      assertThat(bare.replaceWriter(bare.writer().orElseThrow(), earlier)).isTrue();
+      setServerBack();
       addRows(original, 30);
     }
     assertThat(rows("original", SECRETS)).isEqualTo(30);
+    setServerBack();
+    assertThat(rows("original", SECRETS)).isEqualTo(10);
+  }
+
+  @Test
+  void aServerThatLostItsTokenIsNotTakenForTheNodesOwn() throws Exception {
+    try (ServerEngine snapshot = openSnapshot("copy")) {
+      addRows(snapshot, 20);
+    }
+    execute("DROP TABLE %s.writer");
+    try (ServerEngine original = open("original", SECRETS)) {
+      rebuildWith(original, 5);
+    }
+    assertThat(rows("original", SECRETS)).isEqualTo(5);
+  }
+
+  @Test
+  void aServerThatLostEverythingKeepsItsNamespace() throws SQLException {
+    String before = namespace();
+    execute("DROP SCHEMA %s CASCADE");
+    try (ServerEngine original = open("original", SECRETS)) {
+      rebuildWith(original, 5);
+    }
+    assertThat(rows("original", SECRETS)).isEqualTo(5);
+    assertThat(namespace()).isEqualTo(before);
+  }
+
+  @Test
+  void theOriginalNeverServesWhatASnapshotWroteInAServerThatWasSetBack() throws Exception {
+    backUpServer();
+    try (ServerEngine original = open("original", SECRETS)) {
+      addRows(original, 11);
+      addRows(original, 12);
+    }
+    setServerBack();
+    try (ServerEngine snapshot = openSnapshot("copy")) {
+      addRows(snapshot, 20);
+    }
+    try (ServerEngine original = open("original", SECRETS)) {
+      rebuildWith(original, 5);
+    }
+    assertThat(rows("copy", SECRETS)).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesACopyThatWasOpenAllTheWhile(boolean byKey) throws Exception {
+    backUpServer();
+    try (ServerEngine original = open("original", SECRETS);
+        Copy running = original.open(ID)) {
+      NumberedRows.apply(running, NumberedRows.upserts(LongStream.of(99)));
+      setServerBack();
+      try (ServerEngine snapshot = openSnapshot("copy")) {
+        addRows(snapshot, 20);
+      }
+      long delta = running.applied();
+      assertThatThrownBy(
+              byKey
+                  ? () -> NumberedRows.writers(running, delta, 99)
+                  : () -> NumberedRows.count(running, Scan.at(delta)))
+          .hasMessageContaining("another copy of this node's disk");
+    }
+  }
+
+  @Test
+  void aSnapshotNeverServesWhatTheOriginalWroteAgainInAServerThatWasSetBack() throws Exception {
+    backUpServer();
+    try (ServerEngine original = open("original", SECRETS)) {
+      addRows(original, 20);
+      setServerBack();
+      addRows(original, 20);
+    }
+    try (ServerEngine snapshot = openSnapshot("copy")) {
+      rebuildWith(snapshot, 5);
+    }
+    assertThat(rows("original", SECRETS)).isEqualTo(20);
+  }
+
+  private void backUpServer() throws SQLException {
+    execute("CREATE SCHEMA %s_backup");
+    forEachTable("CREATE TABLE %1$s_backup.TABLE_NAME AS TABLE %1$s.TABLE_NAME");
+  }
+
+  private void setServerBack() throws SQLException {
+    forEachTable(
+        "TRUNCATE %1$s.TABLE_NAME; INSERT INTO %1$s.TABLE_NAME TABLE %1$s_backup.TABLE_NAME");
+  }
+
+  private void forEachTable(String statement) throws SQLException {
+    execute(
+        "DO $$ DECLARE t text; BEGIN FOR t IN SELECT tablename FROM pg_tables WHERE schemaname = '%1$s'"
+            + " LOOP EXECUTE replace('"
+            + statement
+            + "', 'TABLE_NAME', t); END LOOP; END $$");
+  }
+
+  /** Runs SQL in which the format's one argument is the original's schema. */
+  private void execute(String format) throws SQLException {
+    try (Connection connection = server.connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute(format.formatted(namespace()));
+    }
+  }
+
+  private String namespace() {
+    return disk("original").list().stream()
+        .filter(it -> it.startsWith("namespace."))
+        .findAny()
+        .orElseThrow()
+        .substring("namespace.".length());
   }
 
   /** Does what a host does with a copy that turns out to be lost. */

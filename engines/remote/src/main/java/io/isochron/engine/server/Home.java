@@ -58,7 +58,7 @@ record Home(String namespace, @Nullable String foreign) {
     earlier.forEach(it -> disk.delete(it.group()));
     disk.sync();
     LOG.warn(
-        "Another copy of this node's disk, or a later state of it, has written in {}. The node rebuilds its copies in {}; drop the old one once nothing needs it",
+        "Another copy of this node's disk, or a later state of it, has written in {}, or that has lost its token. The node rebuilds its copies in {}; drop the old one once nothing needs it",
         earlier.stream().map(it -> it.group(1)).toList(),
         namespace);
     return namespace;

@@ -3,78 +3,90 @@ package io.isochron.engine.server;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shows whether this data folder was the last to write in a namespace. Before it writes, a node
- * replaces a token in the server, having first noted the new one on its disk. So of two nodes that
- * were made from one disk, only the first to write holds on. One thread at a time.
+ * Shows whether all that a namespace holds was written from this data folder. Before it writes, a
+ * node replaces a token in the server, having first noted the new one on its disk. So of two nodes
+ * that were made from one disk, only the first to write holds on. One thread at a time may renew.
  *
- * <p>A token is a count and a random number. A lower count is this folder's own, in a server that
- * was set back: a new token is only made once the server has had the one before.
+ * <p>A token is a count, and a random number for each run of the node. The disk keeps the last
+ * token of each run. So an earlier one of its own, in a server that was set back, is told from any
+ * that the other node has made since they parted.
  */
 final class Lease {
   private static final String TOKEN = "\\d{1,18}\\.[0-9a-f]{16}";
 
-  /** With the token, the name of an empty file. */
+  /** With a token, the name of an empty file. */
   private static final String PREFIX = "writer.";
 
+  /** An empty file, made once the server has been seen to keep a token. */
+  private static final String KEPT = PREFIX + "kept";
+
+  private static final int MOST_RUNS = 256;
+
   private final Disk disk;
-  private final RandomGenerator random;
-  private volatile @Nullable String own;
+  private final String run;
+
+  /** The last token of each run, the latest first. */
+  private volatile List<String> own;
+
+  private volatile boolean kept;
 
   /** A folder that was emptied takes over whatever its node had. */
   private volatile boolean isNew;
 
   Lease(Disk disk, RandomGenerator random) {
     this.disk = disk;
-    this.random = random;
-    for (String name : files()) {
-      String token = name.substring(PREFIX.length());
-      own = own == null || count(token) > count(own) ? token : own;
-    }
-    isNew = own == null && new Claims(disk).copies().isEmpty();
+    run = HexFormat.of().toHexDigits(random.nextLong());
+    own = noted();
+    kept = disk.list().contains(KEPT);
+    isNew = own.isEmpty() && new Claims(disk).copies().isEmpty();
   }
 
-  /** May run beside {@link #renew}. */
   boolean isHeldIn(Server server) {
-    return isOwn(read(server));
+    return isOwn(server, read(server));
   }
 
-  /** Returns false, with the server unchanged, if another node has written there. */
+  /** Whether the server still has the token of the last renewal. */
+  boolean isLatestIn(Server server) {
+    String found = read(server);
+    return found == null ? !kept : own.indexOf(found) == 0;
+  }
+
+  /** Returns false, with the server unchanged, if another node may have written there. */
   boolean renew(Server server) {
     String found = read(server);
-    if (!isOwn(found)) {
+    if (!isOwn(server, found)) {
       return false;
     }
     if (isNew && found != null) {
       note(found);
     }
-    String last = own;
-    if (last != null && !last.equals(found)) {
-      replace(server, found, last);
-    }
-    String next =
-        (last == null ? 1 : count(last) + 1) + "." + HexFormat.of().toHexDigits(random.nextLong());
+    String next = (own.isEmpty() ? 1 : count(own.getFirst()) + 1) + "." + run;
     note(next);
-    replace(server, last, next);
+    if (!server.replaceWriter(found, next)) {
+      throw Mark.moved();
+    }
+    if (!kept && read(server) != null) {
+      create(KEPT);
+      kept = true;
+    }
     return true;
   }
 
-  private static void replace(Server server, @Nullable String expected, String next) {
-    if (!server.replaceWriter(expected, next)) {
-      throw Mark.moved();
+  /** Copies that have outlived their token may be anyone's. */
+  private boolean isOwn(Server server, @Nullable String token) {
+    if (token == null) {
+      return !kept || server.list().isEmpty();
     }
-  }
-
-  private boolean isOwn(@Nullable String token) {
-    String last = own;
-    return token == null
-        || token.matches(TOKEN)
-            && (isNew || last != null && (token.equals(last) || count(token) < count(last)));
+    return token.matches(TOKEN)
+        && (isNew
+            || own.stream().anyMatch(last -> sameRun(last, token) && count(token) <= count(last)));
   }
 
   private static @Nullable String read(Server server) {
@@ -92,20 +104,37 @@ final class Lease {
     return Long.parseLong(token.substring(0, token.indexOf('.')));
   }
 
-  private List<String> files() {
-    return disk.list().stream().filter(name -> name.matches(PREFIX + TOKEN)).toList();
+  private static boolean sameRun(String token, String other) {
+    return token.endsWith(other.substring(other.indexOf('.')));
+  }
+
+  private List<String> noted() {
+    return disk.list().stream()
+        .filter(name -> name.matches(PREFIX + TOKEN))
+        .map(name -> name.substring(PREFIX.length()))
+        .sorted(Comparator.comparingLong(Lease::count).reversed())
+        .toList();
   }
 
   private void note(String token) {
-    List<String> earlier = files();
-    if (!earlier.contains(PREFIX + token)) {
-      try (Disk.Output file = disk.create(PREFIX + token)) {
+    create(PREFIX + token);
+    List<String> all = noted();
+    List<String> needed =
+        all.stream()
+            .filter(it -> it.equals(token) || !sameRun(it, token))
+            .limit(MOST_RUNS)
+            .toList();
+    own = needed;
+    isNew = false;
+    all.stream().filter(it -> !needed.contains(it)).forEach(it -> disk.delete(PREFIX + it));
+  }
+
+  private void create(String name) {
+    if (!disk.list().contains(name)) {
+      try (Disk.Output file = disk.create(name)) {
         file.sync();
       }
     }
     disk.sync();
-    own = token;
-    isNew = false;
-    earlier.stream().filter(name -> !name.equals(PREFIX + token)).forEach(disk::delete);
   }
 }

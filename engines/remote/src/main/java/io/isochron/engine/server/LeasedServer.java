@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * A namespace for as long as the node holds its {@link Lease}. Once another has written there, the
  * node leaves all of it alone and goes to a new one, where its copies are found lost and rebuilt.
  *
- * <p>Reads need no check. They stop at a delta that the node applied itself, or found in a mark
- * while it held the lease, and another's later deltas change nothing up to there.
+ * <p>The server may be set back at any moment, and then take the other's rows. So each read and
+ * apply is followed by a look at the token.
  */
 final class LeasedServer implements Server {
   private static final long PATIENCE_SECONDS = 60;
@@ -144,44 +144,57 @@ final class LeasedServer implements Server {
 
     private void require(Supplier<Boolean> step) {
       if (!keeps(server, step)) {
-        throw SqlState.DAMAGED.error("another copy of this node's disk has written in its server");
+        throw SqlState.DAMAGED.error(
+            "another copy of this node's disk may have written in its server");
       }
     }
 
-    /** The lease is looked at afterwards, since whoever moved the mark had renewed it before. */
-    @Override
-    public Mark mark() {
-      Mark mark = store.mark();
+    /** The lease is looked at afterwards, since whoever wrote what was read renewed it before. */
+    private <T extends @Nullable Object> T checked(T read) {
       if (!server.equals(current()) || !lease.isHeldIn(server)) {
         require(() -> lease.isHeldIn(server));
       }
-      return mark;
+      return read;
     }
 
+    @Override
+    public Mark mark() {
+      return checked(store.mark());
+    }
+
+    /** Leaves the server with a token that no disk has whose history lacks the delta. */
     private void cover(long delta) {
-      if (delta > covered || !server.equals(current())) {
-        require(() -> delta <= covered || renewFor(delta));
+      if (!server.equals(current()) || !isCovered(delta)) {
+        require(() -> isCovered(delta) || renewFor(delta));
       }
+    }
+
+    private boolean isCovered(long delta) {
+      return delta <= covered && lease.isLatestIn(server);
     }
 
     private boolean renewFor(long delta) {
       boolean held = lease.renew(server);
       if (held) {
-        covered = delta;
+        covered = Math.max(covered, delta);
       }
       return held;
     }
 
+    private void covering(long delta, Runnable write) {
+      cover(delta);
+      write.run();
+      cover(delta);
+    }
+
     @Override
     public void apply(long previous, long delta, Schema schema, BatchCursor changes) {
-      cover(delta);
-      store.apply(previous, delta, schema, changes);
+      covering(delta, () -> store.apply(previous, delta, schema, changes));
     }
 
     @Override
     public void applyAll(long previous, Schema schema, List<Copy.Delta> deltas) {
-      cover(deltas.getLast().delta());
-      store.applyAll(previous, schema, deltas);
+      covering(deltas.getLast().delta(), () -> store.applyAll(previous, schema, deltas));
     }
 
     @Override
@@ -196,12 +209,14 @@ final class LeasedServer implements Server {
 
     @Override
     public List<StoredRow> lookup(Mark needed, long delta, BytesVector keys) {
-      return store.lookup(needed, delta, keys);
+      return checked(store.lookup(needed, delta, keys));
     }
 
     @Override
     public BatchCursor scan(Mark needed, Scan scan) {
-      return store.scan(needed, scan);
+      BatchCursor versions = store.scan(needed, scan);
+      BatchCursor each = () -> checked(versions.next());
+      return each.onClose(versions::close);
     }
 
     /** Each start purges again up to the old floor, which is no news and so takes no lease. */
