@@ -22,7 +22,20 @@ has taken the step too, and still does if the step is taken back (`DisputedSteps
 clocks both stand still, would then decide alone. The first version missed a step back, after which stamps go on from the latest one, before the step.
 `WrongClockTest.aReadAtATimeIsRefusedWhereTwoOfThreeClocksSteppedAlike` covers both directions.
 
-**What is left.** A step of every clock cannot be told from a correction or a suspension, and a member that starts after a step has not seen it. A read then goes
-by `committed_at`. `aReadAtATimeGoesByTheTrueTimeThoughEveryClockHasStepped` is expected to fail.
+**A member that started after the step** had not seen it, and answered by the stamps once it led. A member now counts another's clock only after that one has told
+it of the steps that it knows. `ClusterClockTest.aStepOfMostClocksStaysInDoubtWhileEachMemberIsRestartedInTurn` was seen to fail without that.
+
+**What is left, and why.** In both cases a read goes by `committed_at`.
+
+- *Every clock steps alike.* No fix can give the true time. Take three runs: all clocks step a minute ahead; all were a minute behind, and are put right; all machines are
+  paused for a minute, which stops their monotonic clocks too. Every reading of every clock, and every message, is the same in the three, so any code answers them alike.
+  But a true time just after the step names different deltas in them. Refusing is the only answer that is never wrong, and nothing that happens later tells the runs apart, so it
+  would refuse every later time, for good, after any correction or suspension. Clocks that were all wrong from the start would still be believed. Only a source of time outside the
+  cluster helps, and that is what sets these clocks. `aReadAtATimeGoesByTheTrueTimeThoughEveryClockHasStepped` is expected to fail.
+- *Most clocks step, and all members are then down together.* Nobody remembers the step. If it happens while they are down, it looks exactly like one clock stepping the other
+  way, which must cost nothing. If they saw it first, they could have stored it: that fix has not been tried, for lack of time. After such a restart nothing shows
+  whether the clocks were put right or the last one followed, so the stored times would have to stay refused for good.
+  `aStepOfMostClocksStaysInDoubtThoughAllMembersRestartAtOnce` is expected to fail.
 
 **Cost.** After most clocks are put right, reads by time and policies by age cannot pass that moment until the last clock is right too, or its member is removed.
+Restarting one member no longer ends a refusal.

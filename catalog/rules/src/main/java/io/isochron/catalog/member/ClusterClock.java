@@ -7,6 +7,8 @@ import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.RetryingTask;
 import io.isochron.core.run.Scheduler;
+import io.isochron.rpc.Lane;
+import io.isochron.rpc.Method;
 import io.isochron.rpc.Network;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,7 +18,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +46,10 @@ public final class ClusterClock implements AgreedTime {
   /** More than two working clocks part by between rounds. */
   private static final Duration MOST_DRIFT = Duration.ofMillis(1);
 
+  /** A member that has just started did not see the steps before, and may soon be the leader. */
+  static final Method<Done, DisputedSteps.Told> STEPS =
+      Method.of("catalog.clock-steps", Lane.CONTROL, Done.class, DisputedSteps.Told.class);
+
   /**
    * What a clock showed when this member's monotonic clock showed 0. That stays the same until the
    * clock is stepped, so readings from different moments can be compared.
@@ -64,6 +72,10 @@ public final class ClusterClock implements AgreedTime {
 
   private final RetryingTask comparing;
   private final DisputedSteps steps = new DisputedSteps();
+
+  /** The voters that have told this member of the steps that they have seen. */
+  private final Set<String> informants = ConcurrentHashMap.newKeySet();
+
   private volatile @Nullable Agreement agreement;
   private volatile Supplier<Instant> latestStamp = () -> Instant.EPOCH;
 
@@ -81,6 +93,7 @@ public final class ClusterClock implements AgreedTime {
   /** Answers the other members from now on, and keeps asking them. */
   public void start() {
     network.serve(CatalogMethods.CLOCK, _ -> CompletableFuture.completedFuture(reading()));
+    network.serve(STEPS, _ -> CompletableFuture.completedFuture(steps.tell(scheduler.nanoTime())));
     comparing.wake();
     RetryingTask.repeat(scheduler, "timing comparisons", BETWEEN_ROUNDS, comparing::wake);
   }
@@ -165,7 +178,24 @@ public final class ClusterClock implements AgreedTime {
       }
     }
 
+    /** A voter's clock counts only once its steps are known. */
     void ask(String address) {
+      if (informants.contains(address)) {
+        askTime(address);
+        return;
+      }
+      long sent = scheduler.nanoTime();
+      Futures.when(
+          network.call(address, STEPS, Done.DONE, TIMEOUT),
+          told -> {
+            steps.learn(told, sent);
+            informants.add(address);
+            askTime(address);
+          },
+          _ -> hear(null, sent));
+    }
+
+    private void askTime(String address) {
       long sent = scheduler.nanoTime();
       Futures.when(
           network.call(address, CatalogMethods.CLOCK, Done.DONE, TIMEOUT),

@@ -22,11 +22,18 @@ final class DisputedSteps {
   private static final int MOST_KEPT = 100;
 
   /** The origin before a step, the latest origin since, and the least stamp in doubt. */
-  private record Dispute(Instant former, Instant latest, Instant since) {
+  record Dispute(Instant former, Instant latest, Instant since) {
     Doubt until(long nanos) {
       return new Doubt(since, latest.plusNanos(nanos));
     }
+
+    Dispute movedBy(long nanos) {
+      return new Dispute(former.plusNanos(nanos), latest.plusNanos(nanos), since);
+    }
   }
+
+  /** What a member tells one that has started since. The origins are those of that moment. */
+  record Told(@Nullable Dispute open, List<Doubt> undone) {}
 
   /** The steps that were taken back, and so were wrong. */
   private final Deque<Doubt> undone = new ArrayDeque<>();
@@ -55,6 +62,23 @@ final class DisputedSteps {
       open = null;
     } else if (unanimous) {
       open = null;
+    }
+  }
+
+  synchronized Told tell(long nanos) {
+    return new Told(open == null ? null : open.movedBy(nanos), List.copyOf(undone));
+  }
+
+  /** Adds what another member has seen. The next observations settle it as if it were seen here. */
+  synchronized void learn(Told told, long askedAt) {
+    told.undone.stream().filter(doubt -> !undone.contains(doubt)).forEach(this::keep);
+    if (told.open != null) {
+      Dispute other = told.open.movedBy(-askedAt);
+      Dispute own = open != null ? open : other;
+      Dispute first = other.since.isBefore(own.since) ? other : own;
+      open =
+          new Dispute(
+              first.former, Collections.max(List.of(own.latest, other.latest)), first.since);
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterClockTest {
   private static final List<String> NAMES = List.of("a", "b", "c");
@@ -81,6 +82,53 @@ class ClusterClockTest {
           processes.get("b").stepClock(HOUR);
           truth.sleep(A_FEW_ROUNDS);
           requireAllShow(truth.now().plus(HOUR));
+        });
+  }
+
+  @ParameterizedTest(name = "it is taken back: {0}")
+  @ValueSource(booleans = {false, true})
+  void aStepOfMostClocksStaysInDoubtWhileEachMemberIsRestartedInTurn(boolean isTakenBack) {
+    play(
+        truth -> {
+          Instant before = truth.now().minusSeconds(2);
+          List<String> wrong = List.of("a", "b");
+          wrong.forEach(name -> processes.get(name).stepClock(HOUR));
+          truth.sleep(A_FEW_ROUNDS);
+          Instant stamp = clocks.get("a").instant();
+          if (isTakenBack) {
+            wrong.forEach(name -> processes.get(name).stepClock(HOUR.negated()));
+          }
+          for (String name : NAMES) {
+            truth.sleep(A_FEW_ROUNDS);
+            processes.get(name).kill();
+            start(name, wrong.contains(name) && !isTakenBack ? HOUR : Duration.ZERO);
+          }
+          truth.sleep(A_FEW_ROUNDS);
+
+          assertThat(clocks.values())
+              .allMatch(clock -> clock.doubtAbout(stamp).isPresent())
+              .allMatch(clock -> clock.doubtAbout(before).isEmpty());
+          if (!isTakenBack) {
+            processes.get("c").stepClock(HOUR);
+            truth.sleep(A_FEW_ROUNDS);
+            assertThat(clocks.values()).allMatch(clock -> clock.doubtAbout(stamp).isEmpty());
+          }
+        });
+  }
+
+  @Test
+  @ExpectedToFail("the members remember a step, and none stores it")
+  void aStepOfMostClocksStaysInDoubtThoughAllMembersRestartAtOnce() {
+    play(
+        truth -> {
+          List<String> wrong = List.of("a", "b");
+          wrong.forEach(name -> processes.get(name).stepClock(HOUR));
+          truth.sleep(A_FEW_ROUNDS);
+          Instant stamp = clocks.get("a").instant();
+          processes.values().forEach(SimProcess::kill);
+          NAMES.forEach(name -> start(name, wrong.contains(name) ? HOUR : Duration.ZERO));
+          truth.sleep(A_FEW_ROUNDS);
+          assertThat(clocks.get("a").doubtAbout(stamp)).isPresent();
         });
   }
 
