@@ -21,14 +21,18 @@ The sweep and the scrub held every name in the store. They now count and sum nam
 with a listing would restart the table's running move. But a listing then outlasted its truncated files by 30 minutes, with keys in it. So a truncation that drops
 one of the current epoch ends that epoch, which can restart a move only once for each listed range.
 
+**A review found a new way to lose history.** One lost listing made up to 512 whole files unreadable, for good if the store had no backup of it. The scrub now makes it
+again from those files (`LostListing`), and stores the result only if it has the catalog's digest. A second copy of each listing would not have helped someone who
+had copied only `*.parquet`. It fails if one of the files is damaged too, or if a failed try at the same move left whole files that have not been swept yet.
+
 **Tests.** `ListingsTest`: reads, the sweep, the scrub, a damaged or missing listing, a node with a store of its own, and the fault simulation with everything listed.
 `BackupTest.historyThatIsInListingsIsRestoredWhole`, and three in `RetentionTest`. `theCatalogCanListSevenYearsOfKestrelsColdFiles` now weighs
 ranges and not files; it is arithmetic on a real record, and no run has had millions of files.
-With listing turned off, the test of a full catalog failed with 53200. The tests of a bad listing and of a store of its own each failed with its guard removed. The others
-were not seen to fail.
+With listing turned off, the test of a full catalog failed with 53200. The tests of a bad listing and of a store of its own each failed with its guard removed, and so did
+those of making a listing again and of deleting a truncated one. The others were not seen to fail.
 
 **Rerun.** The find exits 0, with 17,472 files and 232 listings. The other finds on cold history, backup, restore and `recover` exit 0. The backup test reaches listings on real processes.
 
-**Cost.** One lost listing makes up to 512 files unreadable until it is put back. `sys.cold_files` needs the store. A first cold read of a range takes one more request.
+**Cost.** A lost listing makes up to 512 files unreadable for two minutes, plus the time to read them. A damaged one waits for its turn in the scrub first. `sys.cold_files` needs the store. A first cold read of a range takes one more request.
 
 **Still grows with the files.** The time to list the store, which the sweep does after each move, and the heap of the `backup` command, which holds every name.

@@ -73,6 +73,11 @@ public record ClusterStore(ColdStore store, UUID cluster, Supplier<Optional<Stri
   }
 
   @Override
+  public long size(String name) {
+    return store.size(name);
+  }
+
+  @Override
   public void forEach(String prefix, Consumer<String> action) {
     store.forEach(prefix, action);
   }

@@ -2,6 +2,7 @@ package io.isochron.cold;
 
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
@@ -28,6 +29,13 @@ public record ColdName(UUID cluster, int table, long epoch) {
         ? Optional.of(
             new ColdName(cluster, Integer.parseInt(parts.group(1)), Long.parseLong(parts.group(2))))
         : Optional.empty();
+  }
+
+  /** The shard in the name of one of this table's and epoch's Parquet files, if it is one. */
+  public OptionalInt shardOf(String name) {
+    Matcher parts =
+        Pattern.compile(Pattern.quote(prefix()) + "s(\\d{1,9})_\\w+\\.parquet").matcher(name);
+    return parts.matches() ? OptionalInt.of(Integer.parseInt(parts.group(1))) : OptionalInt.empty();
   }
 
   /** How the names of this table's and epoch's files begin. */

@@ -106,13 +106,23 @@ final class FileBuilder {
     ColdFile.Extent place = Extents.since(indexAt, file);
     metadata.writeFooter(file);
     store.put(name, file.array(), file.size());
+    return recordOf(name, shard, file.array(), file.size(), place, groups);
+  }
+
+  static ColdFile recordOf(
+      String name,
+      int shard,
+      byte[] bytes,
+      int size,
+      ColdFile.Extent index,
+      List<FileIndex.Group> groups) {
     return new ColdFile(
         name,
         shard,
         groups.stream().mapToLong(FileIndex.Group::rows).sum(),
-        file.size(),
-        Hash.of(file.array(), 0, file.size()),
-        place,
+        size,
+        Hash.of(bytes, 0, size),
+        index,
         shortened(groups.getFirst().firstKey()),
         shortBoundAbove(groups.getLast().lastKey()),
         groups.stream().mapToLong(FileIndex.Group::firstFrom).min().orElseThrow(),

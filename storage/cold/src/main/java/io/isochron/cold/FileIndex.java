@@ -51,6 +51,13 @@ record FileIndex(
     }
   }
 
+  /** The bytes with which every index begins. */
+  static byte[] beginning() {
+    ByteSink out = new ByteSink();
+    out.writeString(KIND);
+    return out.toArray();
+  }
+
   byte[] encode() {
     ByteSink out = new ByteSink();
     out.writeString(KIND);

@@ -142,6 +142,23 @@ class ColdFilesTest {
     }
   }
 
+  @Test
+  void aListingIsWorkedOutFromItsFilesThoughOneKeyFillsSeveral() {
+    List<ColdFile> files = write(versions(30_000, 13_000, 1), 1);
+    Listings.Encoded middle = Listings.encode("list", 1, 0, files.subList(1, files.size() - 1));
+    LostListing lost = new LostListing(store, middle.listing(), List.of());
+    store.put("stray", new byte[100], 100);
+    lost.consider("stray", 0);
+    lost.consider("missing", 0);
+    files.reversed().forEach(file -> lost.consider(file.name(), 0));
+    assertThat(lost.bytes()).hasValue(middle.bytes());
+
+    disk.flipBit(files.get(2).name(), 400);
+    LostListing spoiled = new LostListing(store, middle.listing(), List.of());
+    files.forEach(file -> spoiled.consider(file.name(), 0));
+    assertThat(spoiled.bytes()).isEmpty();
+  }
+
   private static List<String> lines(BatchCursor versions) {
     List<String> lines = new ArrayList<>();
     versions.forEach(

@@ -147,7 +147,7 @@ public final class Host {
         .serve(network);
     Sweeper.start(catalog, scheduler, coldStore, ownership, duty, settings.coldNamesAtOnce());
     Lister.start(peers, network, coldStore, ownership, duty, settings.unlistedBytes());
-    ColdScrub.start(catalog, scheduler, coldStore, duty, settings.coldNamesAtOnce());
+    ColdScrub.start(catalog, scheduler, coldStore, ownership, duty, settings.coldNamesAtOnce());
     HealthServer health = new HealthServer(catalog, scheduler, copies, stages, engine);
     health.serve(network);
     return health::report;

@@ -93,18 +93,40 @@ class ListingsTest {
 
   @ParameterizedTest(name = "it is missing: {0}")
   @ValueSource(booleans = {false, true})
-  void aBadListingFailsReadsAndCostsNoFileUntilItIsPutBack(boolean isMissing) {
+  void aBadListingIsMadeAgainFromItsFiles(boolean isMissing) {
+    play(
+        (clock, sql) -> {
+          String listing = stored(store, ".list").getFirst();
+          byte[] good = bytes(listing);
+          spoil(listing, isMissing);
+          clock.sleep(Duration.ofSeconds(150));
+
+          assertThat(sql.run(PAST + " ORDER BY k")).isEqualTo(KEYS);
+          assertThat(bytes(listing)).isEqualTo(good);
+          assertThat(sql.run(DAMAGED)).isEmpty();
+        });
+  }
+
+  private void spoil(String file, boolean isMissing) {
+    if (isMissing) {
+      store.mount().delete(file);
+    } else {
+      store.flipBit(file, 400);
+    }
+  }
+
+  @ParameterizedTest(name = "it is missing: {0}")
+  @ValueSource(booleans = {false, true})
+  void aBadListingOfABadFileFailsReadsAndCostsNoFileUntilItIsPutBack(boolean isMissing) {
     play(
         (clock, sql) -> {
           String listing = stored(store, ".list").getFirst();
           List<String> files = stored(store, ".parquet");
           List<String> shown = sql.run(FILES);
           byte[] good = bytes(listing);
-          if (isMissing) {
-            store.mount().delete(listing);
-          } else {
-            store.flipBit(listing, 400);
-          }
+          byte[] goodFile = bytes(files.getLast());
+          spoil(listing, isMissing);
+          spoil(files.getLast(), false);
           // So that the sweeper has to look at the listed files one by one.
           String stray = files.getFirst().replaceFirst("\\w{16}\\.", "0123456789abcdef.");
           cluster.cold.seenBy(clock).put(stray, new byte[1], 1);
@@ -117,6 +139,7 @@ class ListingsTest {
           assertThat(sql.run("SELECT damaged_cold_files FROM sys.tables")).containsExactly("1");
           assertThat(stored(store, ".parquet")).containsAll(files);
 
+          cluster.cold.seenBy(clock).put(files.getLast(), goodFile, goodFile.length);
           cluster.cold.seenBy(clock).put(listing, good, good.length);
           clock.sleep(Duration.ofMinutes(2));
           assertThat(sql.run(FILES)).isEqualTo(shown);
@@ -171,6 +194,11 @@ class ListingsTest {
           assertThat(scene.table().history().cold()).anyMatch(it -> it.listings().size() == 2);
           scene.clock.sleep(Duration.ofSeconds(10));
           assertThat(scene.versions("row", true)).hasSize(2 * keys.size() + 24);
+
+          List<String> listings = stored(scene.cold.disk, ".list");
+          listings.forEach(scene.cold.disk.mount()::delete);
+          scene.clock.sleep(Duration.ofMinutes(3));
+          assertThat(stored(scene.cold.disk, ".list")).isEqualTo(listings);
         });
   }
 

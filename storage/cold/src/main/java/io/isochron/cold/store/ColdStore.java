@@ -17,6 +17,9 @@ public interface ColdStore extends FileSink, FileNames {
   /** Exactly these bytes of a file; {@code DAMAGED} if it is missing or too short. */
   byte[] read(String name, int offset, int length);
 
+  /** {@code DAMAGED} if the file is missing, and perhaps if it is empty. */
+  long size(String name);
+
   /** Tells this store from a copy of it. */
   long identity();
 

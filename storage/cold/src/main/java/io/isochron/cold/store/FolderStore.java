@@ -64,6 +64,18 @@ public final class FolderStore implements ColdStore {
   }
 
   @Override
+  public long size(String name) {
+    long[] size = {0};
+    run(
+        disk -> {
+          try (Disk.Input in = disk.open(name)) {
+            size[0] = in.size();
+          }
+        });
+    return size[0];
+  }
+
+  @Override
   public void forEach(String prefix, Consumer<String> action) {
     run(disk -> disk.forEach(prefix, action));
   }

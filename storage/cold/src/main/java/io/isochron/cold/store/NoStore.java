@@ -17,6 +17,11 @@ final class NoStore implements ColdStore {
   }
 
   @Override
+  public long size(String name) {
+    return read(name, 0, 1).length;
+  }
+
+  @Override
   public void forEach(String prefix, Consumer<String> action) {}
 
   @Override

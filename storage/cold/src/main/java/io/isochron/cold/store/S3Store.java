@@ -127,6 +127,20 @@ public final class S3Store implements ColdStore {
 
   @Override
   public byte[] read(String name, int offset, int length) {
+    return fetch(name, offset, length).content();
+  }
+
+  /** By a GET, since the reply to a HEAD does not say whether the file or the bucket is missing. */
+  @Override
+  public long size(String name) {
+    return fetch(name, 0, 1)
+        .firstHeader("Content-Range")
+        .filter(range -> range.matches("bytes 0-0/\\d{1,18}"))
+        .map(range -> Long.parseLong(range.substring(range.indexOf('/') + 1)))
+        .orElseThrow(() -> unreachable("it does not give the size of " + name));
+  }
+
+  private Response fetch(String name, int offset, int length) {
     Response reply =
         send(object(name).header("Range", "bytes=" + offset + "-" + (offset + length - 1)));
     if (reply.statusCode() == HttpURLConnection.HTTP_NOT_FOUND
@@ -137,7 +151,7 @@ public final class S3Store implements ColdStore {
         || requireOk(reply).content().length != length) {
       throw SqlState.DAMAGED.error("it ends before byte " + (offset + length));
     }
-    return reply.content();
+    return reply;
   }
 
   @Override

@@ -95,6 +95,8 @@ class ColdStoreTest {
     store.put("b_1.parquet", BYTES, 8);
     assertThat(store.list("a")).containsExactly("a_1.parquet");
     assertThat(store.read("a_1.parquet", 2, 4)).containsExactly(2, 3, 4, 5);
+    assertThat(store.size("a_1.parquet")).isEqualTo(6);
+    assertFails(SqlState.DAMAGED, () -> store.size("a_2.parquet"));
     assertFails(SqlState.DAMAGED, () -> store.read("a_1.parquet", 2, 5));
     assertFails(SqlState.DAMAGED, () -> store.read("a_1.parquet", 6, 1));
     store.delete("a_1.parquet");

@@ -1,5 +1,7 @@
 package io.isochron.host.cold;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdFile;
@@ -49,28 +51,40 @@ public final class ColdScrub {
   private final ColdDuty duty;
   private final int namesAtOnce;
   private final ColdReader reader;
+  private final Mender mender;
   private final Deque<KnownFile> suspects = new ArrayDeque<>();
   private final Deque<KnownFile> round = new ArrayDeque<>();
   private Deadline nextLook;
 
   private ColdScrub(
-      Catalog catalog, Scheduler scheduler, ColdStore store, ColdDuty duty, int namesAtOnce) {
+      Catalog catalog,
+      Scheduler scheduler,
+      ColdStore store,
+      StoreOwnership ownership,
+      ColdDuty duty,
+      int namesAtOnce) {
     this.namesAtOnce = namesAtOnce;
     this.catalog = catalog;
     this.scheduler = scheduler.forRequests();
     this.store = store;
     this.duty = duty;
     reader = new ColdReader(store);
+    mender = new Mender(scheduler, store, ownership);
     nextLook = scheduler.deadline(LOOK);
   }
 
   public static void start(
-      Catalog catalog, Scheduler scheduler, ColdStore store, ColdDuty duty, int namesAtOnce) {
+      Catalog catalog,
+      Scheduler scheduler,
+      ColdStore store,
+      StoreOwnership ownership,
+      ColdDuty duty,
+      int namesAtOnce) {
     RetryingTask.repeat(
         scheduler,
         "scrubbing the cold store",
         TICK,
-        new ColdScrub(catalog, scheduler, store, duty, namesAtOnce)::step);
+        new ColdScrub(catalog, scheduler, store, ownership, duty, namesAtOnce)::step);
   }
 
   private void step() {
@@ -114,11 +128,15 @@ public final class ColdScrub {
     }
   }
 
-  /** The files that are missing and unmarked, and then a few that are marked and there. */
+  /**
+   * The files that are missing and unmarked or have just been mended, and then a few that are
+   * marked and there.
+   */
   private List<KnownFile> suspects(CatalogState state) {
-    List<KnownFile> gone = new ArrayList<>();
+    List<KnownFile> urgent = new ArrayList<>();
     List<KnownFile> back = new ArrayList<>();
-    new StoreSurvey(store, state, namesAtOnce, () -> duty.isGettingOn("scrub"))
+    Runnable signOfLife = () -> duty.isGettingOn("scrub");
+    new StoreSurvey(store, state, namesAtOnce, signOfLife)
         .visit(
             true,
             scheduler.random(),
@@ -126,15 +144,21 @@ public final class ColdScrub {
               for (KnownFile known : group.known()) {
                 boolean isStored = group.stored().contains(known.file().name());
                 if (!isStored && !known.file().damaged()) {
-                  gone.add(known);
+                  urgent.add(known);
                 } else if (isStored && known.file().damaged() && back.size() < MOST_SUSPECTS) {
                   back.add(known);
                 }
               }
-              return gone.size() < MOST_SUSPECTS;
+              for (KnownFile.Listing it : group.unread()) {
+                Table table = requireNonNull(state.tables().get(it.table()));
+                if (it.file().damaged() && mender.mend(table, it.listing(), group, signOfLife)) {
+                  urgent.add(it);
+                }
+              }
+              return urgent.size() < MOST_SUSPECTS;
             });
     Collections.shuffle(back, scheduler.random());
-    return Stream.concat(gone.stream(), back.stream().limit(RETRIES)).toList();
+    return Stream.concat(urgent.stream(), back.stream().limit(RETRIES)).toList();
   }
 
   /** Returns whether the file is whole. */

@@ -21,7 +21,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 
 /**
  * Compares the cold store with a state of the catalog, without holding the names of all the files.
@@ -35,10 +35,16 @@ final class StoreSurvey {
    * The files that are named after one table and epoch.
    *
    * @param known the state's, but for those in a listing that is damaged
-   * @param damage why such a listing could not be read. If there is one, no stored file may be
-   *     taken for unknown.
+   * @param unread those listings. While there is one, no stored file may be deleted.
    */
-  record Group(ColdName name, Set<String> stored, List<KnownFile> known, @Nullable String damage) {}
+  record Group(
+      ColdName name, Set<String> stored, List<KnownFile> known, List<KnownFile.Listing> unread) {
+    /** The stored files that are not known. */
+    List<String> unknown() {
+      Set<String> names = known.stream().map(it -> it.file().name()).collect(Collectors.toSet());
+      return stored.stream().filter(file -> !names.contains(file)).toList();
+    }
+  }
 
   private static final class Tally {
     long stored;
@@ -134,7 +140,7 @@ final class StoreSurvey {
     for (Map.Entry<ColdName, Set<String>> stored : batch.entrySet()) {
       ColdName name = stored.getKey();
       List<KnownFile> known = new ArrayList<>(files.getOrDefault(name, List.of()));
-      String damage = null;
+      List<KnownFile.Listing> unread = new ArrayList<>();
       for (KnownFile.Listing listing : listings.getOrDefault(name, List.of())) {
         try {
           known.addAll(listing.files(new ColdReader(store)));
@@ -142,11 +148,11 @@ final class StoreSurvey {
           if (e.state() != SqlState.DAMAGED) {
             throw e;
           }
-          damage = e.getMessage();
+          unread.add(listing);
         }
         signOfLife.run();
       }
-      if (!visitor.test(new Group(name, stored.getValue(), known, damage))) {
+      if (!visitor.test(new Group(name, stored.getValue(), known, unread))) {
         return false;
       }
     }

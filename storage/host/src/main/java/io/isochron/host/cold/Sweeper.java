@@ -168,14 +168,14 @@ public final class Sweeper {
   }
 
   private static List<String> unknown(StoreSurvey.Group group) {
-    if (group.damage() != null) {
-      LOG.warn(
-          "the cold files {}* are not swept for now: {}", group.name().prefix(), group.damage());
-      return List.of();
+    if (group.unread().isEmpty()) {
+      return group.unknown();
     }
-    Set<String> known =
-        group.known().stream().map(it -> it.file().name()).collect(Collectors.toSet());
-    return group.stored().stream().filter(name -> !known.contains(name)).toList();
+    LOG.warn(
+        "the cold files {}* are not swept while the listing {} is damaged or missing",
+        group.name().prefix(),
+        group.unread().getFirst().file().name());
+    return List.of();
   }
 
   /** Each try lists the store and claims it, so a file that stays is tried ever less often. */
