@@ -12,7 +12,8 @@ whole files. A restore now sends a node at most 40 MB at once, a node rebuilds o
 history takes five of a node's turns for cold scans, or half of them if that is fewer. A first try let it take all but one, and `ArchivingTest` found
 that more workers then finished no sooner.
 
-**Test.** `BackupMemoryTest`, whose backup was seen to end the node first. The three other limits have no test that fails without them.
-A restore to nodes of 256 MB passed without its limit, on a disk that kept up. `backup-ends-small-node` exits 0, and the backup restores.
+**Test.** `BackupMemoryTest`, whose backup was seen to end the node first. `RetryingCallsTest`, `HostSettingsTest` and `MoveTurnsTest` were each
+seen to fail without one of the other three limits. They check the limit, and not the heap: a restore to nodes of 256 MB passed without its own, on a disk that kept up.
+`backup-ends-small-node` exits 0, and the backup restores.
 
 **Cost.** A node with less than 4.6 GB of heap encodes fewer than twelve files at once, and one of 500 MB a single file. The time was not measured.
