@@ -42,6 +42,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -96,7 +97,12 @@ public final class Backup {
   }
 
   public static Contents take(ConfigFile cluster, BackupLocation place) {
-    try (Operator operator = new Operator(cluster)) {
+    return take(cluster, place, _ -> {});
+  }
+
+  /** Tells {@code listener} how it is going. */
+  public static Contents take(ConfigFile cluster, BackupLocation place, Consumer<String> listener) {
+    try (Operator operator = new Operator(cluster, listener)) {
       RetryingCalls calls = new RetryingCalls(operator);
       for (int tries = 1; ; tries++) {
         CatalogState state = latest(calls);
@@ -121,12 +127,17 @@ public final class Backup {
 
   /** Finishes the backup that was begun in a place, as of its own delta. If none was, takes one. */
   public static Contents resume(ConfigFile cluster, BackupLocation place) {
+    return resume(cluster, place, _ -> {});
+  }
+
+  public static Contents resume(
+      ConfigFile cluster, BackupLocation place, Consumer<String> listener) {
     boolean isSealed = place.isSealed();
     Receipts.Start start = isSealed ? null : place.start().orElse(null);
     if (!isSealed && start == null) {
-      return take(cluster, place);
+      return take(cluster, place, listener);
     }
-    try (Operator operator = new Operator(cluster)) {
+    try (Operator operator = new Operator(cluster, listener)) {
       RetryingCalls calls = new RetryingCalls(operator);
       CatalogState now = latest(calls);
       if (start == null) {

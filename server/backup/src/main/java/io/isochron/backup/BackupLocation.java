@@ -156,10 +156,14 @@ public final class BackupLocation {
         .allMatch(name -> name.equals(own) || name.startsWith(START) && name.endsWith(".part"));
   }
 
+  /** Without the empty name, which is the marker that some tools leave for a bucket's folder. */
   private List<String> names() {
     return folder != null && !Files.isDirectory(folder)
         ? List.of()
-        : use(() -> store.list(prefix)).stream().map(it -> it.substring(prefix.length())).toList();
+        : use(() -> store.list(prefix)).stream()
+            .map(it -> it.substring(prefix.length()))
+            .filter(it -> !it.isEmpty())
+            .toList();
   }
 
   boolean isSealed() {

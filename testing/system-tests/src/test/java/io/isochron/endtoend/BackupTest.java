@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.github.davidmoten.aws.lw.client.HttpMethod;
 import io.isochron.backup.Backup;
 import io.isochron.backup.BackupLocation;
 import io.isochron.backup.Restore;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -353,6 +355,19 @@ class BackupTest extends OnCluster {
     first.run("DROP TABLE twice PURGE");
   }
 
+  @Test
+  void aBackupThatTakesLongTellsHowFarItIs(@TempDir Path folder) throws Exception {
+    first.run("CREATE TABLE slow (id INTEGER PRIMARY KEY)", "INSERT INTO slow VALUES (1)");
+    Stop stop = new Stop("deltas");
+    List<String> lines = new CopyOnWriteArrayList<>();
+    var taking = inBackground(() -> Backup.take(source(), stop.in(folder), lines::add));
+    stop.reached.join();
+    Thread.sleep(Duration.ofSeconds(2)); // Nothing is told before then.
+    stop.lifted.complete(null);
+    taking.join();
+    assertThat(lines).anyMatch(line -> line.matches("\\d+ of \\d+ parts are copied"));
+  }
+
   private static <T> CompletableFuture<T> inBackground(Supplier<T> work) {
     return CompletableFuture.supplyAsync(work, Thread::startVirtualThread);
   }
@@ -414,6 +429,16 @@ class BackupTest extends OnCluster {
               "AWS_ACCESS_KEY_ID", server.accessKey(),
               "AWS_SECRET_ACCESS_KEY", server.secretKey());
       String url = "s3://" + S3Server.BUCKET + "/backups/monday";
+      // The marker that a console's "create folder" leaves.
+      com.github.davidmoten.aws.lw.client.Client.s3()
+          .region(S3Server.REGION)
+          .accessKey(server.accessKey())
+          .secretKey(server.secretKey())
+          .build()
+          .url(server.endpoint() + "/" + S3Server.BUCKET + "/backups/monday/")
+          .method(HttpMethod.PUT)
+          .requestBody(new byte[0])
+          .execute();
       String taken = Backup.take(source(), BackupLocation.of(url, variables)).describe();
       assertThat(Restore.verify(BackupLocation.of(url + "/", variables)).describe())
           .isEqualTo(taken);

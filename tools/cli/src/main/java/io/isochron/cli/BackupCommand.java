@@ -41,10 +41,11 @@ final class BackupCommand implements Runnable {
       cluster.requireOwnNodes();
     }
     if (resume) {
-      Backup.resume(source, place);
+      Backup.resume(source, place, ClusterCommand::tell);
     } else {
-      Backup.take(source, place);
+      Backup.take(source, place, ClusterCommand::tell);
     }
+    ClusterCommand.tell("reading the backup back");
     Contents readBack = Restore.verify(place);
     System.out.println("backed up " + readBack.describe());
     System.out.println("delta " + readBack.state().lastDelta());
