@@ -11,9 +11,7 @@
 from the state that it was rehearsed on. The inverses are rehearsed too, and where the user would no longer have the right to them, as after giving a
 table away, the statement gets 25001 before anything has changed.
 
-**What stays, by design.** Once another connection has written to a new table, or named the same object in a definition, taking it back would lose
-that connection's work. It then stays, with the warning, as it does if the catalog is away. Only refusing all such queries would avoid that, and
-format 1 ran them. And another connection's `CREATE ... IF NOT EXISTS` that was skipped leaves no trace, so it does not keep the object from being taken back.
+It still stayed if another connection had built on it meanwhile, until [reservations](new-undo-drops-anothers-table.md) had that one wait.
 
 **Test.** `DefinitionsTest.anOptionIsTakenBack...` was expected to fail, and did; it now covers nine kinds. `definitionsThatMakeNoDelta...` was seen to fail first.
 `anOptionIsNotTakenBackOver...` and `whatItsUserCouldNotTakeBack...` guard the undo. The trigger passes with psql on real processes.

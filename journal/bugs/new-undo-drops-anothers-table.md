@@ -2,15 +2,25 @@
 
 **Found by** the model tester of the clients.
 
-**How it showed.** `CREATE TABLE IF NOT EXISTS t` was acknowledged, and then `t` gave 42P01.
+**How it showed.** `CREATE TABLE IF NOT EXISTS t` was acknowledged, and then `t` gave 42P01. Another connection had run
+`CREATE TABLE t ...; SELECT last_commit_delta(); BEGIN`, and rolled back. Had anyone written to `t` or indexed it meanwhile, it stayed instead, with a warning.
 
-**Cause.** Another query had made `t` early for its `INSERT`, failed, and purged it. A skipped definition leaves no event that
-would have kept it.
+**Cause.** The second statement made the table take effect early, and nothing kept others from relying on it. A skipped definition leaves no event
+that would have kept it.
 
-**Fix.** Such a query's table is now seen by nobody until it commits (bug 7). The race remains only for the few statements that
-make definitions take effect early.
+**Fix.** Most queries' tables are seen by nobody until they commit (bug 7). For the rest the manual was at first narrowed. Now their names are reserved
+in the catalog before they take effect, on an open write of their own. Others' definitions and changes wait for it, as they would for a lock in
+PostgreSQL. The entry that takes the definitions back also ends the reservation, and is refused if that has ended sooner. The search of events for others' definitions is gone.
 
-**Test.** `DefinitionsTest.rowsAreNeverSavedIntoATable...` and `aScriptThatFailsInItsRowsLeavesNoTrace`, seen to fail first. In the find, the first query now gets 40001
-where its script expects 23505; with that allowed, it passes on real processes.
+**Not taken.** Refusing every statement that needs an early effect would always break scripts that format 1 ran, to mend a race. One reservation for the whole catalog would let
+any user hold up a `REVOKE`.
 
-**Cost.** None.
+**Still open.** Only the gateway knows the inverses, so if it dies or is cut off the definitions stay, as they always did in format 1. The client loses its connection or gets a warning, and
+nothing is lost. Keeping the inverses in the catalog was not tried: ending a dead gateway's writes would have to make deltas.
+`DefinitionsTest.anEarlyDefinitionIsTakenBackThoughItsGatewayIsCutOff` is expected to fail.
+
+**Test.** `DefinitionsTest.whoeverIsTold...`, `aWriteToAnEarlyTable...`, `nobodyBuildsOn...`, `aNewTableIsTakenAway...`, `anOptionIsNotTakenBack...` and `earlyDefinitionsStay...`, each seen to fail
+first. The trigger passes on real processes.
+
+**Cost.** That wait, and 55P03 after it. Up to three more entries for a query with an early effect. A query of several definitions that is cancelled while it waits for an index at its end now commits, with a warning.
+Format 2 has the command `Reserve`, and a component in `OpenWrite`.

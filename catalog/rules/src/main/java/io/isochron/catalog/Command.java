@@ -7,6 +7,7 @@ import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Patch;
+import io.isochron.catalog.state.Reservation;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Staged;
@@ -57,6 +58,16 @@ public sealed interface Command {
    * long as it may commit.
    */
   record HoldLabel(String user, String label) implements Command {}
+
+  /**
+   * Adds to the {@link Reservation} of a write, or opens one for it if that is 0. {@code
+   * TABLE_BUSY} if another has any of the names.
+   */
+  record Reserve(long write, String user, List<Reservation.Name> names, long heir)
+      implements Command {}
+
+  /** Opens a brief write that never commits, to keep tables from changing under a reader. */
+  record HoldTables(String user, List<Integer> tables) implements Command {}
 
   /**
    * A supervisor's command. {@code ROLLED_BACK} if another has run since the state that it was

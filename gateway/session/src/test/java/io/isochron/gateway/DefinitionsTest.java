@@ -11,8 +11,14 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The definitions of one query take effect together or not at all. */
 class DefinitionsTest extends GatewayTest {
@@ -216,25 +222,114 @@ class DefinitionsTest extends GatewayTest {
   }
 
   @Test
-  void aNewTableIsTakenAwayThoughOthersDefineOtherThingsButNotIfTheyBuildOnIt()
-      throws SQLException {
-    String failing = CREATE + "; SELECT last_commit_delta(); INSERT INTO #_new VALUES (1), (1)";
-    beforeFirst(Command.Open.class, "CREATE TABLE #_other (id INT PRIMARY KEY)");
-    assertThat(one.warning(failing)).isNull();
-    one.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_new");
+  void aNewTableIsTakenAwayThoughOthersDefineOtherThings() throws SQLException {
+    one.run(CREATE + "; SELECT last_commit_delta(); CREATE INDEX ON #_new (id); BEGIN");
+    two.run("CREATE TABLE #_newer (id INT PRIMARY KEY); UPDATE # SET n = 1");
+    one.run("TABLE sys.events LIMIT 1");
+    assertThat(one.warning("INSERT INTO #_new VALUES (1), (1)")).isNull();
+    two.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_new");
+  }
 
-    beforeFirst(Command.Open.class, "CREATE INDEX #_index ON #_new (id)");
-    assertThat(one.warning(failing)).contains("not undone");
-    assertThat(one.run("TABLE #_new")).isEmpty();
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE IF NOT EXISTS #_new (id INT PRIMARY KEY)",
+        "CREATE TABLE IF NOT EXISTS #_new (id INT PRIMARY KEY); SELECT 1",
+        "CREATE TABLE IF NOT EXISTS #_new (id INT PRIMARY KEY); SELECT read_delta(); SELECT 1"
+      })
+  void whoeverIsToldThatATableExistsKeepsItThoughItsFirstMakerFails(String script)
+      throws Exception {
+    one.run(CREATE + "; SELECT last_commit_delta(); BEGIN");
+    var other = meanwhile(script);
+    assertThat(one.warning("ROLLBACK")).isNull();
+    assertThat(other.join()).isNull();
+    assertThat(two.run("TABLE #_new")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ROLLBACK, ''", "COMMIT, 1;2"})
+  void aWriteToAnEarlyTableWaitsForItsTransaction(String end, String rows) throws Exception {
+    one.run(CREATE + "; SELECT last_commit_delta(); BEGIN");
+    var other = meanwhile("INSERT INTO #_new VALUES (2)");
+    assertThat(one.warning("INSERT INTO #_new VALUES (1); " + end)).isNull();
+    if (rows.isEmpty()) {
+      assertThat(other.join()).hasMessageContaining("does not exist");
+      two.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_new");
+    } else {
+      assertThat(other.join()).isNull();
+      assertThat(two.run("TABLE #_new ORDER BY id")).isEqualTo(rows);
+    }
   }
 
   @Test
-  void aNewTableThatAnotherHasWrittenToStaysAndTheErrorSaysSo() throws SQLException {
-    beforeFirst(Command.Open.class, "INSERT INTO #_new VALUES (1)");
-    assertThat(one.warning(CREATE + "; SELECT last_commit_delta(); INSERT INTO #_new VALUES (1)"))
-        .contains("not undone");
-    assertThat(one.run("TABLE #_new")).isEqualTo("1");
-    assertThat(one.warning("SELECT 1 / 0")).isNull();
+  void nobodyBuildsOnEarlyDefinitionsWhileTheyMayBeTakenBack() throws SQLException {
+    one.run(
+        "CREATE INDEX #_n ON # (n); CREATE USER #_bob; CREATE TABLE #_old (id INT PRIMARY KEY)");
+    one.run(
+        CREATE
+            + "; ALTER TABLE # ADD x INT; DROP INDEX #_n; CREATE VIEW #_view AS TABLE #_old; CREATE TAG #_tag FOR TABLE #_new;"
+            + "CREATE USER #_ann; GRANT SELECT ON # TO #_bob; SELECT last_commit_delta(); BEGIN");
+    List<CompletableFuture<Throwable>> others = new ArrayList<>();
+    for (String statement :
+        List.of(
+            "UPSERT INTO # VALUES (3, 'c', 30, 1)",
+            "ALTER TABLE # ADD IF NOT EXISTS x INT",
+            "ALTER TABLE # SET (hot_history = '2 days')",
+            "DROP INDEX IF EXISTS #_n",
+            "CREATE INDEX ON #_new (id)",
+            "CREATE VIEW #_upper AS TABLE #_view",
+            "DROP TABLE #_old CASCADE",
+            "DROP TAG #_tag",
+            "GRANT SELECT ON #_old TO #_ann",
+            "DROP USER #_bob")) {
+      for (String rest : List.of("", "; SELECT 1")) {
+        others.add(start("SET max_wait = '2s'", statement + rest));
+      }
+    }
+    others.forEach(
+        it -> assertThat(it.join()).hasMessageContaining("transaction that is still open"));
+    assertThat(one.warning("ROLLBACK")).isNull();
+    assertThat(two.rows()).isEqualTo(UNCHANGED);
+    two.run("DROP INDEX #_n; DROP USER #_bob; DROP TABLE #_old; " + CREATE);
+  }
+
+  @Test
+  void earlyDefinitionsStayOnceTheirReservationIsCancelledAndTheErrorSaysSo() throws SQLException {
+    one.run(CREATE + "; SELECT last_commit_delta(); BEGIN");
+    two.run("SELECT cancel_write(write_id) FROM sys.writes");
+    two.run("CREATE TABLE IF NOT EXISTS #_new (id INT PRIMARY KEY)");
+    assertThat(one.warning("SELECT 1 / 0")).contains("not undone");
+    assertThat(two.run("TABLE #_new")).isEmpty();
+    assertThat(one.warning("ROLLBACK; SELECT 1 / 0")).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only its gateway knows how to take back an early definition",
+      withExceptions = AssertionError.class)
+  void anEarlyDefinitionIsTakenBackThoughItsGatewayIsCutOff() throws Exception {
+    one.run(CREATE + "; SELECT last_commit_delta(); BEGIN");
+    catalogOfOne.cutOff(true);
+    one.run("ROLLBACK");
+    catalogOfOne.behave();
+    awaitNone("TABLE sys.writes");
+    two.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_new");
+  }
+
+  /** Starts a statement through the second gateway. It ends with its error, or with null. */
+  private CompletableFuture<Throwable> start(String settings, String statement)
+      throws SQLException {
+    Sql other = open(1, "preferQueryMode=simple");
+    other.run(settings);
+    return CompletableFuture.supplyAsync(
+        () -> catchThrowable(() -> other.run(statement)), Thread::startVirtualThread);
+  }
+
+  /** The same, and gives it the time in which it would end if it had nothing to wait for. */
+  private CompletableFuture<Throwable> meanwhile(String statement) throws SQLException {
+    var running = start("SET max_wait = '2min'", statement);
+    var _ = catchThrowable(() -> running.get(500, TimeUnit.MILLISECONDS));
+    return running;
   }
 
   @Test
@@ -713,8 +808,9 @@ class DefinitionsTest extends GatewayTest {
   @Test
   void anOptionIsNotTakenBackOverAnotherConnectionsChoice() throws SQLException {
     one.run("ALTER TABLE # SET (hot_history = '1 day'); TABLE sys.events LIMIT 1; BEGIN");
-    two.run("ALTER TABLE # SET (hot_history = '2 days')");
-    assertThat(one.warning("ROLLBACK")).contains("not undone");
+    var other = meanwhile("ALTER TABLE # SET (hot_history = '2 days')");
+    assertThat(one.warning("ROLLBACK")).isNull();
+    assertThat(other.join()).isNull();
     assertThat(one.run("SELECT hot_history FROM sys.tables WHERE table_name = '#'"))
         .isEqualTo("2 days");
   }

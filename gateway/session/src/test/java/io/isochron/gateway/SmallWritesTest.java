@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -65,6 +66,34 @@ class SmallWritesTest extends GatewayTest {
     one.run(
         "UPDATE # SET n = (SELECT max(rate) FROM #_rates WHERE " + condition + ") WHERE id = 1");
     assertThat(two.run("SELECT n FROM # WHERE id = 1")).isEqualTo("5");
+  }
+
+  @Test
+  void oneThatKeepsLosingHasTheWritersOfWhatItReadsWait() throws SQLException {
+    one.run(
+        "CREATE TABLE #_rates (zone INT, id INT, rate INT, PRIMARY KEY (zone, id)); INSERT INTO #_rates VALUES (1, 1, 5), (2, 1, 0)");
+    one.run(
+        "CREATE USER #_ann PASSWORD 'secret'; GRANT SELECT ON #, #_rates TO #_ann; GRANT WRITE ON # TO #_ann");
+    one.run("SELECT await_applied(read_delta())");
+    Sql ann = open(0, "user=" + table + "_ann&password=secret");
+    LaggingCatalog catalog = SmallCluster.CATALOGS.getFirst();
+    catalog.intercept(
+        command -> {
+          CatalogState state = catalog.state();
+          if (command.toString().contains("Rows[")
+              && state.table(table + "_rates", state.lastDelta()).orElseThrow().lockedBy() == 0) {
+            assertThat(
+                    catchThrowable(
+                        () ->
+                            two.run(
+                                "UPDATE #_rates SET rate = rate + 1 WHERE zone = 2 AND id = 1")))
+                .isNull();
+          }
+          return command;
+        });
+    ann.run("UPDATE # SET n = (SELECT sum(rate) FROM #_rates WHERE zone = 1) WHERE id = 1");
+    assertThat(two.run("SELECT n FROM # WHERE id = 1")).isEqualTo("5");
+    assertThat(two.run("UPDATE #_rates SET rate = 0")).isEqualTo("2");
   }
 
   @ParameterizedTest

@@ -69,6 +69,8 @@ public final class Rules {
           throw SqlState.INVALID_PARAMETER.error(
               "definitions that run together must be a whole entry");
       case Command.HoldLabel hold -> Writes.holdLabel(draft, sender, hold);
+      case Command.Reserve reserve -> Reservations.reserve(draft, sender, reserve);
+      case Command.HoldTables hold -> Writes.holdTables(draft, sender, hold);
       case Command.IfUnchanged it -> {
         Writes.requireUnchanged(draft, it);
         run(draft, sender, it.commit());

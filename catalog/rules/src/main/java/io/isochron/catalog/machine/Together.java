@@ -47,6 +47,9 @@ public final class Together {
           "other connections kept changing what these definitions rest on, and nothing was saved; try again");
     }
     together.holds().forEach(hold -> Commits.end(first, sender, hold));
+    if (premise == null) { // Otherwise their rehearsal has seen every reservation that matters.
+      together.parts().forEach(part -> Reservations.requireFree(first.before, 0, part));
+    }
     long known = premise == null ? Long.MAX_VALUE : premise.lastDelta();
     LongUnaryOperator real =
         delta -> delta > known ? delta - known + first.before.lastDelta() : delta;
@@ -71,6 +74,9 @@ public final class Together {
       events.addAll(step.events());
     }
     Step last = draft.finish();
+    if (premise == null) {
+      Reservations.requireViewsKept(first.before, last.state(), 0);
+    }
     return new Step(last.state(), last.outcome(), deltas, events);
   }
 

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** Open writes, and the tables, labels and streams that they hold. */
 final class Writes {
   static final int MOST_LABEL_BYTES = 1024;
+  static final Command.Claim NOTHING = new Command.Claim(List.of(), null, null, false);
   private static final int MOST_OPEN_WRITES = 100_000;
   private static final int MOST_OPEN_STREAMS = 10_000;
 
@@ -64,7 +65,18 @@ final class Writes {
         new Command.Open(hold.user(), new Command.Claim(List.of(), null, hold.label(), false)));
   }
 
-  private static void begin(Draft draft, Boot sender, Command.Open open) {
+  /** Its gateway has checked the right to read them. */
+  static void holdTables(Draft draft, Boot sender, Command.HoldTables hold) {
+    begin(draft, sender, new Command.Open(hold.user(), NOTHING, true));
+    for (int id : hold.tables()) {
+      Table table = draft.livingTable(id);
+      requireUnlocked(draft, table);
+      draft.put(table.withLock(draft.index));
+    }
+    draft.put(draft.write(draft.index).withClaim(hold.tables(), null, false));
+  }
+
+  static void begin(Draft draft, Boot sender, Command.Open open) {
     if (draft.writes.size() >= MOST_OPEN_WRITES) {
       throw SqlState.LIMIT_EXCEEDED.error(
           MOST_OPEN_WRITES + " writes are open; end some, and retry");
@@ -85,7 +97,8 @@ final class Writes {
             List.of(),
             Map.of(),
             open.brief(),
-            IntStream.range(first, first + open.newTables()).boxed().toList()),
+            IntStream.range(first, first + open.newTables()).boxed().toList(),
+            null),
         open.claim());
   }
 
@@ -146,6 +159,7 @@ final class Writes {
       Table table = draft.livingTable(id);
       if (held.add(id)) {
         requireUnlocked(draft, table);
+        Reservations.requireWritable(draft, table, write);
         draft.put(table.withLock(write.id()));
       }
       if (readDelta != null && table.lastDelta() > readDelta) {

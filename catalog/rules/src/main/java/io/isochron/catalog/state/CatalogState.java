@@ -178,15 +178,19 @@ public record CatalogState(
 
   /** The name of something that has rights, or an error if it is gone. */
   public String nameOf(Securable thing) {
-    Optional<String> name =
-        switch (thing.kind()) {
-          case SCHEMA -> Optional.of("public");
-          case TABLE -> Optional.ofNullable(tables.get(thing.id())).map(Table::name);
-          case VIEW ->
-              views.values().stream().filter(it -> it.id() == thing.id()).map(View::name).findAny();
-        };
-    return name.orElseThrow(
-        () -> SqlState.UNDEFINED_TABLE.error("the relation has been dropped meanwhile"));
+    return findName(thing)
+        .orElseThrow(
+            () -> SqlState.UNDEFINED_TABLE.error("the relation has been dropped meanwhile"));
+  }
+
+  /** The same, or nothing if it is gone. */
+  public Optional<String> findName(Securable thing) {
+    return switch (thing.kind()) {
+      case SCHEMA -> Optional.of("public");
+      case TABLE -> Optional.ofNullable(tables.get(thing.id())).map(Table::name);
+      case VIEW ->
+          views.values().stream().filter(it -> it.id() == thing.id()).map(View::name).findAny();
+    };
   }
 
   /**

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param patches the closed streams that named only some columns, by id
  * @param brief whether it is about to end, so that others wait for it and are not refused
  * @param newTables the ids that are set aside for the tables that its commit will create
+ * @param reservation what it keeps others from; such a write holds nothing else
  */
 public record OpenWrite(
     long id,
@@ -31,28 +32,80 @@ public record OpenWrite(
     List<Staged> staged,
     @Since(2) Map<Long, Patch> patches,
     @Since(2) boolean brief,
-    @Since(2) List<Integer> newTables) {
+    @Since(2) List<Integer> newTables,
+    @Since(2) @Nullable Reservation reservation) {
 
   public OpenWrite withClaim(List<Integer> held, @Nullable String newLabel, boolean isShared) {
     return new OpenWrite(
-        id, gateway, user, newLabel, openedAt, held, isShared, streams, staged, patches, brief,
-        newTables);
+        id,
+        gateway,
+        user,
+        newLabel,
+        openedAt,
+        held,
+        isShared,
+        streams,
+        staged,
+        patches,
+        brief,
+        newTables,
+        reservation);
   }
 
   public OpenWrite withStreams(Map<Long, Boot> open, List<Staged> closed) {
     return new OpenWrite(
-        id, gateway, user, label, openedAt, tables, shared, open, closed, patches, brief,
-        newTables);
+        id,
+        gateway,
+        user,
+        label,
+        openedAt,
+        tables,
+        shared,
+        open,
+        closed,
+        patches,
+        brief,
+        newTables,
+        reservation);
   }
 
   public OpenWrite withPatches(Map<Long, Patch> all) {
     return new OpenWrite(
-        id, gateway, user, label, openedAt, tables, shared, streams, staged, all, brief, newTables);
+        id,
+        gateway,
+        user,
+        label,
+        openedAt,
+        tables,
+        shared,
+        streams,
+        staged,
+        all,
+        brief,
+        newTables,
+        reservation);
+  }
+
+  public OpenWrite withReservation(Reservation reserved) {
+    return new OpenWrite(
+        id, gateway, user, label, openedAt, tables, shared, streams, staged, patches, brief,
+        newTables, reserved);
   }
 
   public OpenWrite prolonged() {
     return new OpenWrite(
-        id, gateway, user, label, openedAt, tables, shared, streams, staged, patches, false,
-        newTables);
+        id,
+        gateway,
+        user,
+        label,
+        openedAt,
+        tables,
+        shared,
+        streams,
+        staged,
+        patches,
+        false,
+        newTables,
+        reservation);
   }
 }

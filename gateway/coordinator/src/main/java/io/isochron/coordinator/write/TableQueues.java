@@ -3,6 +3,7 @@ package io.isochron.coordinator.write;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Catalog;
+import io.isochron.catalog.machine.Reservations;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Table;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableQueues {
   private static final Duration BETWEEN_CHECKS = Duration.ofMillis(50);
+
+  /** The reservation that refused a waiter may have ended before it began to watch. */
+  private static final Duration BETWEEN_TRIES = Duration.ofSeconds(1);
 
   /**
    * How long a session waits.
@@ -52,7 +56,7 @@ public final class TableQueues {
 
   /**
    * Makes an attempt to take tables, and again in its turn whenever it is refused with {@code
-   * TABLE_BUSY} for a write that is worth waiting for.
+   * TABLE_BUSY} for a reservation, or for a write that is worth waiting for.
    *
    * @param wanted those of the tables that the caller knows, and does not hold yet
    */
@@ -68,6 +72,10 @@ public final class TableQueues {
           waiter.won(Duration.ofNanos(scheduler.nanoTime() - began));
           return taken;
         } catch (IsochronException e) {
+          if (Reservations.isRefusal(e)) {
+            waiter.awaitReservations(e);
+            continue;
+          }
           Table table = busyTable(e);
           if (table == null) {
             throw e;
@@ -77,6 +85,21 @@ public final class TableQueues {
       }
     } finally {
       waiter.leave();
+    }
+  }
+
+  /** The same for an attempt that takes no table, and so waits only for reservations. */
+  public <T> T pastReservations(Patience patience, Supplier<T> attempt) {
+    Waiter waiter = new Waiter(patience);
+    while (true) {
+      try {
+        return attempt.get();
+      } catch (IsochronException e) {
+        if (!Reservations.isRefusal(e)) {
+          throw e;
+        }
+        waiter.awaitReservations(e);
+      }
     }
   }
 
@@ -150,6 +173,26 @@ public final class TableQueues {
       } else {
         throw refusal;
       }
+    }
+
+    /** Waits until one has ended, as for a brief write. It leaves the way free for their heirs. */
+    void awaitReservations(IsochronException refusal) {
+      leave();
+      List<Long> open =
+          catalog.state().writes().values().stream()
+              .filter(write -> write.reservation() != null)
+              .map(OpenWrite::id)
+              .toList();
+      BooleanSupplier over =
+          () -> open.isEmpty() || !catalog.state().writes().keySet().containsAll(open);
+      Deadline nextTry = scheduler.deadline(BETWEEN_TRIES);
+      do {
+        cancellation.run();
+        if (!wouldWaitFor(null)) {
+          throw refusal;
+        }
+      } while (!catalog.changed().await(over, scheduler.deadline(BETWEEN_CHECKS))
+          && !nextTry.hasPassed());
     }
 
     private boolean wouldWaitFor(@Nullable OpenWrite holder) {

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Writes {
   private static final Duration IN_TOUCH = Duration.ofMillis(20);
+  private static final Duration HELD_STILL = Duration.ofSeconds(1);
 
   private final Peers peers;
   private final WirePace pace;
@@ -169,7 +170,39 @@ public final class Writes {
     return leases.take(new Command.HoldLabel(user, label), maxWait);
   }
 
-  /** If the catalog is away, the label is freed when it is back. */
+  /** Opens or extends a reservation, and returns its id. It lasts until {@link #letGo}. */
+  public long reserve(Command.Reserve reserve, Duration maxWait) {
+    if (reserve.write() == 0) {
+      return leases.take(reserve, maxWait);
+    }
+    var _ = leases.submitUnsaved(reserve, maxWait);
+    return reserve.write();
+  }
+
+  /**
+   * Has other writes of some tables wait, for a moment at most, unless one of them holds one now.
+   * Returns what ends that sooner.
+   */
+  public Runnable holdStill(String user, List<Integer> tables, Duration maxWait) {
+    long hold;
+    try {
+      hold = leases.take(new Command.HoldTables(user, tables), maxWait);
+    } catch (IsochronException e) {
+      if (e.state() == SqlState.TABLE_BUSY || e.state() == SqlState.UNDEFINED_TABLE) {
+        return () -> {};
+      }
+      throw e;
+    }
+    Scheduler scheduler = peers.scheduler();
+    scheduler.start(
+        () -> {
+          scheduler.sleep(HELD_STILL);
+          letGo(hold);
+        });
+    return () -> letGo(hold);
+  }
+
+  /** If the catalog is away, what it holds is freed when it is back. */
   public void letGo(long hold) {
     leases.drop(hold);
     leases.abort(hold);

@@ -47,6 +47,7 @@ public final class Alterations {
     }
     CatalogState state = session.fresh();
     String name = ReadRules.storedName(statement.table());
+    session.definitions().requireUnreserved(name);
     if (!statement.ifExists() || state.table(name, state.lastDelta()).isPresent()) {
       Table table = ReadRules.latest(state, statement.table());
       session.rights(state).require(Right.OWNER, table);

@@ -67,6 +67,9 @@ public final class IndexDefinitions {
     String tag = "DROP INDEX";
     Definitions.requireOwnWrite(session, tag);
     CatalogState state = session.fresh();
+    statement
+        .names()
+        .forEach(it -> session.definitions().requireUnreserved(ReadRules.storedName(it)));
     List<String> names =
         statement.names().stream()
             .map(ReadRules::storedName)

@@ -18,8 +18,10 @@ import io.isochron.pgwire.Result;
 import io.isochron.sql.Tables;
 import io.isochron.sql.statement.Statement;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LoneChange {
   private static final int MOST_TRIES = 4;
+  private static final int TRIES_BEFORE_HOLDING = 2;
 
   /** These say nothing of the state that a statement ran on. */
   private static final Set<SqlState> FINAL =
@@ -99,16 +102,27 @@ public final class LoneChange {
     return Changes.run(session, statement, parameters, planner);
   }
 
-  /** The lock does not keep other tables from changing, so it may still have to run again. */
+  /**
+   * The lock does not keep other tables from changing, so it may still have to run again. At last
+   * their writers wait for it.
+   */
   private Result runLocked(Settings settings) {
     Deadline deadline = session.cluster().deadline(settings);
+    Supplier<List<Integer>> others = List::of;
     for (int tries = 0; ; tries++) {
       CatalogState locked = Changes.take(session, statement.table());
-      session
-          .transaction()
-          .expectByKey(ReadRules.latest(locked, statement.table()), tries < 2 * MOST_TRIES);
-      Snapshot snapshot = new Snapshot(session, parameters).knowing(locked);
+      Runnable letGo = () -> {};
+      if (tries >= TRIES_BEFORE_HOLDING && !others.get().isEmpty()) {
+        letGo =
+            session.cluster().writes().holdStill(session.user(), others.get(), settings.maxWait());
+        locked = session.cluster().catalog().state();
+      }
       try {
+        others =
+            session
+                .transaction()
+                .expectByKey(ReadRules.latest(locked, statement.table()), tries < 2 * MOST_TRIES);
+        Snapshot snapshot = new Snapshot(session, parameters).knowing(locked);
         return Changes.runAndCommit(session, statement, locked, snapshot, parameters, planner);
       } catch (IsochronException e) {
         if (e.state() != SqlState.TABLE_BUSY) {
@@ -121,6 +135,8 @@ public final class LoneChange {
         }
         session.transaction().release(settings);
         session.transaction().forgetSnapshot();
+      } finally {
+        letGo.run();
       }
     }
   }

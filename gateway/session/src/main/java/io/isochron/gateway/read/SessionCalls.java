@@ -76,7 +76,9 @@ final class SessionCalls {
         if (session.transaction().isExplicit()) {
           snapshot.settle(); // Other connections must find the tables.
         }
-        yield session.transaction().share(settings);
+        long write = session.transaction().share(settings);
+        session.definitions().admit(write);
+        yield write;
       }
       case AWAIT_APPLIED -> awaitApplied(number(in, 0, row), settings);
       case CANCEL_WRITE -> cancelWrite(number(in, 0, row), settings);

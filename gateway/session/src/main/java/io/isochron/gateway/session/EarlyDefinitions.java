@@ -5,16 +5,17 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.Premise;
+import io.isochron.catalog.machine.Reservations;
 import io.isochron.catalog.machine.Together;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.Deed;
-import io.isochron.catalog.state.EventRecord;
 import io.isochron.catalog.state.Index;
+import io.isochron.catalog.state.Reservation;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.User;
+import io.isochron.coordinator.write.Writes;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
@@ -32,8 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The definitions that took effect before the end of their transaction, and how to take them back.
- * That is done only if no other connection has since written to them or named them in a definition.
- * One thread at a time.
+ * Meanwhile a reservation in the catalog keeps other connections from building on them. One thread
+ * at a time.
  */
 final class EarlyDefinitions {
   private static final Logger LOG = LoggerFactory.getLogger(EarlyDefinitions.class);
@@ -48,8 +49,12 @@ final class EarlyDefinitions {
   // Of those that have taken effect.
   private final List<Command.Definition> inverses = new ArrayList<>();
   private final Map<Integer, Long> unchangedSince = new TreeMap<>();
-  private @Nullable Long lastEvent;
   private final Set<Securable> kept = new HashSet<>();
+
+  /** The id of the write that has their names reserved, or 0. */
+  private long reservation;
+
+  private long heir;
 
   /** Whether they will stay whatever happens. */
   private boolean frozen;
@@ -62,7 +67,41 @@ final class EarlyDefinitions {
   }
 
   boolean hasAny() {
-    return lastEvent != null;
+    return reservation != 0;
+  }
+
+  long reservation() {
+    return reservation;
+  }
+
+  /** Reserves what the pending ones define, ahead of their taking effect and making this state. */
+  void reserve(CatalogState after) {
+    List<Reservation.Name> names =
+        rehearsedInverses.stream()
+            .flatMap(it -> Reservations.neededBy(it, after))
+            .distinct()
+            .toList();
+    if (!names.isEmpty()) {
+      sendReserve(names, heir);
+    }
+  }
+
+  /** Lets the transaction's write take the tables that are reserved. */
+  void admit(long write) {
+    if (hasAny() && heir != write) {
+      sendReserve(List.of(), write);
+      heir = write;
+    }
+  }
+
+  private void sendReserve(List<Reservation.Name> names, long newHeir) {
+    Writes writes = session.cluster().writes();
+    Command.Reserve reserve = new Command.Reserve(reservation, session.user(), names, newHeir);
+    reservation =
+        writes
+            .queues()
+            .pastReservations(
+                session.patience(), () -> writes.reserve(reserve, session.settings().maxWait()));
   }
 
   /** Notes a pending definition, and the states around it. */
@@ -195,13 +234,11 @@ final class EarlyDefinitions {
    *
    * @param forGood nothing that the transaction has defined may be taken back from now on
    */
-  void applied(CatalogState before, CatalogState after, long delta, boolean forGood) {
-    boolean overtaken = lastEvent != null && lastEvent != before.audit().lastEvent();
-    lastEvent = after.audit().lastEvent();
+  void applied(long delta, boolean forGood) {
     inverses.addAll(rehearsedInverses);
     rehearsedTables.forEach(table -> unchangedSince.putIfAbsent(table, delta));
     kept.addAll(made);
-    frozen |= forGood || overtaken;
+    frozen |= forGood;
   }
 
   /** Returns a warning if any stay. */
@@ -217,18 +254,10 @@ final class EarlyDefinitions {
 
   private boolean sendInverses() {
     Deadline deadline = session.cluster().deadline(session.settings());
-    long seen = requireNonNull(lastEvent);
     try {
       do {
         CatalogState state = Futures.join(session.cluster().fresh(session.settings()));
         var _ = session.rights(state);
-        while (seen < state.audit().lastEvent()) {
-          List<EventRecord> events = session.cluster().catalog().events(seen, deadline);
-          if (events.stream().map(EventRecord::deed).anyMatch(deed -> mayConcern(deed, state))) {
-            return false;
-          }
-          seen = events.getLast().number();
-        }
         if (send(state)) {
           return true;
         }
@@ -239,7 +268,10 @@ final class EarlyDefinitions {
     return false;
   }
 
-  /** Returns false if yet another definition has come since this state. */
+  /**
+   * Returns false if another definition has come since this state. Refused if the reservation has
+   * ended, since others may then rely on them.
+   */
   private boolean send(CatalogState state) {
     List<Command.As> parts = asUser(inverses, state);
     Premise premise = Premise.of(state, unchangedSince, 0);
@@ -247,52 +279,18 @@ final class EarlyDefinitions {
       session
           .cluster()
           .writes()
-          .run(new Command.Together(parts, List.of(), premise, null), session.settings().maxWait());
+          .run(
+              new Command.Together(parts, List.of(reservation), premise, null),
+              session.settings().maxWait());
       return true;
     } catch (IsochronException e) {
-      if (e.state() != SqlState.ROLLED_BACK || !premise.holdsIn(state)) {
+      if (e.state() != SqlState.ROLLED_BACK
+          || !premise.holdsIn(state)
+          || !state.writes().containsKey(reservation)) {
         throw e;
       }
       return false;
     }
-  }
-
-  /** Whether another's definition names something that would be taken back. */
-  private boolean mayConcern(Deed deed, CatalogState state) {
-    return inverses.stream().flatMap(EarlyDefinitions::grantees).anyMatch(deed.object()::equals)
-        || inverses.stream()
-            .flatMap(
-                inverse ->
-                    switch (inverse) {
-                      case Command.DropTable it ->
-                          Stream.of(state.nameOf(Securable.table(it.table())));
-                      case Command.ChangeColumns it ->
-                          Stream.of(state.nameOf(Securable.table(it.table())));
-                      case Command.DropViews it -> it.names().stream();
-                      case Command.DropIndexes it -> it.names().stream();
-                      case Command.DropUsers it -> it.names().stream();
-                      case Command.DropTag it -> Stream.of(it.name());
-                      case Command.Grant it -> it.things().stream().map(state::nameOf);
-                      case Command.SetOwner it -> Stream.of(state.nameOf(it.thing()));
-                      case Command.SetEngines it ->
-                          Stream.of(state.nameOf(Securable.table(it.table())));
-                      case Command.SetPolicies it ->
-                          Stream.of(state.nameOf(Securable.table(it.table())));
-                      case Command.CreateIndex it ->
-                          Stream.of(state.nameOf(Securable.table(it.table())));
-                      case Command.AlterUser it -> Stream.of(it.name());
-                      default -> throw new IllegalStateException(inverse + " undoes nothing");
-                    })
-            .anyMatch(name -> deed.object().equals(name) || deed.detail().contains(name));
-  }
-
-  /** Their names may have passed to other users. */
-  private static Stream<String> grantees(Command.Definition inverse) {
-    return switch (inverse) {
-      case Command.Grant it -> it.users().stream();
-      case Command.SetOwner it -> Stream.of(it.owner());
-      default -> Stream.empty();
-    };
   }
 
   void forgetRehearsal() {
@@ -306,7 +304,11 @@ final class EarlyDefinitions {
     inverses.clear();
     unchangedSince.clear();
     kept.clear();
-    lastEvent = null;
+    if (hasAny()) {
+      session.cluster().writes().letGo(reservation);
+    }
+    reservation = 0;
+    heir = 0;
     frozen = false;
     forgetRehearsal();
   }

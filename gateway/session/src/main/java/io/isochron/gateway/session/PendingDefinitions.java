@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.Premise;
+import io.isochron.catalog.machine.Reservations;
 import io.isochron.catalog.machine.Together;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Reservation;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.write.Write;
 import io.isochron.coordinator.write.Writes;
@@ -14,6 +16,7 @@ import io.isochron.core.bytes.Codec;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Futures;
 import io.isochron.gateway.settings.Setting;
 import io.isochron.pgwire.Result;
 import java.util.ArrayList;
@@ -23,8 +26,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,7 +134,7 @@ public final class PendingDefinitions {
     acted = false;
     Runnable itsSettings = session.settingScopes().savepoint();
     try {
-      Result result = runOnLatest(statement);
+      Result result = runInTurn(statement);
       if (!alone && !acted) {
         statements.add(
             () -> {
@@ -146,6 +151,28 @@ public final class PendingDefinitions {
         letLabelsGo();
       }
     }
+  }
+
+  /** Runs a statement once no other transaction has reserved what it names. */
+  private Result runInTurn(Supplier<Result> statement) {
+    AtomicBoolean waited = new AtomicBoolean();
+    return pastReservations(
+        () -> {
+          if (waited.getAndSet(true)) {
+            failingForGood(this::rehearseAgain);
+          }
+          return runOnLatest(statement);
+        });
+  }
+
+  private <T> T pastReservations(Supplier<T> attempt) {
+    return session.cluster().writes().queues().pastReservations(session.patience(), attempt);
+  }
+
+  /** For a running statement that may find nothing to do for a table or an index of this name. */
+  public void requireUnreserved(String name) {
+    Reservations.requireFree(
+        rehearsal(), early.reservation(), Stream.of(Reservation.Kind.RELATION.of(name)));
   }
 
   /** Brings statements that have all found nothing to do up to the latest state. */
@@ -270,14 +297,27 @@ public final class PendingDefinitions {
   /** Opens the transaction's write, if they are to commit with it, ahead of a change or a lock. */
   public void beforeChange() {
     Transaction transaction = session.transaction();
-    if (!arePending() || transaction.holdsWrite()) {
+    if (!needEnding() || transaction.holdsWrite()) {
       return;
     }
     Transaction.requireWritable(session.settings());
-    if (session.settings().write() != null) {
+    Long joined = session.settings().write();
+    if (joined != null) {
       applyEarly();
-      return;
+      admit(joined);
+    } else if (arePending()) {
+      admit(openWrite().id());
+    } else {
+      admit(transaction.open(0, session.settings()).id());
     }
+  }
+
+  /** Lets the transaction's write take the tables of those that have taken effect early. */
+  public void admit(long ownWrite) {
+    early.admit(ownWrite);
+  }
+
+  private Write openWrite() {
     // The label passes to the write, whose delta is the last.
     Optional.ofNullable(session.settings().ifSet(Setting.LABEL))
         .map(heldLabels::remove)
@@ -285,8 +325,9 @@ public final class PendingDefinitions {
     int newTables =
         (int) parts.stream().filter(it -> it.command() instanceof Command.CreateTable).count();
     written.clear();
-    write = transaction.open(newTables, session.settings());
+    write = session.transaction().open(newTables, session.settings());
     write.commitThrough(this::applyWith);
+    return write;
   }
 
   /** Notes that the write takes rows for a table as it is in their prospect. */
@@ -345,8 +386,10 @@ public final class PendingDefinitions {
       Command.As part = new Command.As(session.user(), command, known.stampedAt());
       if (!alone) {
         CatalogState before = rehearsal();
+        Reservations.requireFree(before, early.reservation(), part);
         rehearsed =
             Together.rehearse(before, session.cluster().catalog().boot(), part, rehearsedFor);
+        Reservations.requireViewsKept(before, rehearsed, early.reservation());
         early.rehearsed(command, before, rehearsed);
         bytes += CODEC.encode(part).length;
       }
@@ -376,7 +419,7 @@ public final class PendingDefinitions {
   /** Has them take effect before their transaction ends. Refuses if that is not safe. */
   public void applyEarly() {
     if (arePending()) {
-      failingForGood(() -> applyUntilTheirPremiseHolds(null, this::requireSafe));
+      failingForGood(() -> applyUntilTheirPremiseHolds(null, true));
     }
   }
 
@@ -459,24 +502,28 @@ public final class PendingDefinitions {
   }
 
   private void apply() {
-    failingForGood(() -> applyUntilTheirPremiseHolds(null, () -> {}));
+    failingForGood(() -> applyUntilTheirPremiseHolds(null, false));
   }
 
   private Accepted applyWith(Command commit) {
-    Accepted accepted = applyUntilTheirPremiseHolds(commit, () -> {});
+    Accepted accepted = applyUntilTheirPremiseHolds(commit, false);
     return accepted != null
         ? accepted
         : session.cluster().writes().run(commit, session.settings().maxWait());
   }
 
   /** Returns null, and has sent nothing, if none turn out to be left. */
-  private @Nullable Accepted applyUntilTheirPremiseHolds(@Nullable Command commit, Runnable check) {
+  private @Nullable Accepted applyUntilTheirPremiseHolds(
+      @Nullable Command commit, boolean isEarly) {
     Deadline deadline = session.cluster().deadline(session.settings());
     if (arePending() && rehearsedFor != writeId()) {
       rehearseAgain();
     }
     while (arePending()) {
-      check.run(); // A new rehearsal may find something to drop.
+      if (isEarly) {
+        requireSafe(); // A new rehearsal may find something to drop.
+        early.reserve(requireNonNull(rehearsed));
+      }
       reclaimLabels();
       CatalogState from = requireNonNull(base);
       Map<Integer, Long> unchanged = droppedReads.unchangedSince(parts, from);
@@ -494,14 +541,14 @@ public final class PendingDefinitions {
         rehearseAgain();
         continue;
       }
-      applied(from, accepted, commit != null);
+      applied(from, accepted, isEarly);
       return accepted;
     }
     forget();
     return null;
   }
 
-  private void applied(CatalogState from, Accepted accepted, boolean withRows) {
+  private void applied(CatalogState from, Accepted accepted, boolean isEarly) {
     CatalogState made = requireNonNull(rehearsed);
     if (made.lastDelta() > from.lastDelta()) {
       session.noteCommit(accepted.delta());
@@ -512,8 +559,8 @@ public final class PendingDefinitions {
         droppedReads.tagged(accepted.delta() - made.lastDelta() + tag.delta());
       }
     }
-    boolean mayFail = early.areHarmless() && !withRows && heldLabels.isEmpty();
-    early.applied(from, made, accepted.delta(), !mayFail);
+    boolean mayFail = isEarly && heldLabels.isEmpty();
+    early.applied(accepted.delta(), !mayFail);
     List<LongConsumer> actions = List.copyOf(afterwards);
     forget();
     try {
@@ -557,9 +604,13 @@ public final class PendingDefinitions {
   private void rehearseAgain() {
     Runnable presentSettings = session.settingScopes().savepoint();
     boolean wasRunning = running;
-    forgetRehearsal();
+    Runnable all =
+        () -> {
+          forgetRehearsal();
+          session.outsideTransaction(() -> statements.forEach(Runnable::run));
+        };
     try {
-      session.outsideTransaction(() -> statements.forEach(Runnable::run));
+      pastReservations(Futures.asSupplier(all));
     } finally {
       running = wasRunning;
       presentSettings.run();

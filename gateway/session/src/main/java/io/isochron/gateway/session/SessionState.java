@@ -347,7 +347,7 @@ public final class SessionState {
   /** It is the client's turn. If it holds a transaction or a write open, it must not take long. */
   public void awaitClient() {
     if (transaction != null
-        && (transaction.isExplicit() || transaction.holdsWrite() || definitions.arePending())) {
+        && (transaction.isExplicit() || transaction.holdsWrite() || definitions.needEnding())) {
       transaction.awaitsClient();
       watchdog.startIdling(settings().idleTimeout(), transaction.streamProgress());
     }

@@ -25,6 +25,7 @@ final class SideReads {
   private final Set<Integer> askedForFew = new HashSet<>();
   private long since;
   private long keyCount;
+  private boolean scanned;
 
   SideReads(int changed, boolean takesStandIns) {
     this.takesStandIns = takesStandIns;
@@ -54,10 +55,16 @@ final class SideReads {
   /** Notes a scan if it may stand in for such a read, which no copy could answer at once. */
   synchronized boolean addStandIn(int table, long delta, int shard) {
     boolean standsIn = takesStandIns && askedForFew.contains(table);
+    scanned = true;
     if (standsIn) {
       addFew(table, delta, List.of(shard));
     }
     return standsIn;
+  }
+
+  /** The tables, unless it scanned any, which may take too long for their writers to wait. */
+  synchronized List<Integer> quicklyRead() {
+    return scanned ? List.of() : List.copyOf(shards.keySet());
   }
 
   synchronized Command guard(Command commit) {

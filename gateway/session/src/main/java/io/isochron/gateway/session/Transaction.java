@@ -280,10 +280,13 @@ public final class Transaction {
    * Its only statement holds the lock, and will commit before it answers.
    *
    * @param mayStillLose whether it can afford to run again after a lookup has turned into a scan
+   * @return what gives, afterwards, the other tables that it has read without a scan
    */
-  public void expectByKey(Table table, boolean mayStillLose) {
-    sideReads = new SideReads(table.id(), mayStillLose);
+  public Supplier<List<Integer>> expectByKey(Table table, boolean mayStillLose) {
+    SideReads noted = new SideReads(table.id(), mayStillLose);
+    sideReads = noted;
     requireNonNull(write).expectByKey();
+    return noted::quicklyRead;
   }
 
   /** Its first statement holds the lock, and may turn out to be its only one. */
