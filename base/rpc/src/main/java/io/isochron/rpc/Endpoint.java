@@ -14,6 +14,8 @@ final class Endpoint {
   /** A method that this node answers. */
   record Served<Q, R>(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {}
 
+  static final long NO_ERA = 0;
+
   final Credentials credentials;
   final Consumer<Throwable> halt;
   final Map<String, Served<?, ?>> served = new ConcurrentHashMap<>();
@@ -24,6 +26,8 @@ final class Endpoint {
 
   /** Null until the node has learned it. */
   volatile @Nullable UUID cluster;
+
+  volatile long era = NO_ERA;
 
   Endpoint(Credentials credentials, Consumer<Throwable> halt) {
     this.credentials = credentials;

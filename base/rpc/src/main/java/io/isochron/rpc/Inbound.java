@@ -165,6 +165,7 @@ final class Inbound extends Connection {
     String name = body.readString();
     long version = body.readUnsigned();
     long id = body.readUnsigned();
+    long era = body.readUnsigned();
     unanswered++;
     try {
       Endpoint.Served<?, ?> served = endpoint.served.get(name);
@@ -176,6 +177,12 @@ final class Inbound extends Connection {
         throw SqlState.NOT_SUPPORTED.error(
             "%s knows version %d of %s, not version %d; run the same release on both nodes"
                 .formatted(node, served.method().version(), name, version));
+      }
+      if (era != Endpoint.NO_ERA && endpoint.era != Endpoint.NO_ERA && era != endpoint.era) {
+        throw SqlState.NODE_UNREACHABLE.error(
+            "the catalog was recovered between the starts of "
+                + node
+                + " and its caller; restart the one that started first");
       }
       if (unanswered > MOST_UNANSWERED) {
         throw SqlState.NODE_UNREACHABLE.error(node + " has too many requests unanswered");

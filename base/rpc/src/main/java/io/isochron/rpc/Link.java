@@ -73,12 +73,13 @@ final class Link {
   }
 
   /** Encodes the request on the caller's thread, which may then reuse whatever it held. */
-  <Q, R> CompletableFuture<R> call(Method<Q, R> method, Q request, Duration timeout) {
+  <Q, R> CompletableFuture<R> call(long era, Method<Q, R> method, Q request, Duration timeout) {
     Call<R> call = new Call<>(ids.incrementAndGet(), method, timeout);
     Frame frame = new Frame(Frame.Kind.REQUEST, lane);
     frame.bytes().writeString(method.name());
     frame.bytes().writeUnsigned(method.version());
     frame.bytes().writeUnsigned(call.id);
+    frame.bytes().writeUnsigned(era);
     frame.finish(method.request(), request);
     try {
       if (loop.inEventLoop()) {

@@ -132,6 +132,33 @@ public final class NettyNetwork implements Network, AutoCloseable {
     endpoint.cluster = cluster;
   }
 
+  /**
+   * From now on, refuses the calls that are made within any other era. Gives this network as it
+   * makes its own within that one.
+   *
+   * @param era positive, and the same for nodes that mean the same by a delta's number
+   */
+  public Network enter(long era) {
+    endpoint.era = era;
+    return new Network() {
+      @Override
+      public <Q, R> CompletableFuture<R> call(
+          String address, Method<Q, R> method, Q request, Duration timeout) {
+        return NettyNetwork.this.call(era, address, method, request, timeout);
+      }
+
+      @Override
+      public <Q, R> void serve(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+        NettyNetwork.this.serve(method, handler);
+      }
+
+      @Override
+      public @Nullable Loop currentLoop() {
+        return NettyNetwork.this.currentLoop();
+      }
+    };
+  }
+
   /** A lookup made on one of these is sent, and its reply delivered, on that same loop. */
   public LookupLoops lookupLoops() {
     return loops;
@@ -145,8 +172,13 @@ public final class NettyNetwork implements Network, AutoCloseable {
   @Override
   public <Q, R> CompletableFuture<R> call(
       String address, Method<Q, R> method, Q request, Duration timeout) {
+    return call(Endpoint.NO_ERA, address, method, request, timeout);
+  }
+
+  private <Q, R> CompletableFuture<R> call(
+      long era, String address, Method<Q, R> method, Q request, Duration timeout) {
     try {
-      return link(address, method.lane()).call(method, request, timeout);
+      return link(address, method.lane()).call(era, method, request, timeout);
     } catch (IsochronException e) {
       return CompletableFuture.failedFuture(e);
     }

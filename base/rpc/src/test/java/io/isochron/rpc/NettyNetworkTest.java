@@ -175,6 +175,15 @@ class NettyNetworkTest {
   }
 
   @Test
+  void aCallWithinOneEraIsNotAnsweredInAnother() {
+    Network same = server.enter(7);
+    assertThat(same.call(address, LOOKUP, "rows", LONG).join()).isEqualTo("rows");
+    assertThat(failure(client.enter(8).call(address, LOOKUP, "rows", LONG)).state())
+        .isEqualTo(SqlState.NODE_UNREACHABLE);
+    assertThat(client.call(address, ECHO, "of no era", LONG).join()).isEqualTo("of no era");
+  }
+
+  @Test
   void aNodeWithNoAddressIsUnreachable() {
     assertThat(failure(client.call("", ECHO, "", LONG)).state())
         .isEqualTo(SqlState.NODE_UNREACHABLE);

@@ -8,6 +8,7 @@ import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.client.KnownMembers;
 import io.isochron.catalog.raft.CatalogMember;
 import io.isochron.catalog.raft.MemberSettings;
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods;
@@ -46,6 +47,7 @@ import io.isochron.host.stage.LastSweep;
 import io.isochron.nodeapi.HealthCalls;
 import io.isochron.pgwire.Seats;
 import io.isochron.rpc.NettyNetwork;
+import io.isochron.rpc.Network;
 import io.isochron.supervisor.Supervisor;
 import io.isochron.supervisor.SupervisorSettings;
 import io.netty.handler.ssl.SslContext;
@@ -160,6 +162,7 @@ public final class Wiring {
                 .introducing(network, () -> join(members, known.get()));
     UUID cluster = catalog.state().clusterId();
     network.belongTo(cluster);
+    Network peers = network.enter(eraOfThisRun(catalog));
     if (member == null) {
       new KnownMembers(folder.disk(cluster), scheduler).follow(catalog);
     }
@@ -172,21 +175,32 @@ public final class Wiring {
       while (member.unfitness().isPresent()) {
         scheduler.sleep(BETWEEN_LOOKS);
       }
-      Supervisor.start(
-          supervision(), catalog, network, scheduler, member.clock(), member::isLeader);
+      Supervisor.start(supervision(), catalog, peers, scheduler, member.clock(), member::isLeader);
       BackupCatalogServer.serve(network, catalog, scheduler);
       vitals = new MemberVitals(catalog, scheduler, member::isLeader);
     } else if (node.role().equals(Node.GATEWAY)) {
-      vitals = startGateway(catalog, health);
+      vitals = startGateway(catalog, peers, health);
     } else {
-      vitals = startHost(catalog, disk);
+      vitals = startHost(catalog, peers, disk);
     }
-    health.serving(catalog, network, vitals);
+    health.serving(catalog, peers, vitals);
     OperatorMethods.serve(network, catalog, scheduler);
     LOG.info("{} serves in cluster {}", node.name(), cluster);
     if (WarmUp.pays(size) && Sizing.servesLookups(node)) {
       rehearse(disk, catalog);
     }
+  }
+
+  /**
+   * A run that is cut off from the catalog does not hear of the recovery that ends it, and goes on
+   * holding lost deltas under numbers that are used again.
+   */
+  private static long eraOfThisRun(Catalog catalog) {
+    CatalogState state = catalog.state();
+    if (!state.isCurrent(catalog.boot())) {
+      throw SqlState.NODE_UNREACHABLE.error("this run of the node has ended");
+    }
+    return state.lineage().era();
   }
 
   private Lineage lastSweep(DataFolder folder) {
@@ -263,7 +277,7 @@ public final class Wiring {
     }
   }
 
-  private Vitals startGateway(Catalog catalog, Health health) {
+  private Vitals startGateway(Catalog catalog, Network peers, Health health) {
     Secrets secrets = file.secrets();
     GatewaySettings settings =
         GatewaySettings.of(
@@ -278,7 +292,7 @@ public final class Wiring {
                 Gateway.start(
                     settings,
                     catalog,
-                    network,
+                    peers,
                     scheduler,
                     new Seats(network.bulkLoops(), network.lookupLoops())));
     Runnable stop =
@@ -290,7 +304,7 @@ public final class Wiring {
     return new GatewayVitals(gateway.traffic());
   }
 
-  private Vitals startHost(Catalog catalog, Disk disk) {
+  private Vitals startHost(Catalog catalog, Network peers, Disk disk) {
     Engine engine =
         Servers.areBehind(node.role())
             ? new Servers(file.secrets())
@@ -312,12 +326,12 @@ public final class Wiring {
                             .fileToTouch(
                                 CatalogMethods.Members.among(catalog.state().nodes()).addresses()))
             : coldStore(disk.clusterId());
-    Encoder.serve(network, catalog, scheduler, cold, node.role(), size.heapBytes());
+    Encoder.serve(peers, catalog, scheduler, cold, node.role(), size.heapBytes());
     Supplier<HealthCalls.Report> reports =
         Host.start(
             settings,
             catalog,
-            network,
+            peers,
             scheduler,
             disk.folder(HOST),
             engine,

@@ -61,6 +61,16 @@ public record Lineage(List<Stretch> stretches) {
         .collect(Collectors.toSet());
   }
 
+  /** A positive number that stays the same from one recovery to the next, and only so long. */
+  public long era() {
+    return 1
+        + stretches.reversed().stream()
+            .filter(Stretch::recovery)
+            .mapToLong(it -> it.index() + 1)
+            .findFirst()
+            .orElse(0);
+  }
+
   /**
    * The stretch with which this goes its own way, or null if the other has all of its stretches.
    */
