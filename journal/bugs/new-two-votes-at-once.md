@@ -6,7 +6,7 @@
 
 **Fix.** Votes are stored one at a time, and one of an older term than the disk has is not stored (`PatientVotes`). Only the term counts there, since every start takes the vote in it as spent.
 
-**What is left.** Ratis still raises the term in memory outside that lock. By reading, a vote for another also ends the member's own election, so it does not win with a vote that it has given twice.
+**What is left.** Ratis still raises the term in memory outside that lock. By reading, a vote for another also ends the member's own election, so it does not win with a vote that it has given twice. The same lock is behind [another bug](new-stalled-election-leads-twice.md).
 
 **Test.** `PatientVotesTest`, seen to fail.
 

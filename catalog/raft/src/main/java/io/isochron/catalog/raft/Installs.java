@@ -95,11 +95,22 @@ final class Installs {
       TermIndex held = log.getTermIndex(last.getIndex());
       if (held != null && !held.equals(last)) {
         requireFollowing(division, piece);
-        cut = log.truncate(last.getIndex()).thenRun(machine::forgetNames);
+        cut = log.truncate(last.getIndex()).thenRun(() -> afterCut(log, last.getIndex()));
       }
     }
     // An install drops whatever the log has yet to write, so it waits for an earlier try's cut too.
     IOUtils.getFromFuture(cut, () -> "cutting the log", CUT_PATIENCE);
+  }
+
+  /** Ratis reports a cut as done even if the disk refused it. */
+  private void afterCut(RaftLog log, long index) {
+    machine.forgetNames();
+    if (log.getFlushIndex() >= index) {
+      IllegalStateException failure =
+          new IllegalStateException("the log could not be cut at entry " + index);
+      machine.installFailed(failure);
+      throw failure;
+    }
   }
 
   private static TermIndex lastOf(InstallSnapshotRequestProto piece) {

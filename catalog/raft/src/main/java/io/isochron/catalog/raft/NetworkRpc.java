@@ -116,6 +116,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   private final Installs installs;
   private final ElectionTimeouts pace;
   private final PatientVotes votes;
+  private final Mandate mandate;
   private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
   private final Map<String, FollowerInfo> followers = new ConcurrentHashMap<>();
   private final List<Ballot> ballots = new CopyOnWriteArrayList<>();
@@ -134,6 +135,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
       Installs installs,
       ElectionTimeouts pace,
       PatientVotes votes,
+      Mandate mandate,
       BooleanSupplier isStopped) {
     this.network = network;
     this.scheduler = scheduler;
@@ -141,6 +143,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
     this.installs = installs;
     this.pace = pace;
     this.votes = votes;
+    this.mandate = mandate;
     appends = new Appends(machine);
     inbox = new Inbox(isStopped);
   }
@@ -176,6 +179,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+    mandate.require(leader, division.getInfo().getCurrentTerm(), Voters.of(division.getRaftConf()));
     followers.put(follower.getId().toString(), follower);
     return new Appender(this, machine, division, leader, follower);
   }
@@ -304,7 +308,12 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
             timed(reply, !request.getPreVote(), () -> pace.voted(began)));
     ballots.add(ballot);
     try {
-      return await(VOTE, ballot.reply());
+      RequestVoteReplyProto answer = await(VOTE, ballot.reply());
+      if (!request.getPreVote() && answer.getServerReply().getSuccess()) {
+        mandate.granted(
+            ballot.term(), RaftPeerId.valueOf(request.getServerRequest().getReplyId()).toString());
+      }
+      return answer;
     } finally {
       ballots.remove(ballot);
     }

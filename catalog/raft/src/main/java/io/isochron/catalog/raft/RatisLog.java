@@ -48,6 +48,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.Daemon;
 import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -116,7 +117,16 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
         new Installs(
             machine, new LocalDisk(folder.resolve(RaftStorageDirectory.TMP_DIR_NAME), clusterId));
     PatientVotes votes = new PatientVotes(scheduler, stopped::get, this::fail);
-    rpc = new NetworkRpc(network, scheduler, machine, installs, pace, votes, stopped::get);
+    rpc =
+        new NetworkRpc(
+            network,
+            scheduler,
+            machine,
+            installs,
+            pace,
+            votes,
+            new Mandate(settings.name(), this::fail),
+            stopped::get);
     try {
       server =
           RaftServer.newBuilder()
@@ -124,6 +134,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
               .setGroup(RaftGroup.valueOf(group))
               .setOption(RaftStorage.StartupOption.RECOVER)
               .setStateMachine(machine)
+              .setThreadGroup(ratisThreads())
               .setProperties(properties)
               .setParameters(rpc.asParameters())
               .build();
@@ -144,6 +155,22 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
     int segmentBytes = RatisSettings.segmentBytes(settings.snapshotEntries());
     Erasure erasure = new Erasure(this, division.getRaftLog(), machine, scheduler, segmentBytes);
     scheduler.start(() -> eraseUntilStopped(erasure));
+  }
+
+  /** Ratis closes its log after a failed write, and its own threads then throw. */
+  private ThreadGroup ratisThreads() {
+    return new ThreadGroup("raft") {
+      @Override
+      public void uncaughtException(Thread thread, Throwable cause) {
+        if (!(thread instanceof Daemon)) {
+          super.uncaughtException(thread, cause);
+        } else if (stopped.get()) {
+          LOG.warn("{} failed as Raft was stopping: {}", thread.getName(), cause.toString());
+        } else {
+          fail(cause);
+        }
+      }
+    };
   }
 
   private void eraseUntilStopped(Erasure erasure) {

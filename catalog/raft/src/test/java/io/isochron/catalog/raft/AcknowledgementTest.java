@@ -149,7 +149,7 @@ class AcknowledgementTest {
   }
 
   @Test
-  void anEntryThatFoundNoRoomIsNotAcknowledgedWhenItIsSentAgain() throws IOException {
+  void anEntryThatFoundNoRoomIsNotAcknowledgedWhenItIsSentAgain() throws Exception {
     try (Members members = new Members(root, THREE, 1000).form()) {
       Follower full = Follower.cutOff(members);
       long term = full.log().term();
@@ -163,6 +163,7 @@ class AcknowledgementTest {
         full.assertRefuses(term, entries);
         // Ratis would take the cut and this entry as done, since it has written that index before.
         full.assertRefuses(term + 1, full.entry(term + 1, 1));
+        LogFaults.failAThread(members.member(full.name())); // It must not halt for that.
       } finally {
         onItsWayToTheGate.unlock();
       }
@@ -242,6 +243,21 @@ class AcknowledgementTest {
                   .send(term, List.of()));
       assertThat(AppendEntriesReplyProto.parseFrom(reply).getResult())
           .isEqualTo(matches ? AppendResult.SUCCESS : AppendResult.INCONSISTENCY);
+    }
+  }
+
+  @Test
+  void aMemberDoesNotLeadATermInWhichItWasNotElected() {
+    try (Members members = new Members(root, THREE, 1000).form()) {
+      Follower usurper = Follower.cutOff(members);
+      assertThatThrownBy(() -> LogFaults.winAnOldElection(members.member(usurper.name())))
+          .rootCause()
+          .hasMessageContaining("without its votes");
+
+      members.awaitWaitingFor(usurper.name(), "to answer");
+      assertThat(
+              new RaftFolder(members.folder(usurper.name()), usurper.name()).read().image().last())
+          .isEqualTo(usurper.last());
     }
   }
 

@@ -62,6 +62,14 @@ class BadDiskTest {
     members.assertHolds(catalog, deltas);
   }
 
+  @Test
+  void aThreadOfRatisThatFailsOnASoundDiskHaltsTheMember() throws InterruptedException {
+    try (Members members = new Members(root, THREE, 1000).form()) {
+      LogFaults.failAThread(members.member("catalog-1"));
+      assertThat(members.awaitHalt("catalog-1")).hasMessageContaining("CLOSED");
+    }
+  }
+
   private static void spoil(Path file) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length / 2] ^= 1;

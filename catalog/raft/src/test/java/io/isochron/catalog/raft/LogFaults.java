@@ -2,8 +2,10 @@ package io.isochron.catalog.raft;
 
 import io.isochron.core.disk.Disk;
 import java.io.IOException;
+import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -12,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.util.Daemon;
 import org.assertj.core.util.introspection.FieldSupport;
 
 /** Faults of the disk under a running member's log, for which Ratis has no hooks. */
@@ -52,6 +55,36 @@ final class LogFaults {
   /** While this is held, a member whose log has failed has not yet closed Ratis. */
   static Lock lockOf(CatalogMember member) {
     return (Lock) field(member, "lock");
+  }
+
+  /** Has one of Ratis's threads fail as they do on a closed log, and returns once it has ended. */
+  static void failAThread(CatalogMember member) throws InterruptedException {
+    Thread thread =
+        Daemon.newBuilder()
+            .setName("events")
+            .setThreadGroup(
+                ((RaftServer.Division) field(member, "phase.log.division")).getThreadGroup())
+            .setRunnable(
+                () -> {
+                  throw new IllegalArgumentException("the log is CLOSED");
+                })
+            .build();
+    thread.start();
+    thread.join();
+  }
+
+  /** Does what the thread of an election that is long over would, once the member stands again. */
+  static void winAnOldElection(CatalogMember member) throws ReflectiveOperationException {
+    RaftServer.Division division = (RaftServer.Division) field(member, "phase.log.division");
+    Method stand = division.getClass().getDeclaredMethod("changeToCandidate", boolean.class);
+    Method lead = division.getClass().getDeclaredMethod("changeToLeader");
+    AccessibleObject.setAccessible(new Method[] {stand, lead}, true);
+    synchronized (division) {
+      if (division.getInfo().isFollower()) {
+        stand.invoke(division, false);
+      }
+      lead.invoke(division);
+    }
   }
 
   private static Object field(Object owner, String path) {
