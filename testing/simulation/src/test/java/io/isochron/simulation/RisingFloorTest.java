@@ -125,8 +125,9 @@ class RisingFloorTest {
         });
   }
 
-  @Test
-  void rebuildsThatOutlastBothTheStagesAndTheRetainedHistoryComeToAnEnd() {
+  @ParameterizedTest(name = "paused for {0} s")
+  @ValueSource(ints = {0, 45})
+  void rebuildsThatOutlastBothTheStagesAndTheRetainedHistoryComeToAnEnd(int pause) {
     Scene.play(
         SimCluster.ENGINES,
         scene -> {
@@ -145,6 +146,9 @@ class RisingFloorTest {
                     && !open.scan().changedOnly()
                     && rebuiltAsOf.add(open.scan().last())) {
                   keepBusy(scene.node(wiped).process, Duration.ofMinutes(4));
+                  if (pause > 0) {
+                    scene.clock.start(() -> pauseSoon(scene, wiped, Duration.ofSeconds(pause)));
+                  }
                 }
               });
           scene.kill(wiped);
@@ -161,6 +165,13 @@ class RisingFloorTest {
           scene.await(() -> scene.table().history().kept() == scene.table().floor());
           assertThat(scene.table().floor()).isGreaterThan(90);
         });
+  }
+
+  private static void pauseSoon(Scene scene, String name, Duration span) {
+    scene.clock.sleep(Duration.ofMinutes(1));
+    scene.node(name).process.pause();
+    scene.clock.sleep(span);
+    scene.node(name).process.resume();
   }
 
   private static void keepBusy(SimProcess node, Duration span) {

@@ -27,8 +27,8 @@ final class Lingering {
 
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-  /** A gateway that is marked down may only be paused or cut off, with its clients' reads open. */
-  private static final Duration GATEWAY_SILENCE = Duration.ofMinutes(5);
+  /** A node that is marked down may only be paused or cut off, with its reads and rebuilds open. */
+  private static final Duration SILENCE = Duration.ofMinutes(5);
 
   private final Peers peers;
   private final BooleanSupplier isLeader;
@@ -36,8 +36,11 @@ final class Lingering {
   /** The tables as they were at the end of the last round. */
   private Collection<Table> earlier = List.of();
 
-  /** For each gateway that is down, until when its reads count. */
+  /** For each node that is down, until when its reads count. */
   private final Map<Boot, Deadline> silent = new HashMap<>();
+
+  /** What each node last said that it holds. */
+  private final Map<Boot, HistoryHolds.Oldest> said = new HashMap<>();
 
   private Lingering(Peers peers, BooleanSupplier isLeader) {
     this.peers = peers;
@@ -53,7 +56,7 @@ final class Lingering {
   }
 
   private void round() {
-    noteSilentGateways();
+    noteSilentNodes();
     List<Table> due = earlier.stream().filter(it -> it.floor() > kept(it)).toList();
     if (!due.isEmpty() && isLeader.getAsBoolean()) {
       Map<Integer, Long> held = held();
@@ -69,21 +72,20 @@ final class Lingering {
     earlier = peers.catalog().state().tables().values();
   }
 
-  private void noteSilentGateways() {
+  private void noteSilentNodes() {
     List<Boot> down =
         peers.catalog().state().nodes().values().stream()
-            .filter(node -> node.role().equals(Node.GATEWAY) && !node.up() && node.boot() > 0)
+            .filter(node -> !node.up() && node.boot() > 0)
             .map(Node::currentBoot)
             .toList();
     silent.keySet().retainAll(down);
-    down.forEach(run -> silent.putIfAbsent(run, peers.scheduler().deadline(GATEWAY_SILENCE)));
+    down.forEach(run -> silent.putIfAbsent(run, peers.scheduler().deadline(SILENCE)));
   }
 
   private boolean mayBeReading(Node node) {
     Deadline until = silent.get(node.currentBoot());
-    return node.up()
-        ? node.isEngine() || node.role().equals(Node.GATEWAY)
-        : until != null && !until.hasPassed();
+    return (node.isEngine() || node.role().equals(Node.GATEWAY))
+        && (node.up() || until != null && !until.hasPassed());
   }
 
   private long kept(Table table) {
@@ -91,18 +93,22 @@ final class Lingering {
     return now == null ? Long.MAX_VALUE : now.history().kept();
   }
 
-  /** Throws unless every node that may be reading answers. */
+  /**
+   * Throws unless every node that may be reading answers. An engine node that is down is taken at
+   * its last word, since a hold that is missed there costs only a rebuild.
+   */
   private Map<Integer, Long> held() {
-    Map<Integer, Long> oldest = new HashMap<>();
-    peers.catalog().state().nodes().values().stream()
-        .filter(this::mayBeReading)
-        .map(node -> peers.call(node, HistoryHolds.OLDEST, Done.DONE, PATIENCE))
+    List<Node> readers =
+        peers.catalog().state().nodes().values().stream().filter(this::mayBeReading).toList();
+    said.keySet().retainAll(readers.stream().map(Node::currentBoot).toList());
+    readers.stream()
+        .filter(node -> node.up() || !node.isEngine())
+        .map(node -> Map.entry(node, peers.call(node, HistoryHolds.OLDEST, Done.DONE, PATIENCE)))
         .toList()
-        .forEach(
-            reply ->
-                Futures.join(reply)
-                    .byTable()
-                    .forEach((id, delta) -> oldest.merge(id, delta, Math::min)));
+        .forEach(reply -> said.put(reply.getKey().currentBoot(), Futures.join(reply.getValue())));
+    Map<Integer, Long> oldest = new HashMap<>();
+    said.values()
+        .forEach(it -> it.byTable().forEach((id, delta) -> oldest.merge(id, delta, Math::min)));
     return oldest;
   }
 }
