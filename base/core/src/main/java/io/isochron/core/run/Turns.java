@@ -47,6 +47,11 @@ public final class Turns {
     return all;
   }
 
+  /** Whether anyone waits in line. */
+  public synchronized boolean areWanted() {
+    return !line.isEmpty();
+  }
+
   /** How many turns have been given back, which shows whether the line moves. */
   public synchronized long ended() {
     return ended;

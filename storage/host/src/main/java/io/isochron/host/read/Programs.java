@@ -1,12 +1,9 @@
 package io.isochron.host.read;
 
-import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
-import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.bytes.Codec;
-import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.engine.fragment.Fragments;
 import io.isochron.engine.fragment.Page;
@@ -50,7 +47,7 @@ final class Programs {
       Runnable check) {
     return switch (request.program()) {
       case Program.Fragment fragment -> fragments.run(fragment.bytes(), rows, memory, check);
-      case Program.Versions _ -> pages(() -> versions(rows.next()));
+      case Program.Versions _ -> new VersionPages(rows);
       case Program.Digest(long salt) ->
           onePage(Codec.of(ScrubDigest.class).encode(ScrubDigest.of(rows, salt, lookUp)));
       case Program.Cut(int rowsEach) ->
@@ -63,16 +60,6 @@ final class Programs {
         yield onePage(Bytes.EMPTY);
       }
     };
-  }
-
-  private static @Nullable Page versions(@Nullable Batch batch) {
-    if (batch == null) {
-      return null;
-    }
-    // The last key's versions may go on in the next batch, so only the key before it is finished.
-    BytesVector keys = batch.keys();
-    int finished = keys.lowerBound(keys.get(batch.rows() - 1)) - 1;
-    return new Page(PackedBatch.pack(batch), finished < 0 ? null : keys.get(finished));
   }
 
   private static PageCursor onePage(byte[] bytes) {

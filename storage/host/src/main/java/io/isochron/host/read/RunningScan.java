@@ -31,8 +31,9 @@ final class RunningScan {
    *
    * @param last whether to close the scan once these are sent. If it has not ended, there is no
    *     memory to keep it open, and its client resumes it after the last key.
+   * @param keepsTurn whether the scan holds its turn until its client comes for these
    */
-  record Step(List<Page> pages, boolean ended, boolean last) {}
+  record Step(List<Page> pages, boolean ended, boolean last, boolean keepsTurn) {}
 
   private final Scheduler scheduler;
   private final Scheduler.Pool pool;
@@ -99,6 +100,12 @@ final class RunningScan {
     return scheduler.nanoTime() - lastAsked > span.toNanos();
   }
 
+  /** Whether it has a turn or waits for one, and others wait too. */
+  synchronized boolean isInTheWay() {
+    boolean rests = step.state() == Future.State.SUCCESS && !step.resultNow().keepsTurn;
+    return !rests && memory.othersWait();
+  }
+
   /** Stops a running step at its next batch or sooner, and then lets go of the copy. */
   synchronized void close() {
     closed = true;
@@ -135,12 +142,13 @@ final class RunningScan {
     return finish(found, bytes, true);
   }
 
-  /** A scan that can neither rest nor be resumed keeps its turn. Its client is about to ask. */
+  /** A scan that cannot rest keeps its turn if it cannot be resumed, or only at great cost. */
   private Step finish(List<Page> found, long bytes, boolean ended) {
     // A program reads one batch ahead, and the engine remembers the one before.
     boolean rests = memory.tryToRest(bytes + 2 * batchBytes, !ended);
     boolean resumable = ordered && found.stream().anyMatch(page -> page.lastKey() != null);
-    return new Step(found, ended, ended || !rests && resumable);
+    boolean makesWay = !rests && resumable && (!memory.isLarge() || memory.othersWait());
+    return new Step(found, ended, ended || makesWay, !rests);
   }
 
   /** A merge fills its inputs for its first batch, which is therefore read before the program. */

@@ -196,6 +196,16 @@ final class ScanMemory {
       return true;
     }
 
+    /** Whether other scans wait for turns of its kind. Any thread may ask. */
+    boolean othersWait() {
+      return turns.areWanted();
+    }
+
+    /** Whether it holds so much that opening it again would be dear. */
+    boolean isLarge() {
+      return turnsHeld > 1;
+    }
+
     private void endTurn() {
       long held = turnsHeld;
       if (held > 0) {

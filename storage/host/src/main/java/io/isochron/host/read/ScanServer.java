@@ -34,6 +34,9 @@ public final class ScanServer {
   /** A scan whose client has been this quiet is closed. The client can resume it if it is alive. */
   private static final Duration IDLE = Duration.ofSeconds(30);
 
+  /** The same for a scan that keeps others from their turns. */
+  private static final Duration IDLE_IN_THE_WAY = Duration.ofSeconds(2);
+
   private final Peers peers;
   private final Boot boot;
   private final Scheduler scheduler;
@@ -75,11 +78,11 @@ public final class ScanServer {
     RetryingTask.repeat(
         scheduler,
         "closing idle scans",
-        IDLE.dividedBy(4),
+        IDLE_IN_THE_WAY.dividedBy(4),
         () ->
             scans.forEach(
                 (number, scan) -> {
-                  if (scan.hasBeenIdleFor(IDLE)) {
+                  if (scan.hasBeenIdleFor(scan.isInTheWay() ? IDLE_IN_THE_WAY : IDLE)) {
                     close(number);
                   }
                 }));
