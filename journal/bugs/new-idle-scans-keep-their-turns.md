@@ -15,6 +15,6 @@ every 0.3 s. A scan of many files is no longer closed after each page while nobo
 
 **Test.** `LongRowScansTest`, in the simulation, seen to fail first with a wait of 35 s.
 
-**Rerun.** RERUNT
+**Rerun.** Both finds exit 0. During the move the slowest read took 1.6 s, and 7.7 s on four cores shared with a build. After the kill, in the find's lighter form, it took 2 s at most.
 
 **Cost.** On a node with a line, a gateway that is paused for 2 s has its unordered scans begun again.

@@ -212,6 +212,19 @@ class CopiedClusterTest {
     assertThat(rows("original", SECRETS)).isEqualTo(20);
   }
 
+  @Test
+  void aServerThatReturnsToBeforeARecoveryIsNotTheNodesOwn() throws SQLException {
+    backUpServer();
+    try (ServerEngine recovered = open("original", SECRETS)) {
+      recovered.disownEarlierStates();
+    }
+    assertThat(rows("original", SECRETS)).isEqualTo(10);
+    setServerBack();
+    try (ServerEngine original = open("original", SECRETS)) {
+      rebuildWith(original, 5);
+    }
+  }
+
   private void backUpServer() throws SQLException {
     execute("CREATE SCHEMA %s_backup");
     forEachTable("CREATE TABLE %1$s_backup.TABLE_NAME AS TABLE %1$s.TABLE_NAME");

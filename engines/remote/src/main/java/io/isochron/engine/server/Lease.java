@@ -79,6 +79,13 @@ final class Lease {
     return true;
   }
 
+  /** From now on, a server that is set back to an earlier run's token is taken for another's. */
+  void forgetEarlierRuns() {
+    own = List.of(own.getFirst());
+    noted().stream().filter(it -> !own.contains(it)).forEach(it -> disk.delete(PREFIX + it));
+    disk.sync();
+  }
+
   /** Copies that have outlived their token may be anyone's. */
   private boolean isOwn(Server server, @Nullable String token) {
     if (token == null) {

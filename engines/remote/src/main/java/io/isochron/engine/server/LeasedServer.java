@@ -88,6 +88,12 @@ final class LeasedServer implements Server {
     }
   }
 
+  /** As {@link ServerEngine#disownEarlierStates}. */
+  void disownEarlierStates() {
+    renewed();
+    lease.forgetEarlierRuns();
+  }
+
   @Override
   public void check() {
     current().check();

@@ -128,6 +128,17 @@ public final class ServerEngine implements Engine {
     claims.remove(id);
   }
 
+  /**
+   * Has the copies found lost if the server ever returns to a state from before this run. For a
+   * recovery, since such a state may hold deltas whose numbers are used again. Runs before any
+   * other call.
+   */
+  public void disownEarlierStates() {
+    if (server instanceof LeasedServer leased) {
+      leased.disownEarlierStates();
+    }
+  }
+
   /** Removes from the server what was dropped, replaced or never finished, once nobody reads it. */
   public void sweep() {
     for (Generation generation : server.list()) {

@@ -9,14 +9,17 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Backoff;
+import io.isochron.core.run.Done;
 import io.isochron.core.run.Scheduler;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
 import io.isochron.engine.Snapshot;
+import io.isochron.engine.server.ServerEngine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +48,9 @@ public final class LostDeltas {
             kept -> {
               List<CopyId> stored = context.engine().stored();
               placeHereAgain(stored);
+              if (!stored.isEmpty() && context.engine() instanceof ServerEngine served) {
+                disownEarlierStates(served);
+              }
               stored.forEach(id -> undoAfter(kept, id));
               context.lineage().extend();
             });
@@ -86,18 +92,35 @@ public final class LostDeltas {
     }
   }
 
-  /** A server that is away, or a full disk, says nothing of a copy, which may be the only one. */
+  private void disownEarlierStates(ServerEngine engine) {
+    patiently(
+        "its server",
+        () -> {
+          engine.disownEarlierStates();
+          return Done.DONE;
+        });
+  }
+
   private boolean rewindPatiently(CopyId id, long kept) {
+    try {
+      return patiently("copy " + id, () -> rewind(id, kept));
+    } catch (IsochronException e) {
+      LOG.error("copy {} is fenced: {}", id, e.getMessage());
+      return false;
+    }
+  }
+
+  /** A server that is away, or a full disk, says nothing of a copy, which may be the only one. */
+  private <T> T patiently(String what, Supplier<T> check) {
     Backoff pauses = new Backoff(PATIENCE.dividedBy(100), PATIENCE);
     while (true) {
       try {
-        return context.scheduler().call(Scheduler.Pool.WRITE, () -> rewind(id, kept));
+        return context.scheduler().call(Scheduler.Pool.WRITE, check);
       } catch (IsochronException e) {
         if (e.state() != SqlState.NODE_UNREACHABLE && e.state() != SqlState.DISK_FULL) {
-          LOG.error("copy {} is fenced: {}", id, e.getMessage());
-          return false;
+          throw e;
         }
-        LOG.warn("waiting to check copy {} against a recovery: {}", id, e.getMessage());
+        LOG.warn("waiting to check {} against a recovery: {}", what, e.getMessage());
         context.scheduler().sleep(pauses.next());
       }
     }

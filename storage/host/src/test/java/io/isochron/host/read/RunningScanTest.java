@@ -1,6 +1,7 @@
 package io.isochron.host.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.core.batch.BatchCursor;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an engine's cursor holds counts against a node's memory for scans. */
 @Timeout(120)
@@ -56,6 +58,15 @@ class RunningScanTest {
       assertThatThrownBy(() -> other.addForCursor(21 * MB)).hasMessageContaining("no memory");
       assertThat(other.startsAgain()).isTrue();
       assertThat(other.awaitTurn()).isNotDone();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a move has only the turns for cold history, which are half as many")
+  void aMoveOfHistoryHasRoomForWhatAQueryHas() {
+    try (ScanMemory.Share move = memory.admitMove()) {
+      Futures.join(move.awaitTurn());
+      assertThatCode(() -> move.addForCursor(90 * MB)).doesNotThrowAnyException();
     }
   }
 
