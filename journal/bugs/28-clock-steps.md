@@ -24,6 +24,7 @@ clocks both stand still, would then decide alone. The first version missed a ste
 
 **A member that started after the step** had not seen it, and answered by the stamps once it led. A member now counts another's clock only after that one has told
 it of the steps that it knows. `ClusterClockTest.aStepOfMostClocksStaysInDoubtWhileEachMemberIsRestartedInTurn` was seen to fail without that.
+On real processes, a read after such a step and a restart of each member in turn missed a committed row before the fix, and gets 55000 with it.
 
 **What is left, and why.** In both cases a read goes by `committed_at`.
 

@@ -31,7 +31,9 @@ ranges and not files; it is arithmetic on a real record, and no run has had mill
 With listing turned off, the test of a full catalog failed with 53200. The tests of a bad listing and of a store of its own each failed with its guard removed, and so did
 those of making a listing again and of deleting a truncated one. The others were not seen to fail.
 
-**Rerun.** The find exits 0, with 17,472 files and 232 listings. The other finds on cold history, backup, restore and `recover` exit 0. The backup test reaches listings on real processes.
+**Rerun.** Before the review, the find exited 0, with 17,472 files and 232 listings, and so did the other finds on cold history, backup, restore and `recover`. After it, real
+processes kept 3,136 files and 10 listings in MinIO. Answers stayed the same through a `cluster recover` that lost the entries which made the listings, and through a backup
+and restore. With every listing deleted, reads got XX001 for two minutes and were then right. Truncation and `PURGE` left no file.
 
 **Cost.** A lost listing makes up to 512 files unreadable for two minutes, plus the time to read them. A damaged one waits for its turn in the scrub first. `sys.cold_files` needs the store. A first cold read of a range takes one more request.
 
