@@ -15,25 +15,32 @@ The plan compared only delta numbers. Nodes then deleted the only copies, which 
 - A copy that has dropped more history than the state knows is rewound from what it has, where it used to be fenced.
 - If the entries do not reach back, the node that has seen most hands over its state. The recovered catalog takes from it each table's cold files,
   horizon, floor and epoch, and the marks by which it owns the cold store (`MovedHistory`). The gap may be of any size.
+- Each engine node keeps its own record of every table's cold ranges (`ArchivedRanges`). After a recovery, a copy that has dropped versions which the state expects in it is
+  built again from itself and those files, as of the last delta that it shares with the catalog. That needs no running node, and it covers a table that lost entries
+  changed and archived past the last kept delta. Files with versions that lost deltas ended are never listed, so no other reader sees them.
+- The store is not swept until every engine node has done that, or for a day (`RewindWatch`).
 - The plan names the tables that are out of reach all the same, and says what else goes back.
 - `--yes` refuses a plan that differs from the one shown before (`ReviewedPlan`).
 
 **Rejected.** Taking a node's whole state would leave deltas with no label or time, so a saved write would be reported as absent. Keeping
-all dropped data until every member has the entry would fill disks whenever one is down.
+all dropped data until every member has the entry would fill disks whenever one is down. Listing the mixed files with a bound on what may be read: the late witness,
+backups and outside readers take files whole, and would answer with lost versions.
 
-**What is left.** Both cases take the loss of a majority's disks, which the guarantees exclude, and the plan warns of them.
+**What is left.** These take the loss of a majority's disks, which the guarantees exclude, and the plan warns of them. Reads are refused, and none is wrong.
 
-- A table that lost entries changed, and then archived past the last kept delta. Its files hold versions ended by delta numbers that are used again. We worked
-  through listing them with a bound on what may be read: the late witness, backups and outside readers take files whole, and would answer with lost
-  versions. They would have to be rewritten before any copy opens. They are now left unlisted and are not deleted, since the store is not claimed.
-  `RecoveryTest.aTableThatLostEntriesArchivedPastTheLastKeptDeltaStaysReadable` is expected to fail.
-- Every node has restarted. Then nothing says which of the store's files were recorded, and which are of moves that failed.
+- Lost entries rewrote cold files that the kept state lists, and every node has restarted. The old files are deleted. The nodes' records name the new ones, but the catalog would have to take
+  them from a node after the recovery, which was not tried for lack of time. `RecoveryTest.coldFilesThatLostEntriesRewroteAreFoundThoughEveryNodeHasRestarted` is expected to fail.
+- What lost entries truncated or purged is deleted, so no fix is possible.
+- A node's record is up to half a second behind the catalog. If it is killed within that time, having dropped history, its copy does without.
 
 **Tests.** `RecoveryTest.theDeltasThatAreKeptCanBeReadThoughLostEntriesMovedTheirData` on real processes, seen to fail without the host's part.
 The catalog's `RecoveryTest.whatARunningNodeStillHoldsIsNotLostWithTheMajority`, whose scenario the old code was tested to lose, and
 `aNodeThatOnlyLostEntriesAddedIsLetInAgain`. `ReviewedPlanTest`. The last two were run only with the fix.
-`historyThatLostEntriesArchivedIsStillFound`, for a gap of 2 MiB.
+`historyThatLostEntriesArchivedIsStillFound`, for a gap of 2 MiB. `ReusedDeltasTest.enginesTakeBackWhatLostEntriesArchivedPastTheLastKeptDelta` on real processes, and `RewindWatchTest`,
+both run only with the fix. `filesThatMixKeptAndLostDeltasAreLeftToTheEngines` now has the assertion of the test that was expected to fail. Its old assertions stand in
+`thePlanNamesATableThatLostEntriesChangedAndTruncatedPastTheLastKeptDelta`, for the case that is still lost.
 
 **Rerun.** `operator/recover-loses-kept-table`: exit 1 before, exit 0 after, with both its cases; delta 3 reads as before. With 1,500 lost commits of over 1 KB and an archive up to the last kept delta, the delta before reads as before.
+With 60,000 rows, three lost writes, a lost column and two lost archives, four engines give every kept delta as before, whether or not the nodes kept running. Before the fix the copies were fenced.
 
-**Cost.** A plan replays the log up to twice. A script that runs `recover`, and later `recover --yes`, must run it again if the plan has changed.
+**Cost.** Each engine node writes a file when a table's cold ranges change, and at its start. After a recovery it waits for the cold store if it needs it. A plan replays the log up to twice. A script that runs `recover`, and later `recover --yes`, must run it again if the plan has changed.

@@ -19,7 +19,7 @@ Both recoveries also gave out the same indexes, and so the same ids of writes an
 **Tests.** `ReusedDeltasTest.enginesGiveUpWhatFollowedARecoveryThatTheKeptLogDoesNotKnow` reads four engines at every delta on real processes, and was seen to fail on the old code.
 The catalog's `RecoveryTest.nodesCanTellASecondRecoveryFromAFolderThatWasCopiedBeforeTheFirst` was expected to fail, and now compares identities.
 `aNodeThatKnewLaterMembersServesASecondRecoveryFromAnOlderFolder`, `AppliedLineageTest`, and new cases of `RedoLogTest` and `FeedTest` were run only with the fix.
-The simulation's check that a settled node keeps no file under `host/` now excepts `lineage`.
+The simulation's check that a settled node keeps no file under `host/` now excepts `lineage` and `archived/TABLE`.
 
 **Cost.** Format 2 changes. The state grows by about 30 bytes for each election, and is never trimmed. Each engine node writes that list before its first apply of a term.
 If the file is damaged in a cluster that was ever recovered, the node's copies are rebuilt from their peers. Write ids after a recovery have up to 14 digits.

@@ -10,6 +10,7 @@ import io.isochron.core.run.Scheduler;
 import io.isochron.engine.Engine;
 import io.isochron.engine.fragment.Fragments;
 import io.isochron.engine.server.ServerEngine;
+import io.isochron.host.cold.ArchivedRanges;
 import io.isochron.host.cold.ColdDuty;
 import io.isochron.host.cold.ColdHistory;
 import io.isochron.host.cold.ColdScrub;
@@ -128,7 +129,12 @@ public final class Host {
             new ApplyRounds(scheduler),
             exports::confirmLate,
             settings.checkpointDelay());
-    new LostDeltas(context).undo();
+    ColdHistory cold =
+        new ColdHistory(
+            catalog, new ColdReader(coldStore, memory.part(settings.memoryBytes() / 8)));
+    ArchivedRanges archived = new ArchivedRanges(catalog, scheduler, disk.folder("archived"), cold);
+    new LostDeltas(context, archived).undo();
+    archived.follow();
     Copies copies = new Copies(context, settings.verifyPause());
 
     if (engine instanceof ServerEngine served) {
@@ -137,9 +143,6 @@ public final class Host {
     new StageServer(catalog, scheduler, stages, fetcher, memory.part(settings.scanBytes()))
         .serve(network);
     new SmallStages(catalog, scheduler, stages, fetcher, memory).serve(network);
-    ColdHistory cold =
-        new ColdHistory(
-            catalog, new ColdReader(coldStore, memory.part(settings.memoryBytes() / 8)));
     new LookupServer(catalog, scheduler, copies, stages, cold).serve(network);
     new FillServer(scheduler, copies).serve(network);
     new SettleServer(scheduler, stages, settings.stage()).serve(network);

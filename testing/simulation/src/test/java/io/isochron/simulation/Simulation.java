@@ -183,7 +183,8 @@ final class Simulation {
           node.disk.files().stream()
               .noneMatch(
                   file ->
-                      file.startsWith("host/") && !file.matches("host/(lineage|swept)(\\.new)?")),
+                      file.startsWith("host/")
+                          && !file.matches("host/(lineage|swept|archived/[0-9]+)(\\.new)?")),
           node.name() + " keeps stages or fences");
     }
     return Done.DONE;

@@ -1,6 +1,7 @@
 package io.isochron.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.isochron.catalog.state.Node;
 import io.isochron.config.ClusterConfig;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 
-/** Both tests recover from one folder, whose delta 3 is not the one that the engines got. */
+/** Every test recovers from one folder, whose delta 3 is not the one that the engines got. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ReusedDeltasTest extends OnRecoveredCluster {
   private static final int ROWS = 20;
@@ -132,5 +133,40 @@ class ReusedDeltasTest extends OnRecoveredCluster {
     rollBack("row-1", "late");
     cluster.start("row-1");
     assertEveryEngineHasFromDelta2(1, 2, 6, 7);
+  }
+
+  /** Every node stops, and the engines have dropped even the versions that are current again. */
+  @Test
+  @Order(3)
+  void enginesTakeBackWhatLostEntriesArchivedPastTheLastKeptDelta() throws Exception {
+    first.run("ALTER TABLE t ARCHIVE HISTORY BEFORE DELTA 5");
+    awaitDropped();
+    stopAll();
+
+    recover();
+    assertEveryEngineHasFromDelta2(1, 2);
+    set(8, 4);
+    assertEveryEngineHasFromDelta2(1, 2, 8);
+    assertThat(first.rowsOfEveryEngine("SELECT count(*) FROM t FOR SYSTEM_TIME ALL"))
+        .containsExactly(Integer.toString(3 * ROWS));
+  }
+
+  /** With the cold store out of the way, a copy that has dropped a version cannot answer. */
+  private void awaitDropped() throws Exception {
+    Path store = cluster.folder().resolve("cold");
+    Path aside = Files.move(store, store.resolveSibling("aside"));
+    for (String engine : Client.ENGINES) {
+      first.run("SET engine = '" + engine + "'");
+      for (int id = 1; id <= ROWS; id++) {
+        String sql = "SELECT n FROM t FOR SYSTEM_TIME AS OF DELTA 3 WHERE id = " + id;
+        while (catchThrowable(() -> first.rows(sql)) == null) {
+          Thread.sleep(100);
+        }
+      }
+      while (!Files.exists(cluster.dataFolder(engine + "-1").resolve("host/archived/1"))) {
+        Thread.sleep(100);
+      }
+    }
+    Files.move(aside, store);
   }
 }

@@ -319,7 +319,7 @@ public final class CatalogMember implements AutoCloseable {
   /** The gate keeps what is intact, fetches the rest, and waits for room, as at any start. */
   private void backToGate(Throwable cause) {
     LOG.error(
-        "{} stops Raft until its disk is in order: {}", settings.name(), cause.getMessage(), cause);
+        "{} stops Raft, and goes back to its gate: {}", settings.name(), cause.getMessage(), cause);
     exclusively(
         () -> {
           if (phase instanceof Running(RatisLog log) && log.isStopped()) {

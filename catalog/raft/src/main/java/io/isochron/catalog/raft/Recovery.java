@@ -79,7 +79,7 @@ public record Recovery(
               .formatted(tablesAtRisk));
     } else if (couldHaveCommitted || !seenLater.isEmpty()) {
       lines.add(
-          "If lost entries archived, truncated or purged a table unseen by the nodes that answered, what they removed will be unreadable, even at the deltas that are kept.");
+          "If lost entries truncated or purged a table, or rewrote its cold files, unseen by the nodes that answered, what they removed will be unreadable, even at the deltas that are kept.");
     }
     if (couldHaveCommitted || !seenLater.isEmpty()) {
       lines.add("Rights, views, tags and policies go back to how that log has them.");

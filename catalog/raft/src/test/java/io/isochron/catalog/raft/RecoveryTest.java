@@ -186,6 +186,11 @@ class RecoveryTest {
 
   /** Delta 1 creates a table and 21 is the last that is kept. Lost entries do the rest. */
   private static Recovery loseAMove(Members members, long horizon, boolean changesTheTable) {
+    return loseAMove(members, horizon, changesTheTable, 5);
+  }
+
+  private static Recovery loseAMove(
+      Members members, long horizon, boolean changesTheTable, long floor) {
     Catalog catalog = members.join("gateway-1");
     int table = createTable(members, catalog);
     return loseTheMajority(
@@ -200,7 +205,7 @@ class RecoveryTest {
           Stream.of(
                   new Command.ClaimColdStore(7, 0, 7),
                   new Command.Archive(table, 0, new ColdRange(0, horizon, List.of(FILE))),
-                  new Command.RaiseFloor(table, 5, null))
+                  new Command.RaiseFloor(table, floor, null))
               .forEach(command -> catalog.submit(command, members.deadline()));
           outgrowWhatNodesKeep(members, catalog);
         });
@@ -242,9 +247,24 @@ class RecoveryTest {
   }
 
   @Test
-  void filesThatMixKeptAndLostDeltasAreNeitherReadNorDeleted() {
+  void filesThatMixKeptAndLostDeltasAreLeftToTheEngines() {
     try (Members members = new Members(root, THREE, 20).form()) {
       Recovery plan = loseAMove(members, 23, true);
+      CatalogState state = recover(members, plan);
+      members.awaitHalt("gateway-1");
+
+      assertThat(plan.tablesAtRisk()).isEmpty();
+      assertThat(state.table("t", 21).orElseThrow().horizon()).isZero();
+      assertThat(state.table("t", 21).orElseThrow().floor()).isEqualTo(5);
+      assertThat(state.table("t", 21).orElseThrow().history().cold()).isEmpty();
+      assertThat(state.coldClaims()).isNull();
+    }
+  }
+
+  @Test
+  void thePlanNamesATableThatLostEntriesChangedAndTruncatedPastTheLastKeptDelta() {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      Recovery plan = loseAMove(members, 23, true, 23);
       CatalogState state = recover(members, plan);
       members.awaitHalt("gateway-1");
 
@@ -255,10 +275,31 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("its files mix versions of kept and of lost deltas")
-  void aTableThatLostEntriesArchivedPastTheLastKeptDeltaStaysReadable() {
+  @ExpectedToFail("the state lists the files that the rewrite has replaced and had deleted")
+  void coldFilesThatLostEntriesRewroteAreFoundThoughEveryNodeHasRestarted() {
     try (Members members = new Members(root, THREE, 20).form()) {
-      assertThat(loseAMove(members, 23, true).tablesAtRisk()).isEmpty();
+      Catalog catalog = members.join("gateway-1");
+      int table = createTable(members, catalog);
+      ColdRange range = new ColdRange(0, 1, List.of(FILE));
+      catalog.submit(new Command.Archive(table, 0, range), members.deadline());
+      Command rewrite = new Command.Archive(table, 1, range.withFiles(List.of(FILE.copiedTo("g"))));
+      Recovery plan =
+          loseTheMajority(
+              members,
+              catalog,
+              () -> {
+                catalog.submit(rewrite, members.deadline());
+                members.stop("gateway-1");
+              });
+
+      assertThat(
+              recover(members, plan)
+                  .table("t", 21)
+                  .orElseThrow()
+                  .history()
+                  .files()
+                  .map(ColdFile::name))
+          .containsExactly("g");
     }
   }
 
@@ -286,6 +327,8 @@ class RecoveryTest {
       assertThat(second.lineage().recoveries())
           .hasSize(1)
           .doesNotContainAnyElementsOf(first.state().lineage().recoveries());
+      assertThat(List.of(Lineage.NONE.era(), first.state().lineage().era(), second.lineage().era()))
+          .doesNotHaveDuplicates();
       assertThat(second.lineage().lastSharedDelta(first.state().lineage())).isZero();
     }
   }
@@ -341,6 +384,8 @@ class RecoveryTest {
       CatalogState state = recoverFrom(members, old).state();
       assertThat(state.lastDelta()).as("the log that is kept has that number").isEqualTo(taken);
       assertThat(state.lastDeltaSharedWith(catalog.state().lineage())).isEqualTo(taken - 1);
+      // So nodes may not go by this alone: RedoLogTest has a log that is cut below it.
+      assertThat(state.recoveries()).containsExactly(taken);
     }
   }
 

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * store have acted on those entries, so the recovered state has to look there too.
  *
  * @param tables by id, those that can still be read at the last delta that is kept
- * @param claims null while the store has files of any other table, which owning it would delete
+ * @param claims null while the store has files that are needed and not listed, which owning it
+ *     would delete
  */
 public record MovedHistory(Map<Integer, TableHistory> tables, @Nullable ColdClaims claims) {
   public static final MovedHistory UNKNOWN = new MovedHistory(Map.of(), null);
@@ -25,17 +26,33 @@ public record MovedHistory(Map<Integer, TableHistory> tables, @Nullable ColdClai
       if (now == null || now.createdAt() != old.createdAt()) {
         continue;
       }
-      // Otherwise the engines may have dropped versions that only a lost delta ended. The
-      // last two hold unless the states parted before the kept one moved history of its own.
-      if (Math.min(now.history().keptHot(), now.lastDelta()) <= last
-          && old.history().keptHot() <= last
-          && old.horizon() <= now.horizon()) {
-        tables.put(old.id(), upTo(last, old.history(), now.history()));
-      } else {
-        leavesFiles = true;
+      // The last two hold unless the states parted before the kept one moved history of its own.
+      boolean isReadable =
+          Math.min(now.history().kept(), now.lastDelta()) <= last
+              && old.history().keptHot() <= last
+              && old.horizon() <= now.horizon();
+      boolean isMixed = Math.min(now.horizon(), now.lastDelta()) > last;
+      if (isReadable) {
+        TableHistory moved = isMixed ? unmixed(last, old.history(), now.history()) : now.history();
+        tables.put(old.id(), upTo(last, old.history(), moved));
       }
+      leavesFiles |= isMixed || !isReadable;
     }
     return new MovedHistory(tables, leavesFiles ? null : later.coldClaims());
+  }
+
+  /**
+   * Without the ranges in which lost deltas ended versions. The engines take theirs back from those
+   * files, so the epoch stays one in which they are not swept.
+   */
+  private static TableHistory unmixed(long last, TableHistory old, TableHistory now) {
+    long horizon =
+        now.cold().stream()
+            .filter(it -> it.through() > last)
+            .mapToLong(ColdRange::after)
+            .reduce(last, Math::min);
+    List<ColdRange> whole = now.cold().stream().filter(it -> it.through() <= last).toList();
+    return new TableHistory(horizon, now.kept(), old.epoch(), whole, null, null);
   }
 
   /** The policies stay, and the floor rises only over what may have been deleted. */

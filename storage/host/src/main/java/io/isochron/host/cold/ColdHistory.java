@@ -15,6 +15,7 @@ import io.isochron.core.batch.StoredRow;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
+import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
 import io.isochron.engine.ValidityBounds;
@@ -23,6 +24,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -86,6 +89,42 @@ public final class ColdHistory {
     if (scan.first() >= cut) {
       return scanHot(handle, scan, hotMemory);
     }
+    return joined(
+        id,
+        scan,
+        cut,
+        hot -> scanHot(handle, hot, hotMemory),
+        ranges(id, scan.first(), endedBy(cut, scan)),
+        (e, range) -> explain(e, id, scan.first(), range),
+        memory);
+  }
+
+  /** The same for a copy that is not serving, by ranges that the catalog need not list. */
+  BatchCursor scanWith(List<ColdRange> all, Copy copy, CopyId id, Scan scan) {
+    long cut = copy.historyFloor();
+    return joined(
+        id,
+        scan,
+        cut,
+        copy::scan,
+        within(all, scan.first(), endedBy(cut, scan)),
+        (e, _) ->
+            e.state() == SqlState.IO_ERROR ? SqlState.NODE_UNREACHABLE.error(e.getMessage(), e) : e,
+        _ -> {});
+  }
+
+  private static long endedBy(long cut, Scan scan) {
+    return Math.min(cut, ValidityBounds.of(scan).lastTo());
+  }
+
+  private BatchCursor joined(
+      CopyId id,
+      Scan scan,
+      long cut,
+      Function<Scan, BatchCursor> engine,
+      List<ColdRange> ranges,
+      BiFunction<IsochronException, ColdRange, IsochronException> explanation,
+      LongConsumer memory) {
     int[] columns = ColumnIds.union(scan.columns(), ColumnIds.SYS_FROM, ColumnIds.SYS_TO);
     if (scan.ordered() || !scan.keys().isAll()) {
       columns = ColumnIds.union(columns, ColumnIds.KEY);
@@ -94,11 +133,9 @@ public final class ColdHistory {
     List<Supplier<BatchCursor>> parts = new ArrayList<>();
     for (Scan hot : hotScans(cold, cut)) {
       ValidityBounds lives = ValidityBounds.of(hot);
-      parts.add(() -> scanHot(handle, hot, hotMemory).map(batch -> pick(batch, scan, lives)));
+      parts.add(() -> engine.apply(hot).map(batch -> pick(batch, scan, lives)));
     }
-    ValidityBounds ended =
-        new ValidityBounds(1, scan.last(), Math.min(cut, ValidityBounds.of(scan).lastTo()));
-    List<ColdRange> ranges = ranges(id, scan.first(), ended.lastTo());
+    ValidityBounds ended = new ValidityBounds(1, scan.last(), endedBy(cut, scan));
     for (ColdRange range : ranges) {
       int ahead = READ_AHEAD_BYTES / (scan.ordered() ? ranges.size() : 1);
       Supplier<BatchCursor> files =
@@ -110,9 +147,7 @@ public final class ColdHistory {
                   batch -> pick(batch, scan, ended),
                   memory);
       parts.add(
-          () ->
-              translating(
-                  BatchCursor.chain(List.of(files)), e -> explain(e, id, scan.first(), range)));
+          () -> translating(BatchCursor.chain(List.of(files)), e -> explanation.apply(e, range)));
     }
     BatchCursor all = scan.ordered() ? merged(parts) : BatchCursor.chain(parts);
     return all.map(batch -> clip(batch, scan).project(scan.columns()));
@@ -187,9 +222,11 @@ public final class ColdHistory {
     if (table.history().keptHot() < cut) {
       throw SqlState.UNAVAILABLE.error("it has not heard where the history of its copy went");
     }
-    return table.history().cold().stream()
-        .filter(range -> range.through() > first && range.after() < cut)
-        .toList();
+    return within(table.history().cold(), first, cut);
+  }
+
+  private static List<ColdRange> within(List<ColdRange> ranges, long first, long cut) {
+    return ranges.stream().filter(range -> range.through() > first && range.after() < cut).toList();
   }
 
   /** A file that is gone may have been truncated, purged or rewritten since the read began. */

@@ -103,7 +103,7 @@ public final class Sweeper {
   }
 
   private void sweepIfDue() {
-    if (!duty.isOnDuty()) {
+    if (!duty.maySweep()) {
       return;
     }
     CatalogState state = catalog.state();

@@ -19,6 +19,7 @@ import io.isochron.engine.server.ServerEngine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,11 +32,13 @@ public final class LostDeltas {
   private static final Logger LOG = LoggerFactory.getLogger(LostDeltas.class);
 
   private final HostServices context;
+  private final DroppedHistory dropped;
 
   private static final int MOVES_AN_ENTRY = 4096;
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-  public LostDeltas(HostServices context) {
+  public LostDeltas(HostServices context, DroppedHistory dropped) {
+    this.dropped = dropped;
     this.context = context;
   }
 
@@ -52,6 +55,7 @@ public final class LostDeltas {
                 disownEarlierStates(served);
               }
               stored.forEach(id -> undoAfter(kept, id));
+              context.scheduler().run(Scheduler.Pool.SYNC, dropped::forget);
               context.lineage().extend();
             });
   }
@@ -117,7 +121,7 @@ public final class LostDeltas {
       try {
         return context.scheduler().call(Scheduler.Pool.WRITE, check);
       } catch (IsochronException e) {
-        if (e.state() != SqlState.NODE_UNREACHABLE && e.state() != SqlState.DISK_FULL) {
+        if (!willPass(e)) {
           throw e;
         }
         LOG.warn("waiting to check {} against a recovery: {}", what, e.getMessage());
@@ -151,27 +155,60 @@ public final class LostDeltas {
     if (table == null || delta < table.createdAt()) {
       return delta == copy.applied();
     }
-    int[] values = table.withColumnsUpTo(delta).everyValueId();
-    if (delta == copy.applied()
-        && ColumnIds.union(values, copy.typedColumns()).length == values.length) {
+    long floor = copy.historyFloor();
+    if (floor > Math.min(table.history().keptHot(), kept)
+        && takeBack(id, copy, table, delta, shared)) {
       return true;
     }
-    LOG.warn(
-        "copy {} holds delta {} or part of a later one, and a recovery kept only {}",
-        id,
-        copy.applied(),
-        shared);
-    if (copy.historyFloor() > kept) {
+    if (floor > kept) {
       return false;
     }
-    // Lost entries may have had history dropped. The shard did not change from delta to kept.
-    long floor = Math.min(delta, Math.max(table.droppable(id.shard()), copy.historyFloor()));
-    try (BatchCursor versions = copy.scan(Scan.history(floor, delta, values))) {
+    int[] values = table.withColumnsUpTo(delta).everyValueId();
+    if (delta < copy.applied()
+        || ColumnIds.union(values, copy.typedColumns()).length > values.length) {
+      LOG.warn(
+          "copy {} holds delta {} or part of a later one, and a recovery kept only {}",
+          id,
+          copy.applied(),
+          shared);
+      restore(id, table, delta, floor, copy::scan);
+    }
+    return true;
+  }
+
+  /** Rewinds a copy with the versions that lost entries archived. False if those cannot be had. */
+  private boolean takeBack(CopyId id, Copy copy, Table table, long delta, long shared) {
+    long reach = dropped.reach(id, copy.historyFloor());
+    if (reach >= copy.historyFloor() || reach > shared) {
+      return false;
+    }
+    LOG.warn("copy {} takes archived versions back, and goes on from delta {}", id, delta);
+    try {
+      restore(id, table, delta, reach, scan -> dropped.scan(id, copy, scan));
+      return true;
+    } catch (IsochronException e) {
+      if (willPass(e)) {
+        throw e;
+      }
+      LOG.error("copy {} has to do without them: {}", id, e.getMessage());
+      return false;
+    }
+  }
+
+  private static boolean willPass(IsochronException trouble) {
+    return trouble.state() == SqlState.NODE_UNREACHABLE || trouble.state() == SqlState.DISK_FULL;
+  }
+
+  /** The shard did not change from {@code delta} to {@code reach}, if that is later. */
+  private void restore(
+      CopyId id, Table table, long delta, long reach, Function<Scan, BatchCursor> source) {
+    long floor = Math.min(delta, Math.max(table.droppable(id.shard()), reach));
+    int[] values = table.withColumnsUpTo(delta).everyValueId();
+    try (BatchCursor versions = source.apply(Scan.history(floor, delta, values))) {
       context
           .engine()
           .restore(id, new Snapshot(delta, floor, table.schemaAt(delta)), versions)
           .close();
     }
-    return true;
   }
 }

@@ -142,7 +142,7 @@ class LostDeltasTest {
             null,
             null,
             null);
-    new LostDeltas(context).undo();
+    new LostDeltas(context, answering(DroppedHistory.class, _ -> null)).undo();
     return rebuilds;
   }
 
