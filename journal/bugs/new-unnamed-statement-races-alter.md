@@ -20,8 +20,12 @@ between Describe and Execute, it gives 0A000 too. Within one it has the `ALTER T
 a query keeps its plan and reads the latest delta under the old columns, and a change is planned again and returns only the described ones. Cutting a query's new result down
 was not taken, since `DISTINCT *` or `EXCEPT` would then give other rows.
 
-**Still open.** A dropped column has no value at the latest delta, and an earlier delta would miss acknowledged writes. Only a lock in the catalog for every Parse could hold the
-drop up, and readers take none. That gives 0A000, as does a renamed column of `RETURNING *`, which is matched by name.
+**That fix lost updates,** as a model tester found at once. It also kept a name that had passed to another column, and left out an added column that had been
+filled, so a transaction wrote back old values without 40001. Now the new plan is tried first, and columns are kept only if some were added and no row has changed since. The statement
+is then one that ran just before the `ALTER TABLE` (`aNameMeans...` and `noValueThatHasBeenWritten...`, seen to fail first; the find passes on real processes).
+
+**Still open.** In the other cases the described columns cannot show the latest delta, and an earlier delta would miss acknowledged writes. Only a lock in the catalog for every Parse
+could hold the `ALTER TABLE` up, and readers take none. So they give 0A000.
 `DescribedColumnsTest.aQueryIsAnsweredThoughADescribedColumnIsDropped` is expected to fail.
 
 **Test.** `DefinitionsTest.anUnnamedStatementIsAnswered...` was expected to fail, and did; it now also checks the columns, and `RETURNING`.

@@ -121,7 +121,7 @@ public sealed interface Command {
     }
   }
 
-  /** Adds to what an open write holds. It is no longer brief. */
+  /** Adds to what an open write holds. If that is nothing, or it is shared, it is no longer brief. */
   record Extend(long write, Claim claim) implements Command {}
 
   /**

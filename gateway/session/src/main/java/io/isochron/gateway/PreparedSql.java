@@ -279,9 +279,7 @@ final class PreparedSql implements Prepared {
   private CompiledPlan currentPlan(
       Statement.Plannable plannable, Tables tables, boolean anyColumns, boolean keepsColumns) {
     CompiledPlan last = requireNonNull(plan);
-    if (keepsColumns && tables instanceof Snapshot snapshot
-        ? snapshot.keepsColumnsOf(last)
-        : last.holdsFor(tables)) {
+    if (last.holdsFor(tables)) {
       return last;
     }
     CompiledPlan next =
@@ -293,11 +291,17 @@ final class PreparedSql implements Prepared {
             session.memory(),
             session.cancellation()::check);
     if (!next.columns().equals(last.columns())) {
-      if (anyColumns
-          || keepsColumns
-              && plannable instanceof Statement.Change
-              && FewerColumns.canGive(last.columns(), next.columns())) {
+      if (anyColumns) {
         return next; // For this run alone.
+      }
+      if (keepsColumns && last.missesNothingIn(session.cluster().catalog().state())) {
+        if (tables instanceof Snapshot snapshot && snapshot.keepsColumnsOf(last)) {
+          return last;
+        }
+        if (plannable instanceof Statement.Change
+            && FewerColumns.canGive(last.columns(), next.columns())) {
+          return next;
+        }
       }
       throw Prepared.columnsChanged();
     }

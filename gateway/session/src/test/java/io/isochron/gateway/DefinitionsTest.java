@@ -649,6 +649,38 @@ class DefinitionsTest extends GatewayTest {
   }
 
   @Test
+  void aClosingReadDeltaIsThatWhichItsQueryHasReadAt() throws SQLException {
+    beforeFirst(Command.Together.class, "UPDATE # SET n = 1");
+    String delta = one.run("TABLE #; CREATE VIEW #_view AS TABLE #; SELECT read_delta()");
+    assertThat(two.run("SELECT * FROM # FOR SYSTEM_TIME AS OF DELTA " + delta + " ORDER BY id"))
+        .isEqualTo(UNCHANGED);
+  }
+
+  @Test
+  void soIsThatOfACursorWhichWasDeclaredBeforeTheRead() throws SQLException {
+    one.run("BEGIN; DECLARE c CURSOR FOR SELECT read_delta()");
+    String delta = one.run("SELECT read_delta() FROM # LIMIT 1");
+    two.run("UPDATE # SET n = 1");
+    assertThat(one.run("FETCH c")).isEqualTo(delta);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM # FOR SYSTEM_TIME AS OF TAG #_tag; ALTER TABLE # DROP n",
+        "SET LOCAL delta = '#_tag'; TABLE #; RESET delta; DROP TABLE #",
+        "SET LOCAL delta = '#_tag'; SELECT n FROM # WHERE id = 1; RESET delta; UPSERT INTO # VALUES (1)"
+      })
+  void whatWasReadAtATagThatTookEffectEarlyIsNotChangedOverLaterRows(String script)
+      throws SQLException {
+    Sql extended = open(0, "");
+    beforeFirst(Command.Together.class, "UPDATE # SET n = 1");
+    extended.refuses(
+        SqlState.ROLLED_BACK, "CREATE TAG #_tag FOR TABLE #; SELECT await_applied(0);" + script);
+    assertThat(two.rows()).isEqualTo("1,a,1;2,b,1");
+  }
+
+  @Test
   void aViewAtAPendingTagIsMadeThoughOthersWrite() throws SQLException {
     beforeFirst(Command.class, "UPDATE # SET n = 1");
     one.run(

@@ -10,25 +10,42 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A statement keeps the columns that were described in its transaction, as in PostgreSQL. */
 class DescribedColumnsTest extends GatewayTest {
-  private static final String ADD = "ALTER TABLE # ADD x INT DEFAULT 5; UPDATE # SET n = n + 1";
+  private static final String ADD = "ALTER TABLE # ADD x INT DEFAULT 5";
 
   @Test
-  void aQueryGivesTheLatestRowsUnderTheColumnsThatWereDescribed() throws Exception {
-    assertThat(describedBefore(ADD, "SELECT * FROM # WHERE id = 1")).isEqualTo("1,a,11");
-    assertThat(describedBefore("ALTER TABLE # RENAME n TO m", "SELECT *, n FROM # ORDER BY id"))
-        .isEqualTo("1,a,11,5,11;2,b,21,5,21");
+  void aQueryGivesTheColumnsThatWereDescribedThoughOneIsAdded() throws Exception {
     assertThat(
             describedBefore(
-                "ALTER TABLE # ADD y TEXT; CREATE INDEX ON # (y); UPDATE # SET y = 'y', x = id",
-                "SELECT * FROM # a JOIN # b USING (id) WHERE a.m = 21"))
-        .isEqualTo("2,b,21,2,b,21,2");
+                "UPDATE # SET n = n + 1; COMMIT;" + ADD, "SELECT * FROM # WHERE id = 1"))
+        .isEqualTo("1,a,11");
+    assertThat(
+            describedBefore(
+                "ALTER TABLE # ADD y TEXT; CREATE INDEX ON # (y)",
+                "SELECT * FROM # a JOIN # b USING (id) WHERE a.n = 21"))
+        .isEqualTo("2,b,21,5,b,21,5");
   }
 
   @Test
   void aChangeReturnsTheColumnsThatWereDescribedAndKeepsTheOthers() throws Exception {
     assertThat(describedBefore(ADD, "UPDATE # SET n = n * 2 WHERE id = 1 RETURNING *, -n AS minus"))
-        .isEqualTo("1,a,22,-22");
-    assertThat(two.rows()).isEqualTo("1,a,22,5;2,b,21,5");
+        .isEqualTo("1,a,20,-20");
+    assertThat(two.rows()).isEqualTo("1,a,20,5;2,b,20,5");
+  }
+
+  @Test
+  void aNameMeansTheColumnThatHasItAtTheStatementsDelta() throws Exception {
+    String swap = "ALTER TABLE # RENAME n TO old%d; ALTER TABLE # ADD n INT DEFAULT 500";
+    assertThat(describedBefore(swap.formatted(1), "SELECT n FROM # WHERE id = 1")).isEqualTo("500");
+    assertThat(describedBefore(swap.formatted(2), "TABLE #")).isEqualTo("0A000");
+  }
+
+  @Test
+  void noValueThatHasBeenWrittenIsLeftOut() throws Exception {
+    String fill = "ALTER TABLE # ADD %s INT; UPDATE # SET %1$s = 77";
+    assertThat(describedBefore(fill.formatted("x"), "TABLE #")).isEqualTo("0A000");
+    assertThat(describedBefore(fill.formatted("y"), "DELETE FROM # RETURNING *"))
+        .isEqualTo("0A000");
+    assertThat(two.rows()).isEqualTo("1,a,10,77,77;2,b,20,77,77");
   }
 
   @Test

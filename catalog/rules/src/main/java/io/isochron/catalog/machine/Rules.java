@@ -78,8 +78,7 @@ public final class Rules {
       case Command.Tick _ -> {}
       case Command.Open open -> Writes.open(draft, sender, open);
       case Command.OpenLate late -> Writes.openLate(draft, sender, late);
-      case Command.Extend extend ->
-          Writes.claim(draft, draft.write(extend.write()).prolonged(), extend.claim());
+      case Command.Extend extend -> Writes.extend(draft, extend);
       case Command.OpenStream open -> Writes.openStream(draft, sender, open);
       case Command.CloseStream close -> Writes.closeStream(draft, sender, close);
       case Command.Commit commit -> Commits.commit(draft, sender, commit);

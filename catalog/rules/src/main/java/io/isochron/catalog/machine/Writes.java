@@ -117,6 +117,13 @@ final class Writes {
     }
   }
 
+  /** A brief write stays so when it takes a table or a label. */
+  static void extend(Draft draft, Command.Extend extend) {
+    OpenWrite write = draft.write(extend.write());
+    Command.Claim claim = extend.claim();
+    claim(draft, claim.shared() || claim.equals(NOTHING) ? write.prolonged() : write, claim);
+  }
+
   static void requireUnchanged(Draft draft, Command.IfUnchanged reads) {
     reads
         .shards()

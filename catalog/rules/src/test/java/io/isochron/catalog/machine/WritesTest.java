@@ -74,6 +74,17 @@ class WritesTest {
   }
 
   @Test
+  void aBriefWriteStaysSoWhenItTakesASecondTable() {
+    Command.Open first = open(null, orders);
+    long write = script.submit(new Command.Open(first.user(), first.claim(), true)).index();
+    script.submit(
+        new Command.Extend(write, new Command.Claim(List.of(invoices), null, null, false)));
+    assertThat(script.state().writes().get(write).brief()).isTrue();
+    script.submit(new Command.Extend(write, Writes.NOTHING));
+    assertThat(script.state().writes().get(write).brief()).isFalse();
+  }
+
+  @Test
   void numbersComeAtCommitAndEachChangeNamesTheOneBefore() {
     long slow = script.begin(null, invoices);
     long first = script.write(orders, 1, 2);

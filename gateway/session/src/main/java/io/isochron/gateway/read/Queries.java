@@ -83,7 +83,7 @@ public final class Queries {
     Transaction transaction = session.transaction();
     boolean reads = asked.contains(SessionFunction.READ_DELTA);
     Long fixed =
-        reads && (transaction.holdsWrite() || session.settings().delta() != null)
+        reads && (transaction.holdsWrite() || session.fixedDelta() != null)
             ? Long.valueOf(snapshot.delta())
             : null;
     session.commitAllAhead();

@@ -61,6 +61,7 @@ final class SessionCalls {
     return switch (function) {
       case READ_DELTA -> {
         snapshot.settleIfSafe();
+        snapshot.followTransaction();
         snapshot.noteRead();
         yield snapshot.delta();
       }

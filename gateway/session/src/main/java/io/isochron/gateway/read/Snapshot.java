@@ -163,6 +163,15 @@ public final class Snapshot implements Tables {
     session.noteRead(delta(), settings);
   }
 
+  /** For a cursor or a portal, whose transaction may have fixed its delta since it began. */
+  void followTransaction() {
+    Long fixed = session.transaction().snapshot();
+    if (settings.delta() == null && fixed != null && !fixed.equals(delta)) {
+      delta = fixed;
+      prospect = null;
+    }
+  }
+
   Rights rights() {
     return session.rights(state());
   }
@@ -184,8 +193,8 @@ public final class Snapshot implements Tables {
   }
 
   /**
-   * Whether a query's plan holds if columns that have since been added or renamed are taken to be
-   * as it knew them. If so, the statement reads them that way.
+   * Whether a query's plan holds if its tables keep the columns that it knew. If so, the statement
+   * reads them that way. Only for a plan that {@link CompiledPlan#missesNothingIn} the catalog.
    */
   public boolean keepsColumnsOf(CompiledPlan plan) {
     Map<Integer, Schema> planned = new HashMap<>();
@@ -208,11 +217,8 @@ public final class Snapshot implements Tables {
     if (kept == null || kept.equals(table.schemaAt(at))) {
       return table;
     }
-    Set<Integer> present = new HashSet<>();
-    table.schemaAt(at).columns().forEach(column -> present.add(column.id()));
     return table.schemas().stream()
         .filter(it -> it.since() <= at && it.schema().equals(kept))
-        .filter(_ -> kept.columns().stream().map(Column::id).allMatch(present::contains))
         .reduce((_, later) -> later)
         .map(it -> table.withColumnsUpTo(it.since()))
         .orElse(table);
@@ -276,7 +282,7 @@ public final class Snapshot implements Tables {
   private void notePast(String table, long at) {
     DroppedReads notes = session.definitions().droppedReads();
     notes.readAt(table, at);
-    if (!prospect().isReal()) {
+    if (!prospect().isReal() || session.definitions().tookEffectEarly()) {
       Long own = session.transaction().snapshot();
       notes.readPast(table, own == null ? real().lastDelta() : own);
     }

@@ -107,6 +107,11 @@ public final class PendingDefinitions {
     return running;
   }
 
+  /** Whether some have taken effect, and may yet be taken back. */
+  public boolean tookEffectEarly() {
+    return early.hasAny();
+  }
+
   /** Whether ending the transaction may take a call to the catalog. */
   public boolean needEnding() {
     return arePending() || early.hasAny();
