@@ -60,8 +60,8 @@ public sealed interface Command {
   record HoldLabel(String user, String label) implements Command {}
 
   /**
-   * Adds to the {@link Reservation} of a write, or opens one for it if that is 0. {@code
-   * TABLE_BUSY} if another has any of the names.
+   * Sets the {@link Reservation} of a write, or opens one for it if that is 0. {@code TABLE_BUSY}
+   * if another has any of the names.
    */
   record Reserve(long write, String user, List<Reservation.Name> names, long heir)
       implements Command {}
@@ -121,7 +121,9 @@ public sealed interface Command {
     }
   }
 
-  /** Adds to what an open write holds. If that is nothing, or it is shared, it is no longer brief. */
+  /**
+   * Adds to what an open write holds. If that is nothing, or it is shared, it is no longer brief.
+   */
   record Extend(long write, Claim claim) implements Command {}
 
   /**

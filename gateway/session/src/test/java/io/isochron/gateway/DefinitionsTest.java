@@ -294,6 +294,30 @@ class DefinitionsTest extends GatewayTest {
   }
 
   @Test
+  void anEarlyTableIsTakenAwayThoughAnotherHasTaggedEveryTable() throws SQLException {
+    one.run(CREATE + "; BEGIN; SELECT write_id()");
+    two.run("CREATE TAG #_all");
+    try {
+      assertThat(one.warning("ROLLBACK")).isNull();
+      two.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_new");
+    } finally {
+      two.run("DROP TAG #_all");
+    }
+  }
+
+  @Test
+  void definitionsThatWaitForAWriteDoNotHoldItUp() throws SQLException {
+    one.run(CREATE);
+    one.run("BEGIN; UPDATE # SET n = 1");
+    var migration =
+        meanwhile(
+            "SET lock_timeout = '2min'; ALTER TABLE # ADD x INT; ALTER TABLE #_new ADD x INT; SELECT await_applied(last_commit_delta())");
+    one.run("INSERT INTO #_new VALUES (1); COMMIT");
+    assertThat(migration.join()).isNull();
+    assertThat(two.run("TABLE #_new")).isEqualTo("1,null");
+  }
+
+  @Test
   void earlyDefinitionsStayOnceTheirReservationIsCancelledAndTheErrorSaysSo() throws SQLException {
     one.run(CREATE + "; SELECT last_commit_delta(); BEGIN");
     two.run("SELECT cancel_write(write_id) FROM sys.writes");

@@ -38,11 +38,7 @@ public final class Reservations {
     if (reserve.write() == 0) {
       Writes.begin(draft, sender, new Command.Open(reserve.user(), Writes.NOTHING));
     }
-    OpenWrite write = draft.write(id);
-    List<Name> earlier = write.reservation() == null ? List.of() : write.reservation().names();
-    List<Name> names =
-        Stream.concat(earlier.stream(), reserve.names().stream()).distinct().toList();
-    draft.put(write.withReservation(new Reservation(names, reserve.heir())));
+    draft.put(draft.write(id).withReservation(new Reservation(reserve.names(), reserve.heir())));
   }
 
   /** What must be left alone if a definition is to undo others, which have made this state. */

@@ -170,7 +170,7 @@ public final class Writes {
     return leases.take(new Command.HoldLabel(user, label), maxWait);
   }
 
-  /** Opens or extends a reservation, and returns its id. It lasts until {@link #letGo}. */
+  /** Opens or changes a reservation, and returns its id. It lasts until {@link #letGo}. */
   public long reserve(Command.Reserve reserve, Duration maxWait) {
     if (reserve.write() == 0) {
       return leases.take(reserve, maxWait);

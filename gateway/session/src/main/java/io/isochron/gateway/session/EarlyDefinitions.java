@@ -2,6 +2,7 @@ package io.isochron.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.catalog.Accepted;
 import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.Premise;
@@ -15,7 +16,6 @@ import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.User;
-import io.isochron.coordinator.write.Writes;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +55,7 @@ final class EarlyDefinitions {
   /** The id of the write that has their names reserved, or 0. */
   private long reservation;
 
+  private List<Reservation.Name> reserved = List.of();
   private long heir;
 
   /** Whether they will stay whatever happens. */
@@ -74,34 +76,43 @@ final class EarlyDefinitions {
     return reservation;
   }
 
-  /** Reserves what the pending ones define, ahead of their taking effect and making this state. */
-  void reserve(CatalogState after) {
-    List<Reservation.Name> names =
-        rehearsedInverses.stream()
-            .flatMap(it -> Reservations.neededBy(it, after))
+  /**
+   * Makes one attempt to have the pending ones take effect and make this state, with their names
+   * reserved. If it is refused they are freed again, since a write that it waits for may need them.
+   */
+  Accepted reserving(CatalogState after, Supplier<Accepted> attempt) {
+    List<Reservation.Name> before = reserved;
+    reserve(
+        Stream.concat(
+                before.stream(),
+                rehearsedInverses.stream().flatMap(it -> Reservations.neededBy(it, after)))
             .distinct()
-            .toList();
-    if (!names.isEmpty()) {
-      sendReserve(names, heir);
+            .toList(),
+        heir);
+    try {
+      return attempt.get();
+    } catch (IsochronException e) {
+      if (e.state() == SqlState.TABLE_BUSY || e.state() == SqlState.ROLLED_BACK) {
+        reserve(before, heir);
+      }
+      throw e;
     }
   }
 
   /** Lets the transaction's write take the tables that are reserved. */
   void admit(long write) {
-    if (hasAny() && heir != write) {
-      sendReserve(List.of(), write);
-      heir = write;
+    if (hasAny()) {
+      reserve(reserved, write);
     }
   }
 
-  private void sendReserve(List<Reservation.Name> names, long newHeir) {
-    Writes writes = session.cluster().writes();
-    Command.Reserve reserve = new Command.Reserve(reservation, session.user(), names, newHeir);
-    reservation =
-        writes
-            .queues()
-            .pastReservations(
-                session.patience(), () -> writes.reserve(reserve, session.settings().maxWait()));
+  private void reserve(List<Reservation.Name> names, long newHeir) {
+    if (!names.equals(reserved) || newHeir != heir) {
+      Command.Reserve reserve = new Command.Reserve(reservation, session.user(), names, newHeir);
+      reservation = session.cluster().writes().reserve(reserve, session.settings().maxWait());
+      reserved = names;
+      heir = newHeir;
+    }
   }
 
   /** Notes a pending definition, and the states around it. */
@@ -273,7 +284,8 @@ final class EarlyDefinitions {
    * ended, since others may then rely on them.
    */
   private boolean send(CatalogState state) {
-    List<Command.As> parts = asUser(inverses, state);
+    List<Command.As> parts =
+        asUser(inverses.stream().map(it -> sparingTags(it, state)).toList(), state);
     Premise premise = Premise.of(state, unchangedSince, 0);
     try {
       session
@@ -293,6 +305,16 @@ final class EarlyDefinitions {
     }
   }
 
+  /** Another connection's tag of every table keeps a new one's deltas, so that is only dropped. */
+  private Command.Definition sparingTags(Command.Definition inverse, CatalogState state) {
+    return inverse instanceof Command.DropTable drop
+            && state.tags().values().stream()
+                .filter(tag -> !inverses.contains(new Command.DropTag(tag.name())))
+                .anyMatch(tag -> tag.tables().contains(drop.table()))
+        ? new Command.DropTable(drop.table(), false, false, drop.user(), null)
+        : inverse;
+  }
+
   void forgetRehearsal() {
     rehearsedInverses.clear();
     rehearsedTables.clear();
@@ -308,6 +330,7 @@ final class EarlyDefinitions {
       session.cluster().writes().letGo(reservation);
     }
     reservation = 0;
+    reserved = List.of();
     heir = 0;
     frozen = false;
     forgetRehearsal();

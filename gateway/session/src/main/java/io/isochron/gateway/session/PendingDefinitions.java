@@ -402,7 +402,7 @@ public final class PendingDefinitions {
     }
     if (alone && arePending()) {
       try {
-        Accepted accepted = send(null, null);
+        Accepted accepted = send(null, null, false);
         if (commands.stream().anyMatch(PendingDefinitions::makesDelta)) {
           session.noteCommit(accepted.delta());
         }
@@ -527,7 +527,6 @@ public final class PendingDefinitions {
     while (arePending()) {
       if (isEarly) {
         requireSafe(); // A new rehearsal may find something to drop.
-        early.reserve(requireNonNull(rehearsed));
       }
       reclaimLabels();
       CatalogState from = requireNonNull(base);
@@ -536,7 +535,7 @@ public final class PendingDefinitions {
       Premise premise = Premise.of(from, unchanged, rehearsedFor);
       Accepted accepted;
       try {
-        accepted = send(premise, commit);
+        accepted = send(premise, commit, isEarly);
       } catch (IsochronException e) {
         if (e.state() != SqlState.ROLLED_BACK
             || deadline.hasPassed()
@@ -578,19 +577,20 @@ public final class PendingDefinitions {
     }
   }
 
-  private Accepted send(@Nullable Premise premise, @Nullable Command commit) {
+  private Accepted send(@Nullable Premise premise, @Nullable Command commit, boolean isEarly) {
     if (!heldLabels.isEmpty()) {
       session.requireClient();
     }
     Command together =
         new Command.Together(labelledOnce(), List.copyOf(heldLabels.values()), premise, commit);
     Writes writes = session.cluster().writes();
+    Supplier<Accepted> attempt = () -> writes.run(together, session.settings().maxWait());
     return writes
         .queues()
         .inTurn(
             List.of(),
             session.patience(),
-            () -> writes.run(together, session.settings().maxWait()));
+            isEarly ? () -> early.reserving(requireNonNull(rehearsed), attempt) : attempt);
   }
 
   /** A label goes to the last delta that is made under it, and so stands for them all. */
