@@ -12,9 +12,10 @@ that would have kept it.
 in the catalog before they take effect, on an open write of their own. Others' definitions and changes wait for it, as they would for a lock in
 PostgreSQL. The entry that takes the definitions back also ends the reservation, and is refused if that has ended sooner. The search of events for others' definitions is gone.
 
-**Two slips,** which a new model tester found. The names stayed reserved while the definitions queued for a table, so its writer deadlocked on a second one; now a refused
+**Four slips,** which a new model tester found. The names stayed reserved while the definitions queued for a table, so its writer deadlocked on a second one; now a refused
 attempt frees them. And a tag of every table got past the reservation and barred the purge; such a table is now only dropped, so that a backup need not wait.
-`definitionsThatWaitForAWrite...` and `anEarlyTableIsTakenAwayThough...` were seen to fail first, and both finds pass on real processes.
+`definitionsThatWaitForAWrite...` and `anEarlyTableIsTakenAwayThough...` were seen to fail first, and both finds pass on real processes. A short write after early definitions
+was opened as a long one, and so refused small statements; and a `DROP TAG IF EXISTS` that had waited missed its tag (`aWriteAfterEarly...` and `aDropIfExists...`, seen to fail first).
 
 **Not taken.** Refusing every statement that needs an early effect would always break scripts that format 1 ran, to mend a race. One reservation for the whole catalog would let
 any user hold up a `REVOKE`.

@@ -15,21 +15,19 @@ is stale unless Execute had already arrived.
 The first fix missed `DECLARE`, `COPY` and `EXPLAIN`, as a second model tester found. Nobody is told of their inner query's columns, so those may now always change
 (`aCursorIsDeclared...`, seen to fail first).
 
-**A description that was sent first** still led to 0A000, and the manual was narrowed to say so. PostgreSQL 18 was then run on twelve cases. If the transaction ends
-between Describe and Execute, it gives 0A000 too. Within one it has the `ALTER TABLE` wait, and answers with the described columns. So now does Isochron, without the wait:
-a query keeps its plan and reads the latest delta under the old columns, and a change is planned again and returns only the described ones. Cutting a query's new result down
-was not taken, since `DISTINCT *` or `EXCEPT` would then give other rows.
+**Still open.** A client that has been sent a description before its Execute gets 0A000. PostgreSQL 18 was run on twelve such cases. If the transaction ends
+in between, it gives 0A000 too. Within one it has the `ALTER TABLE` wait, and answers with the described columns.
+`DescribedColumnsTest.aQueryIsAnsweredThoughItsTableIsAltered...` is expected to fail.
 
-**That fix lost updates,** as a model tester found at once. It also kept a name that had passed to another column, and left out an added column that had been
-filled, so a transaction wrote back old values without 40001. Now the new plan is tried first, and columns are kept only if some were added and no row has changed since. The statement
-is then one that ran just before the `ALTER TABLE` (`aNameMeans...` and `noValueThatHasBeenWritten...`, seen to fail first; the find passes on real processes).
+**Two attempts failed, and were undone.** The first read the latest delta under the described columns, if columns had only been added or renamed. A model tester lost updates with it at once: a
+name had passed to another column, or an added one had been filled, and the transaction wrote back old values without 40001. The second kept them only if columns were added and no row had changed since.
+Still `SELECT *, read_delta()` lacked a column that this delta has, and a `RETURNING *` lacked one of a table that had been made anew.
 
-**Still open.** In the other cases the described columns cannot show the latest delta, and an earlier delta would miss acknowledged writes. Only a lock in the catalog for every Parse
-could hold the `ALTER TABLE` up, and readers take none. So they give 0A000.
-`DescribedColumnsTest.aQueryIsAnsweredThoughADescribedColumnIsDropped` is expected to fail.
+**Why no safe fix is left.** No result has both the described columns and the latest delta, and an earlier delta would miss acknowledged writes. Only a lock in the catalog for every Parse could
+hold the `ALTER TABLE` up, and readers take none.
 
 **Test.** `DefinitionsTest.anUnnamedStatementIsAnswered...` was expected to fail, and did; it now also checks the columns, and `RETURNING`.
 `ProtocolTest.aPortalsDescription...` guards the order of the replies. On real processes, psycopg reads beside a stream of `ALTER TABLE` with no error.
-`DescribedColumnsTest.aQueryGives...` and `aChangeReturns...` were seen to fail first, and libpq gets the same from real processes.
+`DescribedColumnsTest.aNameMeans...`, `noValueThatHasBeenWritten...` and `aStarNeverLacks...` were seen to fail on those attempts.
 
 **Cost.** None.

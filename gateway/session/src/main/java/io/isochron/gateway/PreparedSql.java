@@ -14,7 +14,6 @@ import io.isochron.gateway.read.PlanCache;
 import io.isochron.gateway.read.Queries;
 import io.isochron.gateway.read.Snapshot;
 import io.isochron.gateway.session.SessionState;
-import io.isochron.gateway.session.Transaction;
 import io.isochron.pgwire.Prepared;
 import io.isochron.pgwire.Result;
 import io.isochron.pgwire.ResultColumn;
@@ -50,9 +49,6 @@ final class PreparedSql implements Prepared {
   /** The session's {@code delta}, by whose columns the types of the parameters were inferred. */
   private final @Nullable Long typedAt;
 
-  /** The transaction of its Parse, in which PostgreSQL would keep its tables from being altered. */
-  private final Transaction parsedIn;
-
   private @Nullable CompiledPlan plan;
   private @Nullable Hold memory;
 
@@ -71,7 +67,6 @@ final class PreparedSql implements Prepared {
     this.declared = declared;
     deciding = plan == null ? Set.of() : deciding(plan);
     typedAt = session.settings().delta();
-    parsedIn = session.transaction();
     parameterTypes =
         plan == null
             ? declared.stream().map(type -> type == null ? DataType.TEXT : type).toList()
@@ -251,12 +246,6 @@ final class PreparedSql implements Prepared {
     Parameters parameters = new Parameters(parameterTypes, values);
     // Nobody is told of the columns of the query within a DECLARE, a COPY or an EXPLAIN.
     boolean anyColumns = undescribed || !(toRun instanceof Statement.Plannable);
-    boolean keepsColumns =
-        !anyColumns
-            && parsedIn.equals(session.transaction())
-            && typedAt == null
-            && session.settings().delta() == null
-            && !session.definitions().needEnding();
     Supplier<CompletableFuture<Result>> general =
         () ->
             dispatch.run(
@@ -264,10 +253,7 @@ final class PreparedSql implements Prepared {
                 false,
                 false,
                 parameters,
-                (it, tables) -> currentPlan(it, tables, anyColumns, keepsColumns));
-    if (keepsColumns && toRun instanceof Statement.Change) {
-      return general.get().thenApply(result -> FewerColumns.of(result, columns));
-    }
+                (it, tables) -> currentPlan(it, tables, anyColumns));
     if (!(toRun instanceof Statement.Query)) {
       return general.get();
     }
@@ -277,7 +263,7 @@ final class PreparedSql implements Prepared {
   }
 
   private CompiledPlan currentPlan(
-      Statement.Plannable plannable, Tables tables, boolean anyColumns, boolean keepsColumns) {
+      Statement.Plannable plannable, Tables tables, boolean anyColumns) {
     CompiledPlan last = requireNonNull(plan);
     if (last.holdsFor(tables)) {
       return last;
@@ -293,15 +279,6 @@ final class PreparedSql implements Prepared {
     if (!next.columns().equals(last.columns())) {
       if (anyColumns) {
         return next; // For this run alone.
-      }
-      if (keepsColumns && last.missesNothingIn(session.cluster().catalog().state())) {
-        if (tables instanceof Snapshot snapshot && snapshot.keepsColumnsOf(last)) {
-          return last;
-        }
-        if (plannable instanceof Statement.Change
-            && FewerColumns.canGive(last.columns(), next.columns())) {
-          return next;
-        }
       }
       throw Prepared.columnsChanged();
     }

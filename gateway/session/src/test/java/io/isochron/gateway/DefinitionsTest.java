@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -315,6 +316,28 @@ class DefinitionsTest extends GatewayTest {
     one.run("INSERT INTO #_new VALUES (1); COMMIT");
     assertThat(migration.join()).isNull();
     assertThat(two.run("TABLE #_new")).isEqualTo("1,null");
+  }
+
+  @Test
+  void aWriteAfterEarlyDefinitionsIsWaitedForLikeAnyOutsideABlock() throws SQLException {
+    List<Boolean> brief = new CopyOnWriteArrayList<>();
+    catalogOfOne.intercept(
+        command -> {
+          if (command instanceof Command.Open open) {
+            brief.add(open.brief());
+          }
+          return command;
+        });
+    one.run("CREATE VIEW #_view AS TABLE #; SELECT await_applied(0); DELETE FROM # WHERE id = 1");
+    assertThat(brief).containsExactly(true);
+  }
+
+  @Test
+  void aDropIfExistsThatHasWaitedFindsItsTagGone() throws SQLException {
+    one.run("CREATE TAG #_tag FOR TABLE #; SELECT await_applied(0); BEGIN");
+    var other = meanwhile("DROP TAG IF EXISTS #_tag");
+    one.run("ROLLBACK");
+    assertThat(other.join()).isNull();
   }
 
   @Test

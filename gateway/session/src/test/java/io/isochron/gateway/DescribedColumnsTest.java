@@ -8,28 +8,16 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A statement keeps the columns that were described in its transaction, as in PostgreSQL. */
+/**
+ * A statement's result has both the columns that were described and those of its delta, or it
+ * fails.
+ */
 class DescribedColumnsTest extends GatewayTest {
   private static final String ADD = "ALTER TABLE # ADD x INT DEFAULT 5";
 
   @Test
-  void aQueryGivesTheColumnsThatWereDescribedThoughOneIsAdded() throws Exception {
-    assertThat(
-            describedBefore(
-                "UPDATE # SET n = n + 1; COMMIT;" + ADD, "SELECT * FROM # WHERE id = 1"))
-        .isEqualTo("1,a,11");
-    assertThat(
-            describedBefore(
-                "ALTER TABLE # ADD y TEXT; CREATE INDEX ON # (y)",
-                "SELECT * FROM # a JOIN # b USING (id) WHERE a.n = 21"))
-        .isEqualTo("2,b,21,5,b,21,5");
-  }
-
-  @Test
-  void aChangeReturnsTheColumnsThatWereDescribedAndKeepsTheOthers() throws Exception {
-    assertThat(describedBefore(ADD, "UPDATE # SET n = n * 2 WHERE id = 1 RETURNING *, -n AS minus"))
-        .isEqualTo("1,a,20,-20");
-    assertThat(two.rows()).isEqualTo("1,a,20,5;2,b,20,5");
+  void aStarNeverLacksAColumnThatItsDeltaHas() throws Exception {
+    assertThat(describedBefore(ADD, "SELECT *, read_delta() FROM #")).isEqualTo("0A000");
   }
 
   @Test
@@ -59,11 +47,10 @@ class DescribedColumnsTest extends GatewayTest {
 
   @Test
   @ExpectedToFail(
-      value = "readers take no lock that the drop could wait for",
+      value = "readers take no lock that ALTER TABLE could wait for",
       withExceptions = AssertionError.class)
-  void aQueryIsAnsweredThoughADescribedColumnIsDropped() throws Exception {
-    assertThat(describedBefore("ALTER TABLE # DROP n", "SELECT * FROM # WHERE id = 1"))
-        .isEqualTo("1,a,10");
+  void aQueryIsAnsweredThoughItsTableIsAlteredAfterItsDescription() throws Exception {
+    assertThat(describedBefore(ADD, "SELECT * FROM # WHERE id = 1")).isEqualTo("1,a,10");
   }
 
   /** The rows or the SQLSTATE of a statement, if another runs between its Describe and its Bind. */

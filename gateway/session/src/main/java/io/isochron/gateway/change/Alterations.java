@@ -3,6 +3,7 @@ package io.isochron.gateway.change;
 import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Reservation;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;
@@ -47,7 +48,7 @@ public final class Alterations {
     }
     CatalogState state = session.fresh();
     String name = ReadRules.storedName(statement.table());
-    session.definitions().requireUnreserved(name);
+    session.definitions().requireUnreserved(Reservation.Kind.RELATION, name);
     if (!statement.ifExists() || state.table(name, state.lastDelta()).isPresent()) {
       Table table = ReadRules.latest(state, statement.table());
       session.rights(state).require(Right.OWNER, table);

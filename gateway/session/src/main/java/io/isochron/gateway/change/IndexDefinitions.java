@@ -3,6 +3,7 @@ package io.isochron.gateway.change;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Index;
+import io.isochron.catalog.state.Reservation;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -69,7 +70,11 @@ public final class IndexDefinitions {
     CatalogState state = session.fresh();
     statement
         .names()
-        .forEach(it -> session.definitions().requireUnreserved(ReadRules.storedName(it)));
+        .forEach(
+            it ->
+                session
+                    .definitions()
+                    .requireUnreserved(Reservation.Kind.RELATION, ReadRules.storedName(it)));
     List<String> names =
         statement.names().stream()
             .map(ReadRules::storedName)

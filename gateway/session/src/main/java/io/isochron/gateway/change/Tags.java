@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Reservation;
 import io.isochron.core.error.SqlState;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.session.SessionState;
@@ -59,6 +60,7 @@ public final class Tags {
   public static Result drop(SessionState session, Statement.DropTag statement) {
     String what = "DROP TAG";
     Definitions.requireOwnWrite(session, what);
+    session.definitions().requireUnreserved(Reservation.Kind.TAG, statement.name());
     if (!statement.ifExists() || session.fresh().tags().containsKey(statement.name())) {
       Definitions.submit(session, new Command.DropTag(statement.name()));
     }

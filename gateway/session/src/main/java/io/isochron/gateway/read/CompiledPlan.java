@@ -1,9 +1,6 @@
 package io.isochron.gateway.read;
 
-import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.Table;
 import io.isochron.core.schema.DataType;
-import io.isochron.core.schema.Schema;
 import io.isochron.executor.LightQuery;
 import io.isochron.executor.Query;
 import io.isochron.executor.plan.Expr;
@@ -13,7 +10,6 @@ import io.isochron.sql.Planned;
 import io.isochron.sql.PointRead;
 import io.isochron.sql.SessionFunction;
 import io.isochron.sql.Tables;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -118,32 +114,6 @@ public record CompiledPlan(
 
   public boolean readsTables() {
     return planned.resolved().values().stream().anyMatch(Tables.Stored.class::isInstance);
-  }
-
-  /**
-   * Whether its tables have at most gained columns, and no rows have changed in those since. A run
-   * under the columns that it knew is then one that came just before they were added.
-   */
-  public boolean missesNothingIn(CatalogState state) {
-    return planned.resolved().entrySet().stream()
-        .allMatch(
-            name ->
-                !name.getKey().isLatest()
-                    || !(name.getValue() instanceof Tables.Stored known)
-                    || hasOnlyGainedColumns(state.tables().get(known.id()), known.schema()));
-  }
-
-  private static boolean hasOnlyGainedColumns(@Nullable Table table, Schema known) {
-    if (table == null) {
-      return false;
-    }
-    List<Table.Columns> later =
-        table.schemas().reversed().stream().takeWhile(it -> !it.schema().equals(known)).toList();
-    return later.stream()
-        .allMatch(
-            it ->
-                Collections.indexOfSubList(it.schema().columns(), known.columns()) == 0
-                    && table.shards().stream().allMatch(shard -> shard.lastChange() < it.since()));
   }
 
   /** Whether each of its names still means what it meant. */

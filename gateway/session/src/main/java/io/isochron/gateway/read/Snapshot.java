@@ -14,7 +14,6 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
-import io.isochron.core.schema.Schema;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.DroppedReads;
@@ -62,10 +61,6 @@ public final class Snapshot implements Tables {
   private @Nullable Long delta;
   private @Nullable Prospect prospect;
   private boolean checksRights = true;
-
-  /** For some tables, earlier columns under which their latest rows are read. */
-  private Map<Integer, Schema> keptColumns = Map.of();
-
   private final Guesses guesses = new Guesses();
 
   /** The parameters are null while a statement is only being prepared. */
@@ -190,38 +185,6 @@ public final class Snapshot implements Tables {
    */
   public CompiledPlan underAnyColumns(Supplier<CompiledPlan> planning) {
     return guesses.firstThatFits(planning);
-  }
-
-  /**
-   * Whether a query's plan holds if its tables keep the columns that it knew. If so, the statement
-   * reads them that way. Only for a plan that {@link CompiledPlan#missesNothingIn} the catalog.
-   */
-  public boolean keepsColumnsOf(CompiledPlan plan) {
-    Map<Integer, Schema> planned = new HashMap<>();
-    plan.planned()
-        .resolved()
-        .forEach(
-            (name, relation) -> {
-              if (name.isLatest() && relation instanceof Stored table) {
-                planned.put(table.id(), table.schema());
-              }
-            });
-    keptColumns = planned;
-    boolean holds = plan.holdsFor(this);
-    keptColumns = holds ? planned : Map.of();
-    return holds;
-  }
-
-  private Table underKeptColumns(Table table, long at) {
-    Schema kept = keptColumns.get(table.id());
-    if (kept == null || kept.equals(table.schemaAt(at))) {
-      return table;
-    }
-    return table.schemas().stream()
-        .filter(it -> it.since() <= at && it.schema().equals(kept))
-        .reduce((_, later) -> later)
-        .map(it -> table.withColumnsUpTo(it.since()))
-        .orElse(table);
   }
 
   /** Whether, by what this gateway knows without waiting, a plan is for the right columns. */
@@ -471,7 +434,7 @@ public final class Snapshot implements Tables {
           "\"%s\" was another table at delta %d; the present one begins at delta %d"
               .formatted(name, first, table.createdAt()));
     }
-    return new Span(latest ? underKeptColumns(table, last) : table, first, last);
+    return new Span(table, first, last);
   }
 
   /** The table that had a name at a real delta, as the engines have it. */

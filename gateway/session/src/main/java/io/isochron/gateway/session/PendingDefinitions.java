@@ -174,10 +174,9 @@ public final class PendingDefinitions {
     return session.cluster().writes().queues().pastReservations(session.patience(), attempt);
   }
 
-  /** For a running statement that may find nothing to do for a table or an index of this name. */
-  public void requireUnreserved(String name) {
-    Reservations.requireFree(
-        rehearsal(), early.reservation(), Stream.of(Reservation.Kind.RELATION.of(name)));
+  /** For a running statement that may find nothing to do for what has this name. */
+  public void requireUnreserved(Reservation.Kind kind, String name) {
+    Reservations.requireFree(rehearsal(), early.reservation(), Stream.of(kind.of(name)));
   }
 
   /** Brings statements that have all found nothing to do up to the latest state. */
@@ -313,7 +312,7 @@ public final class PendingDefinitions {
     } else if (arePending()) {
       admit(openWrite().id());
     } else {
-      admit(transaction.open(0, session.settings()).id());
+      admit(transaction.tellLabel(session.settings()).id());
     }
   }
 

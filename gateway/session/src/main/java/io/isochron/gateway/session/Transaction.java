@@ -448,7 +448,7 @@ public final class Transaction {
     return write != null && write.lacksLabel(settings.ifSet(Setting.LABEL));
   }
 
-  /** Gives its write the label that is set. */
+  /** Gives its write, which it opens if need be, the label that is set. */
   public Write tellLabel(Settings settings) {
     return claim(List.of(), false, settings);
   }
