@@ -23,7 +23,9 @@ one of the current epoch ends that epoch, which can restart a move only once for
 
 **A review found a new way to lose history.** One lost listing made up to 512 whole files unreadable, for good if the store had no backup of it. The scrub now makes it
 again from those files (`LostListing`), and stores the result only if it has the catalog's digest. A second copy of each listing would not have helped someone who
-had copied only `*.parquet`. It fails if one of the files is damaged too, or if a failed try at the same move left whole files that have not been swept yet.
+had copied only `*.parquet`. The model tester of cold history then paused a node during a move, so that it left a twin of a file, and lost the listing before the next sweep: it was never
+made again. Among twins, the sum of the names now decides (`ColdFilesTest.aListingIsWorkedOutThoughAPieceWasWrittenTwice`). It still fails if one of the files is damaged too, or if the
+move left unswept files that are no twins, or over 30 twins (`aListingIsWorkedOutThoughAFailedMoveLeftOtherFilesAmongItsOwn`, expected to fail). The find exits 0.
 
 **Tests.** `ListingsTest`: reads, the sweep, the scrub, a damaged or missing listing, a node with a store of its own, and the fault simulation with everything listed.
 `BackupTest.historyThatIsInListingsIsRestoredWhole`, and three in `RetentionTest`. `theCatalogCanListSevenYearsOfKestrelsColdFiles` now weighs

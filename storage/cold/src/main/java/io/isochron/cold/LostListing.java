@@ -1,5 +1,8 @@
 package io.isochron.cold;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.ColdRange;
@@ -10,9 +13,11 @@ import io.isochron.core.error.SqlState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,8 +35,12 @@ public final class LostListing {
   /** More than a file has with the longest rows. Of a larger stray, no more is read. */
   private static final int MOST_BYTES = 8 * ColdWriter.FILE_BYTES;
 
+  /** Enough for 30 pairs of twins, and some seconds' work. */
+  private static final int MOST_CHOICES = 1 << 30;
+
   /** A file as it describes itself. Its keys are whole, and {@code range} counts the table's. */
-  private record Found(ColdFile file, long range, byte[] firstKey, byte[] lastKey, long firstFrom) {
+  private record Found(
+      ColdFile file, long nameHash, long range, byte[] firstKey, byte[] lastKey, long firstFrom) {
     ColdFile asInFormat1() {
       return new ColdFile(
           file.name(),
@@ -99,26 +108,63 @@ public final class LostListing {
     FileIndex.Group first = groups.getFirst();
     return new Found(
         FileBuilder.recordOf(name, shard, bytes, bytes.length, index, groups),
+        ColdListing.hash(name),
         ranges.stream().filter(range -> range.after() < first.lastTo()).count(),
         first.firstKey(),
         groups.getLast().lastKey(),
         first.firstFrom());
   }
 
-  /** Its bytes, if all its files were considered and are whole, with no stray among them. */
+  /**
+   * Its bytes, if all its files were considered and are whole. The only strays that may lie among
+   * them are twins of theirs, as a piece of a move that was done twice leaves.
+   */
   public Optional<byte[]> bytes() {
     found.sort(IN_ORDER);
-    for (int first = 0; first + lost.files() <= found.size(); first++) {
-      List<Found> some = found.subList(first, first + lost.files());
-      if (some.stream().mapToLong(it -> ColdListing.hash(it.file.name())).sum() == lost.nameSum()) {
-        return Stream.<Function<Found, ColdFile>>of(Found::file, Found::asInFormat1)
-            .map(form -> some.stream().map(form).toList())
-            .map(files -> Listings.encode(lost.name(), lost.madeIn(), lost.epoch(), files))
-            .filter(it -> it.listing().digest() == lost.digest())
-            .map(Listings.Encoded::bytes)
-            .findFirst();
+    List<List<Found>> places =
+        List.copyOf(
+            found.stream()
+                .collect(groupingBy(it -> it.file.digest(), LinkedHashMap::new, toList()))
+                .values());
+    return IntStream.rangeClosed(0, places.size() - lost.files())
+        .mapToObj(first -> places.subList(first, first + lost.files()))
+        .filter(
+            some ->
+                some.stream().mapToLong(it -> it.getFirst().file.bytes()).sum() == lost.fileBytes())
+        .flatMap(some -> chooseAmongTwins(some).stream())
+        .flatMap(files -> Stream.of(encode(files, Found::file), encode(files, Found::asInFormat1)))
+        .filter(it -> it.listing().digest() == lost.digest())
+        .map(Listings.Encoded::bytes)
+        .findFirst();
+  }
+
+  private Listings.Encoded encode(List<Found> files, Function<Found, ColdFile> form) {
+    return Listings.encode(
+        lost.name(), lost.madeIn(), lost.epoch(), files.stream().map(form).toList());
+  }
+
+  /** One file for each place, such that their names have the catalog's sum. */
+  private Optional<List<Found>> chooseAmongTwins(List<List<Found>> places) {
+    int[] open =
+        IntStream.range(0, places.size()).filter(at -> places.get(at).size() > 1).toArray();
+    int[] chosen = new int[places.size()];
+    long sum = places.stream().mapToLong(twins -> twins.getFirst().nameHash).sum();
+    for (int tries = 0; sum != lost.nameSum(); tries++) {
+      // The next choice, as an odometer turns.
+      boolean carries = true;
+      for (int i = 0; i < open.length && carries; i++) {
+        List<Found> twins = places.get(open[i]);
+        int old = chosen[open[i]];
+        int next = (old + 1) % twins.size();
+        chosen[open[i]] = next;
+        sum += twins.get(next).nameHash - twins.get(old).nameHash;
+        carries = next == 0;
+      }
+      if (carries || tries == MOST_CHOICES) {
+        return Optional.empty();
       }
     }
-    return Optional.empty();
+    return Optional.of(
+        IntStream.range(0, chosen.length).mapToObj(at -> places.get(at).get(chosen[at])).toList());
   }
 }

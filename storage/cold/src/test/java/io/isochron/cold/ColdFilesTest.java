@@ -32,6 +32,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ColdFilesTest {
   private static final List<DataType> TYPES =
@@ -157,6 +158,30 @@ class ColdFilesTest {
     LostListing spoiled = new LostListing(store, middle.listing(), List.of());
     files.forEach(file -> spoiled.consider(file.name(), 0));
     assertThat(spoiled.bytes()).isEmpty();
+  }
+
+  @Test
+  void aListingIsWorkedOutThoughAPieceWasWrittenTwice() {
+    Batch versions = versions(20_000, 1, 1);
+    List<ColdFile> once = write(versions, 1);
+    List<ColdFile> twice = write(versions, 1);
+    List<ColdFile> kept =
+        IntStream.range(0, once.size()).mapToObj(n -> (n % 2 == 0 ? once : twice).get(n)).toList();
+    Listings.Encoded listing = Listings.encode("list", 1, 0, kept);
+    LostListing lost = new LostListing(store, listing.listing(), List.of());
+    disk.files().forEach(name -> lost.consider(name, 0));
+    assertThat(lost.bytes()).hasValue(listing.bytes());
+  }
+
+  @Test
+  @ExpectedToFail("only a run of files, or their twins, is tried")
+  void aListingIsWorkedOutThoughAFailedMoveLeftOtherFilesAmongItsOwn() {
+    Batch versions = versions(20_000, 1, 1);
+    Listings.Encoded listing = Listings.encode("list", 1, 0, write(versions, 1));
+    write(versions.slice(6000, 7000), 1);
+    LostListing lost = new LostListing(store, listing.listing(), List.of());
+    disk.files().forEach(name -> lost.consider(name, 0));
+    assertThat(lost.bytes()).hasValue(listing.bytes());
   }
 
   private static List<String> lines(BatchCursor versions) {
