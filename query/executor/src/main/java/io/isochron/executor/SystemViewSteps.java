@@ -24,6 +24,8 @@ final class SystemViewSteps {
         } else if (right instanceof Expr.Input column && isGiven(left)) {
           equal.put(column.index(), left);
         }
+      } else if (conjunct instanceof Expr.Input column) {
+        equal.put(column.index(), Expr.Literal.TRUE);
       }
     }
     return new Step(

@@ -7,6 +7,7 @@ import io.isochron.cold.ColdName;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.cold.store.FolderStore;
 import io.isochron.core.disk.Disk;
+import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Scheduler;
 import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.sim.SimWorld;
@@ -144,6 +145,70 @@ class ListingsTest {
           clock.sleep(Duration.ofMinutes(2));
           assertThat(sql.run(FILES)).isEqualTo(shown);
           assertThat(sql.run(PAST + " ORDER BY k")).isEqualTo(KEYS);
+        });
+  }
+
+  @Test
+  void theListOfFilesKeepsToItsTimeLimitsWhileTheStoreHangs() {
+    play(
+        (clock, sql) -> {
+          cluster.cold.hangsFor = _ -> true;
+          Deadline soon = clock.deadline(Duration.ofSeconds(8));
+          assertThatThrownBy(
+                  () -> sql.run("SET max_wait = '1min'; SET statement_timeout = '1s';" + FILES))
+              .hasMessageContaining("statement timeout");
+          assertThatThrownBy(() -> sql.run("SET max_wait = '1s';" + FILES))
+              .hasMessageContaining("no engine node can read");
+          assertThat(sql.run(DAMAGED)).isEmpty();
+          assertThat(soon.hasPassed()).isFalse();
+        });
+  }
+
+  @Test
+  void theListOfFilesWaitsOnlyOnceForANodeThatHangs() {
+    play(
+        (clock, sql) -> {
+          List<String> shown = sql.run(FILES);
+          cluster.cold.hangsFor = node -> !node.startsWith("row");
+          for (int warm = 0; warm < 10; warm++) {
+            sql.run("SET max_wait = '5min';" + FILES);
+          }
+          clock.sleep(Duration.ofSeconds(5));
+          Deadline soon = clock.deadline(Duration.ofSeconds(5));
+          assertThat(sql.run(FILES)).isEqualTo(shown);
+          assertThat(soon.hasPassed()).isFalse();
+        });
+  }
+
+  @Test
+  void theListOfFilesOutlivesAListingThatIsDeletedWhileItIsRead() {
+    play(
+        (clock, sql) -> {
+          sql.run("CREATE TABLE u (k INTEGER PRIMARY KEY)");
+          sql.run("INSERT INTO u VALUES (1), (2), (3)");
+          sql.run("DELETE FROM u");
+          sql.run("INSERT INTO u VALUES (4), (5)");
+          sql.run("DELETE FROM u");
+          sql.run("ALTER TABLE u ARCHIVE HISTORY BEFORE DELTA 6");
+          clock.sleep(Duration.ofSeconds(10));
+          String oldest =
+              stored(store, ".list").stream()
+                  .filter(it -> it.contains("_t2_"))
+                  .findFirst()
+                  .orElseThrow();
+          sql.run("ALTER TABLE u ARCHIVE HISTORY BEFORE DELTA 8");
+          clock.sleep(Duration.ofSeconds(10));
+          assertThat(stored(store, ".list")).hasSize(3);
+          String query = "SELECT file FROM sys.cold_files";
+
+          cluster.cold.hangsFor = _ -> true;
+          var shown = clock.spawn(() -> sql.run("SET max_wait = '1min';" + query));
+          clock.sleep(Duration.ofSeconds(1));
+          sql.run("ALTER TABLE u TRUNCATE HISTORY BEFORE DELTA 6");
+          store.mount().delete(oldest); // As the sweeper will.
+          cluster.cold.hangsFor = _ -> false;
+
+          assertThat(shown.join()).isNotEmpty().isEqualTo(sql.run(query));
         });
   }
 

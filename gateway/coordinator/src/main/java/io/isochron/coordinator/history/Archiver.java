@@ -50,6 +50,7 @@ public final class Archiver {
   private static final int DELTAS_A_CALL = 4096;
 
   private final Peers peers;
+  private final StoredListings listings;
   private final Catalog catalog;
 
   public Archiver(Catalog catalog, Network network, Scheduler scheduler) {
@@ -58,6 +59,7 @@ public final class Archiver {
 
   Archiver(Peers peers) {
     this.peers = peers;
+    listings = new StoredListings(peers);
     catalog = peers.catalog();
   }
 
@@ -84,9 +86,9 @@ public final class Archiver {
   }
 
   /** The files in one of a table's listings, as the scrub has marked them. */
-  public List<ColdFile> filesIn(int table, ColdListing listing) {
+  public List<ColdFile> filesIn(int table, ColdListing listing, Duration maxWait) {
     try {
-      return listing.withMarks(StoredListings.read(peers, listing, _ -> true));
+      return listing.withMarks(listings.read(listing, _ -> true, maxWait));
     } catch (IsochronException e) {
       if (e.state() == SqlState.DAMAGED) {
         Table now = Futures.join(catalog.fresh(CATALOG_PATIENCE)).tables().get(table);

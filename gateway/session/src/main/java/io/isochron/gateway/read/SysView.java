@@ -25,6 +25,7 @@ import io.isochron.catalog.state.Tag;
 import io.isochron.coordinator.read.Progress;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
@@ -143,6 +144,7 @@ enum SysView {
       TEXT);
 
   private static final int LABEL_COLUMN = 2;
+  private static final int DAMAGED_COLUMN = 8;
   private static final int RECENT = 200;
 
   private final List<ResultColumn> columns;
@@ -211,7 +213,12 @@ enum SysView {
                   .filter(rights::sees)
                   .map(write -> row(write, state)));
       case TABLES -> cursor(tables.filter(SysView::isLiving).map(SysView::row));
-      case COLD_FILES -> new ColdFileRows(columns, cluster.archiver(), tables.toList());
+      case COLD_FILES ->
+          new ColdFileRows(
+              columns,
+              session,
+              tables.toList(),
+              wanted.get(DAMAGED_COLUMN) instanceof LongVector damaged && damaged.get(0) != 0);
       case SHARDS ->
           cursor(
               cluster.progress().copies(state).stream()

@@ -48,7 +48,7 @@ public final class Lister {
 
   private record Due(int table, ColdRange range, long weight) {}
 
-  private final Peers peers;
+  private final StoredListings stored;
   private final Catalog catalog;
   private final Scheduler scheduler;
   private final ColdStore store;
@@ -61,7 +61,7 @@ public final class Lister {
 
   private Lister(
       Peers peers, ColdStore store, StoreOwnership ownership, ColdDuty duty, long keptBytes) {
-    this.peers = peers;
+    stored = new StoredListings(peers);
     this.store = store;
     this.ownership = ownership;
     this.duty = duty;
@@ -167,7 +167,7 @@ public final class Lister {
     ColdListing listing = encoded.listing();
     List<ColdFile> readBack;
     try {
-      readBack = StoredListings.read(peers, listing, witnesses);
+      readBack = stored.read(listing, witnesses, LONGEST_REST);
     } catch (IsochronException e) {
       duty.hasFailed("list");
       throw e;
