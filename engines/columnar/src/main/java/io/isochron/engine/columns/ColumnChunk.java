@@ -67,6 +67,14 @@ public final class ColumnChunk {
         + (keys == null ? 0 : keys.byteSize());
   }
 
+  /** What its columns take, packed but not compressed. Reads only the directory. */
+  long expandedBytes() {
+    var _ = entry(Integer.MAX_VALUE);
+    return directory.values().stream()
+        .mapToLong(it -> Math.max(it.expandedLength(), it.block().length()))
+        .sum();
+  }
+
   public BytesVector keys() {
     if (keys == null) {
       keys = (BytesVector) packedKeys().unpack();

@@ -22,12 +22,14 @@ public final class ColumnarEngine extends FolderEngine {
 
   private final Design design;
   private final HeapAllowance budget;
+  private final MergeRoom mergeRoom;
   private final AtomicInteger opened = new AtomicInteger();
 
   public ColumnarEngine(Disk disk, long memoryBytes, Design design) {
     super(disk);
     this.design = design;
     budget = new HeapAllowance(memoryBytes);
+    mergeRoom = new MergeRoom(memoryBytes / 2);
   }
 
   @Override
@@ -54,7 +56,11 @@ public final class ColumnarEngine extends FolderEngine {
         new FileSet<>(folder, design.manifestKind(), design.dataKind(), Manifest.class);
     RunStore store =
         new RunStore(
-            files, design.compression(), budget, MergePolicy.inTurn(opened.getAndIncrement()));
+            files,
+            design.compression(),
+            budget,
+            MergePolicy.inTurn(opened.getAndIncrement()),
+            mergeRoom);
     return new ColumnarCopy<>(
         files, store, design.layout().apply(store), files.found().orElse(ifNew));
   }

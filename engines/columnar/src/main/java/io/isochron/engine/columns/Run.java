@@ -144,6 +144,17 @@ public final class Run {
     return sysFrom.min() <= last && sysTo.max() > first;
   }
 
+  /** The size of its longest row that is too long to share a chunk, or 0 if it has none. */
+  long longRowBytes() {
+    long longest = 0;
+    for (int i = 0; i < chunks().size(); i++) {
+      if (chunks().get(i).rows() == 1) {
+        longest = Math.max(longest, chunk(i).expandedBytes());
+      }
+    }
+    return longest > PendingRows.CHUNK_BYTES ? longest : 0;
+  }
+
   MinMax sysTo() {
     return sysTo;
   }

@@ -21,9 +21,15 @@ public final class RunStore {
   private final Compression compression;
   private final HeapAllowance budget;
   private final MergePolicy policy;
+  private final MergeRoom mergeRoom;
 
   RunStore(
-      FileSet<Manifest> files, Compression compression, HeapAllowance budget, MergePolicy policy) {
+      FileSet<Manifest> files,
+      Compression compression,
+      HeapAllowance budget,
+      MergePolicy policy,
+      MergeRoom mergeRoom) {
+    this.mergeRoom = mergeRoom;
     this.policy = policy;
     this.files = files;
     this.compression = compression;
@@ -37,6 +43,10 @@ public final class RunStore {
 
   public MergePolicy policy() {
     return policy;
+  }
+
+  MergeRoom mergeRoom() {
+    return mergeRoom;
   }
 
   public HeapAllowance budget() {

@@ -126,7 +126,9 @@ final class Upkeep<P extends Piece> {
     }
     try (loan) {
       if (!inputs.isEmpty()) {
-        merge.accept(loan.contents(), inputs);
+        store
+            .mergeRoom()
+            .admit(runs, count -> merge.accept(loan.contents(), inputs.subList(0, count)));
       }
       return !inputs.isEmpty();
     } finally {
