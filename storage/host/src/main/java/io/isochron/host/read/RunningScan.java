@@ -156,7 +156,7 @@ final class RunningScan {
     BatchCursor opened = unlessClosed(source);
     rows = opened;
     try {
-      unread = opened.next();
+      unread = read(opened);
     } catch (IsochronException e) {
       rows = null;
       opened.close();
@@ -170,13 +170,21 @@ final class RunningScan {
             () ->
                 program.apply(
                     () -> {
-                      Batch batch = unlessClosed(() -> unread != null ? unread : opened.next());
+                      Batch batch = unlessClosed(() -> unread != null ? unread : read(opened));
                       unread = null;
-                      batchBytes = batch == null ? batchBytes : batch.byteSize();
                       return batch;
                     },
                     this::requireOpen));
     return pages;
+  }
+
+  private @Nullable Batch read(BatchCursor opened) {
+    Batch batch = opened.next();
+    if (batch != null) {
+      batchBytes = batch.byteSize();
+      memory.allowForBatch(batchBytes);
+    }
+    return batch;
   }
 
   private <T extends @Nullable Object> T unlessClosed(Supplier<T> read) {

@@ -1,5 +1,6 @@
 package io.isochron.host.read;
 
+import io.isochron.core.batch.Batch;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
@@ -24,6 +25,9 @@ final class ScanMemory {
 
   /** The part of a scan's first turn that goes to the batches and pages that it gives. */
   private static final long OUTPUT_BYTES = BYTES_A_TURN / 2;
+
+  /** A batch is held about so many times over on its way from an engine into a page. */
+  private static final long BATCH_COPIES = 6;
 
   /** Writing a cold file, or reading it back, holds it whole and more than once. */
   private static final long TURNS_A_MOVE = 5;
@@ -85,6 +89,9 @@ final class ScanMemory {
     /** What its engine's cursor says that it holds. */
     private long cursorBytes;
 
+    /** Its largest batch, if long rows made that larger than usual. */
+    private long longBatchBytes;
+
     /** The turns to wait for before it starts again, if it has been refused for want of them. */
     private long turnsToStart;
 
@@ -140,9 +147,21 @@ final class ScanMemory {
       throw SqlState.UNAVAILABLE.error("it has no memory for another scan");
     }
 
+    /**
+     * Takes spare turns for the copies of a batch of long rows. If there are too few, a scan that
+     * has yet to begin starts again with more.
+     */
+    void allowForBatch(long bytes) {
+      if (bytes > Math.max(longBatchBytes, Batch.BYTES * 5L / 4)) {
+        longBatchBytes = bytes;
+        addForCursor(0);
+      }
+    }
+
     /** The cursor counts twice, since each merge and page on the way out copies a long row. */
     private long turnsNeeded() {
-      return Math.min(turns.count(), Math.ceilDiv(outputBytes + 2 * cursorBytes, BYTES_A_TURN));
+      long held = Math.max(2 * cursorBytes, BATCH_COPIES * longBatchBytes);
+      return Math.min(turns.count(), Math.ceilDiv(outputBytes + held, BYTES_A_TURN));
     }
 
     /** If it was refused for want of turns, forgets its cursor, and will wait for more of them. */

@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.Vector;
+import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.MemoryBudget;
 import io.isochron.core.run.Scheduler;
@@ -68,6 +73,34 @@ class RunningScanTest {
       Futures.join(move.awaitTurn());
       assertThatCode(() -> move.addForCursor(90 * MB)).doesNotThrowAnyException();
     }
+  }
+
+  @Test
+  void aScanWaitsForRoomForALongRowThatItsEngineDoesNotCount() {
+    Batch row =
+        new Batch(1, new int[] {ColumnIds.KEY}, new Vector[] {BytesVector.of(new byte[7 << 20])});
+    CompletableFuture<Done> letGo = new CompletableFuture<>();
+    CompletableFuture<RunningScan.Step> step;
+    try (ScanMemory.Share other = memory.admit(0, false)) {
+      Futures.join(other.awaitTurn());
+      other.addForCursor(20 * MB);
+      step =
+          finish(
+              new RunningScan(
+                  scheduler,
+                  Scheduler.Pool.QUERY,
+                  () -> {},
+                  memory.admit(0, false),
+                  true,
+                  () -> BatchCursor.of(List.of(row)).onClose(() -> letGo.complete(Done.DONE)),
+                  (_, _) -> {
+                    held.set(row.byteSize());
+                    return new NoPages();
+                  }));
+      Futures.join(letGo);
+      assertThat(held).hasValue(0);
+    }
+    assertThat(Futures.join(step).ended()).isTrue();
   }
 
   @Test
