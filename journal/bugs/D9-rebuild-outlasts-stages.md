@@ -13,7 +13,18 @@ went by the floor, not by what is still stored.
 
 **Test.** `RisingFloorTest.rebuildsThatOutlastBothTheStagesAndTheRetainedHistoryComeToAnEnd`, seen to fail first.
 
-**Rerun.** Only partly better. The paused node began 83 rebuilds and caught up 121 times; in a run beside other work it began 128, at most three for one copy. Neither run was followed
-until it was level. The likely causes of the repeats, not confirmed: history that was gone before the hold was taken, and that a node which is marked down holds nothing.
-
 **Cost.** Expired versions of a table stay stored until its rebuilt copies have caught up.
+
+## A node that is paused
+
+**How it showed.** With that fix the paused node still began up to three rebuilds of one copy. In the simulation, a pause of 45 s during each rebuild gave three in ten minutes.
+
+**Cause.** An engine node that was marked down held no history, so the policy let go of it during the pause.
+
+**Fix.** For five minutes, such a node holds what it last said that it did. Waiting for its answer, as for a gateway's, would have let any dead engine keep all tables' history.
+
+**Test.** The same test, with the pause, seen to fail first.
+
+**Rerun.** A wiped node, paused for 15 s of every 18 under steady writes, rebuilt each of its 64 copies once and came level. That script was not run on the old code, and its rebuilds did not outlast the stages.
+
+**What is left.** A copy is rebuilt once more if the history after its shard's last released change had gone before the first rebuild began. The hold keeps that from recurring.

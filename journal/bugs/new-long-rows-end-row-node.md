@@ -6,9 +6,11 @@
 
 **Cause.** The row engine's cursor holds little, so each scan took one turn of 8 MB. But each row is copied several times between the engine and its page.
 
-**Fix.** In any engine, a scan whose batch is over 5 MB needs turns for six of it. If that is its first batch it waits for them, and otherwise takes what is spare.
+**Fix.** In any engine, a query whose batch is over 5 MB needs turns for six of it. If that is its first batch it waits for them, and otherwise takes what is spare.
 
-**Test.** `RunningScanTest.aScanWaitsForRoomForALongRowThatItsEngineDoesNotCount`, seen to fail without the fix.
+**First try.** The same for a rebuild's scans, which copy less. Those that nobody read then took the turns one after another, for 2 s each, and `LongRowScansTest` failed.
+
+**Test.** `RunningScanTest.aScanWaitsForRoomForALongRowThatItsEngineDoesNotCount`, seen to fail without the fix, in its first form.
 
 **Rerun.** All three are answered by the row, column and analytic engines. With one shard of such rows, lists of keys, 40 point reads at once, `CHECK TABLE`, a catch-up and a rebuild ended no node
 of any engine. Not tried: a late witness, and a rewind after `cluster recover`.

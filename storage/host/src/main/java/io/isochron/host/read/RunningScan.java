@@ -156,7 +156,7 @@ final class RunningScan {
     BatchCursor opened = unlessClosed(source);
     rows = opened;
     try {
-      unread = read(opened);
+      unread = opened.next();
     } catch (IsochronException e) {
       rows = null;
       opened.close();
@@ -170,21 +170,13 @@ final class RunningScan {
             () ->
                 program.apply(
                     () -> {
-                      Batch batch = unlessClosed(() -> unread != null ? unread : read(opened));
+                      Batch batch = unlessClosed(() -> unread != null ? unread : opened.next());
                       unread = null;
+                      batchBytes = batch == null ? batchBytes : batch.byteSize();
                       return batch;
                     },
                     this::requireOpen));
     return pages;
-  }
-
-  private @Nullable Batch read(BatchCursor opened) {
-    Batch batch = opened.next();
-    if (batch != null) {
-      batchBytes = batch.byteSize();
-      memory.allowForBatch(batchBytes);
-    }
-    return batch;
   }
 
   private <T extends @Nullable Object> T unlessClosed(Supplier<T> read) {

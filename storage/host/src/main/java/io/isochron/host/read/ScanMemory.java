@@ -1,6 +1,7 @@
 package io.isochron.host.read;
 
 import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
@@ -148,14 +149,18 @@ final class ScanMemory {
     }
 
     /**
-     * Takes spare turns for the copies of a batch of long rows. If there are too few, a scan that
-     * has yet to begin starts again with more.
+     * A query's rows, which take spare turns for the copies of each long batch. If there are too
+     * few, a scan that has yet to begin starts again with more.
      */
-    void allowForBatch(long bytes) {
-      if (bytes > Math.max(longBatchBytes, Batch.BYTES * 5L / 4)) {
-        longBatchBytes = bytes;
-        addForCursor(0);
-      }
+    BatchCursor withRoomForLongRows(BatchCursor rows) {
+      return rows.map(
+          batch -> {
+            if (batch.byteSize() > Math.max(longBatchBytes, Batch.BYTES * 5L / 4)) {
+              longBatchBytes = batch.byteSize();
+              addForCursor(0);
+            }
+            return batch;
+          });
     }
 
     /** The cursor counts twice, since each merge and page on the way out copies a long row. */

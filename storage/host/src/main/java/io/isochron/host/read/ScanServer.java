@@ -1,6 +1,7 @@
 package io.isochron.host.read;
 
 import io.isochron.catalog.state.Boot;
+import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -117,17 +118,7 @@ public final class ScanServer {
             handle::close,
             share,
             request.scan().ordered(),
-            () ->
-                FilledScan.open(
-                    request.scan(),
-                    request.program().backfills(),
-                    scan ->
-                        cold.scan(
-                            handle,
-                            request.copy(),
-                            scan,
-                            share::addForCursor,
-                            share::addForColdFiles)),
+            () -> rowsOf(request, handle, share),
             (rows, check) ->
                 programs.run(
                     request,
@@ -137,6 +128,18 @@ public final class ScanServer {
                             .getFirst(),
                     share.forProgram(),
                     check)));
+  }
+
+  private BatchCursor rowsOf(
+      ReadCalls.OpenScan request, CopyHandle handle, ScanMemory.Share share) {
+    BatchCursor rows =
+        FilledScan.open(
+            request.scan(),
+            request.program().backfills(),
+            scan ->
+                cold.scan(
+                    handle, request.copy(), scan, share::addForCursor, share::addForColdFiles));
+    return request.program() instanceof Program.Fragment ? share.withRoomForLongRows(rows) : rows;
   }
 
   /** Reads exported files back for a shard that is not here, against the versions of a copy. */

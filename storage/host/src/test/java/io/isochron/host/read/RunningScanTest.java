@@ -84,15 +84,19 @@ class RunningScanTest {
     try (ScanMemory.Share other = memory.admit(0, false)) {
       Futures.join(other.awaitTurn());
       other.addForCursor(20 * MB);
+      ScanMemory.Share share = memory.admit(0, false);
       step =
           finish(
               new RunningScan(
                   scheduler,
                   Scheduler.Pool.QUERY,
                   () -> {},
-                  memory.admit(0, false),
+                  share,
                   true,
-                  () -> BatchCursor.of(List.of(row)).onClose(() -> letGo.complete(Done.DONE)),
+                  () ->
+                      share
+                          .withRoomForLongRows(BatchCursor.of(List.of(row)))
+                          .onClose(() -> letGo.complete(Done.DONE)),
                   (_, _) -> {
                     held.set(row.byteSize());
                     return new NoPages();
