@@ -139,6 +139,19 @@ class CopiedClusterTest {
   }
 
   @Test
+  void soIsOneWhoseTokenAloneWasSetBack() {
+    try (Server bare = client(namespace());
+        ServerEngine original = open("original", SECRETS)) {
+      String earlier = bare.writer().orElseThrow();
+      addRows(original, 20);
+      assertThat(bare.replaceWriter(bare.writer().orElseThrow(), earlier)).isTrue();
+      addRows(original, 30);
+      assertThat(bare.writer().orElseThrow()).isNotEqualTo(earlier);
+    }
+    assertThat(rows("original", SECRETS)).isEqualTo(30);
+  }
+
+  @Test
   void aServerThatLostItsTokenIsNotTakenForTheNodesOwn() throws Exception {
     try (ServerEngine snapshot = openSnapshot("copy")) {
       addRows(snapshot, 20);
