@@ -7,9 +7,9 @@ commit is this round's. Each file here is one bug, and begins with the bug's num
 
 | State | Bugs |
 | --- | --- |
-| Fixed | 1, 3, 5, 6, 9, 10, 12 to 19, 21 to 23, 25 to 27, 29 to 34, 36 to 50, D4, D6 to D8, E1, E2 (as 44), part H's first four leads, and the `new-` files unless they say otherwise |
-| Fixed but for a case in the README's known issues | 7 and D2, 8, 11, 20 and D1, 24, 28, 35, D9's rebuild |
-| New and open, in the README's known issues | Scans of long rows; `last_commit_delta()`; a kept write whose stage is gone; an unnamed statement that was described before `ALTER TABLE`; two small faults of `backup` |
+| Fixed | 1, 3, 5, 6, 9, 10, 12 to 19, 21 to 23, 25 to 27, 29 to 50, D4, D6 to D8, E1, E2 (as 44), part H's first four leads, and the `new-` files unless they say otherwise |
+| Fixed but for a case in the README's known issues | 7 and D2, 8, 11, 20 and D1, 24, 28. D9 can still cost one extra rebuild, which loses nothing |
+| New and open, in the README's known issues | The list of terms; a lost listing among a failed move's files; `sys.cold_files` beside a rewrite; scans over a slow link; `ARCHIVE HISTORY` of long rows on small nodes; a statement that was described before `ALTER TABLE` |
 | Fixed, for any node that runs or starts beside the old members | 2 |
 | Right at a243c91 already | A1 to A12, B1 to B11, 4, C1 to C3, most of C5, C7's formulas, D12, E6, the catalog's untrimmed history |
 | Tried, and no safe fix exists | D10 |
@@ -29,9 +29,12 @@ E7: the change to `MovesTest` is not in this history, and `LimitsTest` has only 
 | 37732c3, ccc1a71 | Core and operator's tools, on the fixes since. The tester of clients only read code | 8, one of them a lost delta that a fix had caused | Seed 90210377, 15 minutes: 29,291 commits, 91,867 reads and 80 faults broke no rule |
 | 9165071 | The same three parts, with new testers | 16 | Seeds 7710001, 7710002 and 7710008: 16,010 commits, 58,720 reads and 34 faults broke no rule. A record of definitions beside rows showed [one bug](new-leading-if-exists-is-forgotten.md) |
 | 3b11bb2 to ea6e6ed | The fixes to the gateway and the loader | 7 | Not checked |
+| 5d4c38e | Core, clients, recovery and data tools, with new testers | 14, of which two lost deltas and four answered wrongly | Seeds 330071 to 330073: 29,190 commits, 115,555 reads and 50 faults showed [one bug](new-full-leader-exits.md). Two flagged reads were ones that `TRUNCATE HISTORY` may cut off |
+| ad52f4a to 6502eff | The fixes to cold listings, Raft and recovery, the gateway, and engine nodes | 10, most of them caused by those fixes | Seed 441207 at 1f83b26, 15 minutes: 26,766 commits, 81,515 reads and 77 faults broke one rule, through [a fix that was then undone](new-unnamed-statement-races-alter.md). Seed 441208 at 73dbc50, 200 s: no rule broken |
 
-No tester has seen afcebe7, 2103e60, 9b8158e, c4fe720, a49afe3, 7274de6, 566ce60, ea6e6ed, 4fda051 or the latest fixes to `cluster add`. Their cost is not measured.
-Their changes to `BadDiskTest`, `SlowDiskTest`, `Simulation` and the catalog's `RecoveryTest` have had no independent check.
+No tester has tried to break ae71842, or d5b5cdb and the commits after it, and no record covers those after 73dbc50. The cost of the fixes since ccc1a71 is not measured.
+Testers who wrote none of them read every change to a fault test from 9165071 to 6502eff. Three had dropped something: an assertion of the catalog's `RecoveryTest`, a case of `CopiedClusterTest`,
+and the second node of each engine in `ReusedDeltasTest`. Each was put back.
 
 At befbc03, 75 of the 83 scripts from before the round were right, three were cut off for time and were right at 9165071, and four could not set their trigger up (`failed-install-wedges-follower`,
 `damaged-length-in-data-file`, `rebuild-restarts-as-floor-rises`, `leader-snapshot-stops-follower`). Those four have since passed, three of them as adapted copies. `like-ignores-timeout` timed out rightly but found the gateway busy
@@ -49,10 +52,11 @@ The tester of the operator's tools also read every change to a fault test. All w
 | `PostgresAgreementTest`'s two generated cases, `PartialChangesTest` | 50 runs | None |
 | `StatementFuzzTest`, `CopyAgreementTest` | 75,000 and 7,500 rounds | None |
 | `HttpServerTest`, `PackerTest`, `WireFuzzTest` | 50 runs, 50 runs and 100,000 rounds, early | None |
+| `SimulationTest` | 20,000 seeds from 310700000 at 52a37f9; the suite runs 200 | None |
 | `RealEnginesTest`, and each fault test five times | Not reached | |
 
-One fault test failed. `moves` (seed 716672749) found that "the readers fell too far behind" while the suite shared 32 cores with seven other clusters and builds, at a load
-average of 200. No answer was wrong. On an idle machine the same seed's longest read took 461 ms. The test is unchanged.
+`moves` twice found that "the readers fell too far behind" while the suite shared 32 cores with seven or eight other clusters and builds: seed 716672749 at a load average of 200, and seed 466862547 at 300.
+No answer was wrong. On an idle machine the first seed's longest read took 461 ms. The test is unchanged.
 
 ## What the fixes cost
 
@@ -70,10 +74,12 @@ A usual delta takes about 2 s in both. With the fixes, some deltas of each run w
 
 ## Leads that nobody has tried
 
-- Merges, `RangeServer`, `LateWitness` and `LostDeltas` hold long rows that no budget counts, and so do the row and memory engines' scans.
-- Installing a snapshot over a longer matching log would lower Ratis's flush index, and could wedge that follower.
-- The catalog's list of terms grows by about 30 bytes an election, and is never trimmed.
-- `recover --yes`, run again after an interruption, advises restoring a backup, though `cluster up` finishes the recovery.
-- A labelled repeat may get 42804, 42883 or 42P01 in place of 23505 after a column's type was swapped, or when it reads a table that it dropped.
-- `load`: label `2027` is refused after an unrelated `2027/1`; `CDT` under `America/Havana` is read as Chicago's; a byte-order mark enters a key under `--encoding latin1 --no-header`.
-- The guard against a copied folder in `env` does nothing under dash.
+- `RangeServer`, `LateWitness`, `LostDeltas` and many rebuilds' scans at once hold long rows that no budget counts.
+- A stalled election may raise a sitting leader's term. A snapshot's install drops the writes that a deposed leader had queued.
+- A backup that runs across a recovery sends no recovery's id. A recovery may keep an uncommitted `ARCHIVE` whose files were swept. A damaged `lineage` file may rewind every copy to 0.
+- A server that is restored between a read and the check of its writer's token can slip past the check.
+- `RETURNING last_commit_delta()` gives the previous commit's delta. A statement that reads by a key's prefix, and is answered before its Sync, can get 55P03 from unrelated writes.
+- `<> ALL` with 300,000 values got 55000 or 53200 on nodes of 600 MB.
+- `recover --config` on a local cluster's file recovers, and then exits 1 for a missing `ca.key`.
+
+Two open bugs have a fix left to try: storing a dispute about the clocks (28), and keeping an early definition's inverse in the catalog (7).

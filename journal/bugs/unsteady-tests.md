@@ -15,3 +15,6 @@
 
 `aPlantedBugIsCaught` takes any broken rule as the catch, and stays so: the same 200 seeds must pass without the plant.
 `NettyNetworkTest` binds a port again a moment after closing it, which also stays: Linux hands outgoing connections ports of the other parity first.
+
+One did fail a run of CI. A new case of `ValkeyContractTest` filled the server that the contract's other cases use at the same time, and one of them was refused for want of memory.
+It had passed when run by its author. It now fills a server of its own. The cases that change PostgreSQL's settings take a lock on the whole run.

@@ -106,6 +106,7 @@ class PostgresContractTest extends ServerContract {
   }
 
   @Test
+  @ResourceLock(Resources.GLOBAL)
   void copiesLiveInADatabaseThatPublishesEveryTable() {
     String namespace = "isochron_published";
     try (Engine engine =
@@ -128,6 +129,7 @@ class PostgresContractTest extends ServerContract {
   }
 
   @Test
+  @ResourceLock(Resources.GLOBAL)
   void commitsThatWaitForAnAbsentStandbyDoNotPileUp() {
     ServerUrl url = ServerUrl.parse(url());
     PGSimpleDataSource source = new PGSimpleDataSource();
