@@ -38,7 +38,8 @@ The catalog's `RecoveryTest.whatARunningNodeStillHoldsIsNotLostWithTheMajority`,
 `aNodeThatOnlyLostEntriesAddedIsLetInAgain`. `ReviewedPlanTest`. The last two were run only with the fix.
 `historyThatLostEntriesArchivedIsStillFound`, for a gap of 2 MiB. `ReusedDeltasTest.enginesTakeBackWhatLostEntriesArchivedPastTheLastKeptDelta` on real processes, and `RewindWatchTest`,
 both run only with the fix. `filesThatMixKeptAndLostDeltasAreLeftToTheEngines` now has the assertion of the test that was expected to fail. Its old assertions stand in
-`thePlanNamesATableThatLostEntriesChangedAndTruncatedPastTheLastKeptDelta`, for the case that is still lost.
+`thePlanNamesATableThatLostEntriesChangedAndTruncatedPastTheLastKeptDelta`, for the case that is still lost. The simulation's check that a settled node keeps no stage or fence under `host/`
+excepts `archived/TABLE`, which is meant to stay for as long as its table.
 
 **Rerun.** `operator/recover-loses-kept-table`: exit 1 before, exit 0 after, with both its cases; delta 3 reads as before. With 1,500 lost commits of over 1 KB and an archive up to the last kept delta, the delta before reads as before.
 With 60,000 rows, three lost writes, a lost column and two lost archives, four engines give every kept delta as before, whether or not the nodes kept running. Before the fix the copies were fenced.

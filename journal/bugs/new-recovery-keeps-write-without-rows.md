@@ -17,6 +17,7 @@ full deletes the stage without the note.
 
 **Tests.** The catalog's `RecoveryTest.aWriteWhoseStageALaterLeaderHadDeletedIsNotKept`, which shows the old outcome too, as the plan with no sealer, and
 `aStagedWriteThatCommittedIsKeptThoughItsStageHasGoneSince`. Two cases of `StageServerTest`. The kept log of `ReusedDeltasTest` now ends in such a write. All were run only with the fix.
+The simulation's check that a settled node keeps no stage or fence under `host/` now excepts `swept`, which is one file that is meant to stay.
 
 **Rerun.** The case above failed before the fix. With it four engines answer and take writes, after one recovery and after a second from the same folder.
 

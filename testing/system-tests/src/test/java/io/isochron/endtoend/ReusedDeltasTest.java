@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.isochron.catalog.state.Node;
-import io.isochron.config.ClusterConfig;
 import io.isochron.config.NodeConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,13 +22,13 @@ class ReusedDeltasTest extends OnRecoveredCluster {
   private String survivor;
   private String config;
 
-  @Override
-  ClusterConfig configure(ClusterConfig usual, Path folder) {
-    ClusterConfig config = usual;
-    for (String engine : Client.ENGINES) {
-      config = config.without(engine + "-2");
+  private void awaitOnEveryEngineNode(String file) throws InterruptedException {
+    for (NodeConfig node : cluster.config().nodes()) {
+      while (node.toNode().isEngine()
+          && !Files.exists(cluster.dataFolder(node.name()).resolve(file))) {
+        Thread.sleep(100);
+      }
     }
-    return config;
   }
 
   /** Too many rows for a commit to carry. */
@@ -87,7 +86,7 @@ class ReusedDeltasTest extends OnRecoveredCluster {
     cluster.up();
     connect();
     // No copy has a delta that never committed, so the log must not say that it is released.
-    cluster.kill("column-1");
+    cluster.config().withRole("column").forEach(node -> cluster.kill(node.name()));
     set(2, 3);
     stage(4);
     survivor = first.rows("SELECT name FROM sys.nodes WHERE is_leader").getFirst();
@@ -103,11 +102,7 @@ class ReusedDeltasTest extends OnRecoveredCluster {
     set(3, 3);
     assertEveryEngineHasFromDelta2(1, 3);
     stage(4);
-    for (String engine : Client.ENGINES) {
-      while (!Files.exists(cluster.dataFolder(engine + "-1").resolve("host/swept"))) {
-        Thread.sleep(100);
-      }
-    }
+    awaitOnEveryEngineNode("host/swept");
     stopAll();
     rollBack("column-1", "before"); // As if it had been down.
 
@@ -163,10 +158,8 @@ class ReusedDeltasTest extends OnRecoveredCluster {
           Thread.sleep(100);
         }
       }
-      while (!Files.exists(cluster.dataFolder(engine + "-1").resolve("host/archived/1"))) {
-        Thread.sleep(100);
-      }
     }
+    awaitOnEveryEngineNode("host/archived/1");
     Files.move(aside, store);
   }
 }
