@@ -3,10 +3,14 @@ package io.isochron.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.Progress;
 import io.isochron.core.disk.Disk;
+import io.isochron.core.run.Scheduler;
+import io.isochron.core.schema.DataType;
 import io.isochron.testkit.sim.SimDisk;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,6 +55,35 @@ class SmallCommitsTest {
             assertThat(scene.progress.nodes(scene.catalog.state()))
                 .allMatch(it -> it.state() == Progress.NodeState.UP);
           }
+        });
+  }
+
+  @Test
+  void aBusyNodeKeepsUpWithATableThatIsAlteredMoreOftenThanItsTurnsCome() {
+    Scene.play(
+        SimCluster.ENGINES,
+        scene -> {
+          String busy = scene.holder("column");
+          scene.node(busy).process.starve(Scheduler.Pool.WRITE, Duration.ofSeconds(1));
+          for (int n = 0; n < 100; n++) {
+            ColumnChange change =
+                n % 2 == 0
+                    ? new ColumnChange.Add("c" + n, DataType.BYTEA, false, null, null, null)
+                    : new ColumnChange.Drop("c" + (n - 1), false);
+            scene.writes.run(
+                new Command.ChangeColumns(scene.table().id(), change, "owner", null), Scene.WAIT);
+            scene.upsert(Scene.keys(1), 20);
+            scene.clock.sleep(Duration.ofMillis(200));
+          }
+          CatalogState state = scene.catalog.state();
+          scene.progress.awaitApplied(state, state.lastDelta(), Duration.ofSeconds(5), () -> {});
+
+          List<String> versions = scene.versions("row", true);
+          assertThat(versions).hasSize(100).isEqualTo(scene.versions(busy, true));
+          scene.clock.sleep(Duration.ofMillis(100)); // The redo log has synced by now.
+          scene.restart(busy, Scene.Setup.USUAL);
+          scene.awaitApplied();
+          assertThat(scene.versions(busy, true)).isEqualTo(versions);
         });
   }
 

@@ -81,7 +81,7 @@ final class RealEngines {
           }
           // So that the next blow hits copies that serve, unless it is to hit their repair.
           if (run.random.nextInt(4) > 0) {
-            auditor.awaitHealed();
+            auditor.awaitHealedThoughSlow();
           }
           linger(1000);
         }

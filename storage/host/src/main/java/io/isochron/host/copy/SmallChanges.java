@@ -56,7 +56,7 @@ final class SmallChanges {
     List<ShardStage> stages = new ArrayList<>();
     long groupBytes = 0;
     long unpackedBytes = 0;
-    for (Change change : underOneSchema(table, pending)) {
+    for (Change change : aGroupOf(pending)) {
       if (!change.isSmall() || groupBytes > MOST_BYTES_A_GROUP) {
         break;
       }
@@ -97,9 +97,13 @@ final class SmallChanges {
   boolean redo(Table table, long applied) {
     List<Change> logged = context.redo().after(id, applied);
     if (!logged.isEmpty()) {
-      apply(table, underOneSchema(table, logged));
+      apply(table, aGroupOf(logged));
     }
     return !logged.isEmpty();
+  }
+
+  private static List<Change> aGroupOf(List<Change> changes) {
+    return changes.subList(0, Math.min(changes.size(), MOST_CHANGES_A_GROUP));
   }
 
   private static List<Change> underOneSchema(Table table, List<Change> changes) {
@@ -110,7 +114,7 @@ final class SmallChanges {
             .filter(since -> since > first)
             .min()
             .orElse(Long.MAX_VALUE);
-    return changes.stream().limit(MOST_CHANGES_A_GROUP).takeWhile(it -> it.delta() < end).toList();
+    return changes.stream().takeWhile(it -> it.delta() < end).toList();
   }
 
   private Change fromStage(Change change, ShardStage stage, List<ShardStage> used) {
@@ -121,16 +125,22 @@ final class SmallChanges {
 
   private void apply(Table table, List<Change> group) {
     long began = context.scheduler().nanoTime();
-    Schema schema = table.schemaAt(group.getFirst().delta());
-    context
-        .scheduler()
-        .run(
-            Scheduler.Pool.WRITE,
-            () -> {
-              List<Copy.Delta> deltas = group.stream().map(SmallChanges::unpack).toList();
-              slot.change(copy -> copy.applyAll(schema, deltas));
-            });
+    context.scheduler().run(Scheduler.Pool.WRITE, () -> applyBySchema(table, group));
     context.rounds().spent(context.scheduler().nanoTime() - began);
+  }
+
+  /**
+   * All in one turn at the threads. With a turn for each schema, a table that is altered more often
+   * than the turns come round would fall ever further behind.
+   */
+  private void applyBySchema(Table table, List<Change> group) {
+    for (int done = 0; done < group.size(); ) {
+      List<Change> part = underOneSchema(table, group.subList(done, group.size()));
+      Schema schema = table.schemaAt(part.getFirst().delta());
+      List<Copy.Delta> deltas = part.stream().map(SmallChanges::unpack).toList();
+      slot.change(copy -> copy.applyAll(schema, deltas));
+      done += part.size();
+    }
   }
 
   private static Copy.Delta unpack(Change change) {

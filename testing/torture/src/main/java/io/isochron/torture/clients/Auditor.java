@@ -15,6 +15,7 @@ import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +24,14 @@ import java.util.stream.Stream;
  */
 public final class Auditor implements AutoCloseable {
   private static final int SAMPLED_DELTAS = 8;
+
+  private static final String NODES_NOT_UP = "sys.nodes WHERE state <> 'up'";
+  private static final String NODE_COMPLAINT =
+      "name || ' is ' || state || coalesce(': ' || trouble, '')";
+  private static final String COPIES_NOT_SERVING =
+      "sys.shards WHERE state NOT IN ('current', 'lagging')";
+  private static final String COPY_COMPLAINT =
+      "node || ' has a copy of ' || table_name || ' that is ' || state";
 
   private final Trial trial;
   private final Patience patience;
@@ -84,7 +93,34 @@ public final class Auditor implements AutoCloseable {
 
   /** Waits until every node is up, and every copy has applied a write made from now on. */
   public void awaitHealed() {
-    awaitNone("sys.nodes WHERE state <> 'up'", "name || ' is ' || state");
+    awaitNone(NODES_NOT_UP, NODE_COMPLAINT);
+    awaitCurrent();
+  }
+
+  /**
+   * The same, in the same time, where an engine may be slower than the writers and so never level
+   * with them. Under the whole load, every copy must serve again, and then apply all that was
+   * committed by then. Only after that do the writers rest, until every node is up.
+   */
+  public void awaitHealedThoughSlow() {
+    AtomicLong goal = new AtomicLong(NONE);
+    try {
+      patience.until(
+          "every node has healed",
+          () -> {
+            if (!trial.writersRest) {
+              requireNone("sys.nodes WHERE state = 'down'", NODE_COMPLAINT);
+              requireNone(COPIES_NOT_SERVING + " OR applied_delta IS NULL", COPY_COMPLAINT);
+              goal.compareAndSet(NONE, trial.newest());
+              requireNone(
+                  "sys.shards WHERE coalesce(applied_delta, -1) < " + goal.get(), COPY_COMPLAINT);
+              trial.writersRest = true;
+            }
+            return requireNone(NODES_NOT_UP, NODE_COMPLAINT);
+          });
+    } finally {
+      trial.writersRest = false;
+    }
     awaitCurrent();
   }
 
@@ -92,21 +128,19 @@ public final class Auditor implements AutoCloseable {
   public void awaitCurrent() {
     writeEveryTable();
     insist("SELECT await_applied(" + trial.newest() + ")");
-    awaitNone(
-        "sys.shards WHERE state NOT IN ('current', 'lagging')",
-        "node || ' has a copy of ' || table_name || ' that is ' || state");
+    awaitNone(COPIES_NOT_SERVING, COPY_COMPLAINT);
   }
 
   private void awaitNone(String rows, String complaint) {
-    patience.until(
-        "there is no row in " + rows,
-        () -> {
-          List<String> found = Sql.column(connection(), "SELECT " + complaint + " FROM " + rows);
-          if (!found.isEmpty()) {
-            throw new SQLException(found.getFirst(), "55000");
-          }
-          return true;
-        });
+    patience.until("there is no row in " + rows, () -> requireNone(rows, complaint));
+  }
+
+  private boolean requireNone(String rows, String complaint) throws SQLException {
+    List<String> found = Sql.column(connection(), "SELECT " + complaint + " FROM " + rows);
+    if (!found.isEmpty()) {
+      throw new SQLException(found.getFirst(), "55000");
+    }
+    return true;
   }
 
   /** Has every engine account for every table, now and in the past. */

@@ -27,6 +27,9 @@ public final class Trial {
   /** Those that its tables are in. */
   volatile List<String> engines = ENGINES;
 
+  /** While it is set, writers begin no write. Readers and the archivist go on. */
+  volatile boolean writersRest;
+
   public Trial(ConnectionSettings settings, History history, int tableCount) {
     tables = IntStream.range(0, tableCount).mapToObj(i -> name + "_" + i).toList();
     this.settings = settings;

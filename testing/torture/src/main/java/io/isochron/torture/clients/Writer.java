@@ -30,6 +30,9 @@ final class Writer extends Client {
 
   @Override
   void turn() throws SQLException {
+    if (trial.writersRest) {
+      return;
+    }
     List<String> tables =
         Stream.generate(() -> trial.table(random))
             .limit(1 + Trial.skewed(random, 3))
