@@ -26,6 +26,15 @@ clocks both stand still, would then decide alone. The first version missed a ste
 it of the steps that it knows. `ClusterClockTest.aStepOfMostClocksStaysInDoubtWhileEachMemberIsRestartedInTurn` was seen to fail without that.
 On real processes, a read after such a step and a restart of each member in turn missed a committed row before the fix, and gets 55000 with it.
 
+**All members down together** forgot the step. Each now stores its doubts (`StepsFile`) before it stamps by a step, and every second while the dispute lasts. A stored dispute yields to a member
+that has watched throughout. Otherwise it runs on until all clocks agree, and then stays for good. We rejected storing the clocks' offsets: after a restart they cannot show
+which clocks have moved, and a bound taken from them would refuse as many later years as a clock had been wrong by. The first version also let a step back widen the doubt into the past.
+`aStepOfMostClocksStaysInDoubtThoughAllMembersRestartAtOnce` was seen to fail without the file. On real processes the read gets 55000 after a restart of all three, with the clocks still wrong or put right.
+
+**A member that was paused or cut off** during a step that was then taken back never learned of it, since it asked each member only once. Found by reading, and at the same time on real processes by the model tester of the core:
+once that member led, a read by time missed a row, and `retain_history` deleted a version early. Members now ask in every round. `aStepThatWasTakenBackIsKnownToAMemberThatWasCutOff` was seen to fail without that,
+and both of the tester's cases now pass.
+
 **What is left, and why.** In both cases a read goes by `committed_at`.
 
 - *Every clock steps alike.* No fix can give the true time. Take three runs: all clocks step a minute ahead; all were a minute behind, and are put right; all machines are
@@ -33,10 +42,8 @@ On real processes, a read after such a step and a restart of each member in turn
   But a true time just after the step names different deltas in them. Refusing is the only answer that is never wrong, and nothing that happens later tells the runs apart, so it
   would refuse every later time, for good, after any correction or suspension. Clocks that were all wrong from the start would still be believed. Only a source of time outside the
   cluster helps, and that is what sets these clocks. `aReadAtATimeGoesByTheTrueTimeThoughEveryClockHasStepped` is expected to fail.
-- *Most clocks step, and all members are then down together.* Nobody remembers the step. If it happens while they are down, it looks exactly like one clock stepping the other
-  way, which must cost nothing. If they saw it first, they could have stored it: that fix has not been tried, for lack of time. After such a restart nothing shows
-  whether the clocks were put right or the last one followed, so the stored times would have to stay refused for good.
-  `aStepOfMostClocksStaysInDoubtThoughAllMembersRestartAtOnce` is expected to fail.
+- *Most clocks step while all members are down.* That looks exactly like one clock stepping the other way, which must cost nothing. `aStepOfMostClocksWhileAllMembersAreDownIsInDoubt` is expected to fail.
 
 **Cost.** After most clocks are put right, reads by time and policies by age cannot pass that moment until the last clock is right too, or its member is removed.
-Restarting one member no longer ends a refusal.
+No restart ends a refusal any longer, and one of most members during a dispute makes it last. Each member sends one more small message a second to each other, and syncs one file a second during a dispute.
+A backup does not hold the doubts, so a restored cluster goes by the stamps.

@@ -112,7 +112,7 @@ public final class CatalogMember implements AutoCloseable {
     exports = new Offers(scheduler);
     listed = new ConcurrentSkipListMap<>(settings.listed());
     phase = Waiting.with(folder.read());
-    clock = new ClusterClock(network, scheduler, this::otherVoters);
+    clock = new ClusterClock(network, scheduler, folder.own(), this::otherVoters);
   }
 
   /** Reads the folder and returns, leaving the member to pass its gate in the background. */

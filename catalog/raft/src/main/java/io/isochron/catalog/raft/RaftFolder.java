@@ -52,13 +52,18 @@ final class RaftFolder {
   private final Path root;
   private final String member;
 
-  /** Only for names and folders, which carry no cluster id. */
+  /** For what carries no cluster id. */
   private final Disk names;
 
   RaftFolder(Path root, String member) {
     this.root = root;
     this.member = member;
     names = new LocalDisk(root, CatalogState.UNFORMED.clusterId());
+  }
+
+  /** For files that are read before the member knows its cluster. */
+  Disk own() {
+    return names;
   }
 
   Disk history(UUID clusterId) {

@@ -2,6 +2,8 @@ package io.isochron.catalog.member;
 
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -11,6 +13,11 @@ public interface AgreedTime extends InstantSource {
   record Doubt(Instant from, Instant to) {
     boolean covers(Instant time) {
       return !time.isBefore(from) && !time.isAfter(to);
+    }
+
+    Doubt joinedWith(Doubt other) {
+      return new Doubt(
+          Collections.min(List.of(from, other.from)), Collections.max(List.of(to, other.to)));
     }
   }
 

@@ -2,6 +2,7 @@ package io.isochron.catalog.member;
 
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.CatalogMethods.Time;
+import io.isochron.core.disk.Disk;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
@@ -16,9 +17,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -46,7 +47,7 @@ public final class ClusterClock implements AgreedTime {
   /** More than two working clocks part by between rounds. */
   private static final Duration MOST_DRIFT = Duration.ofMillis(1);
 
-  /** A member that has just started did not see the steps before, and may soon be the leader. */
+  /** A member may have missed a step, as by being down or paused, and may soon be the leader. */
   static final Method<Done, DisputedSteps.Told> STEPS =
       Method.of("catalog.clock-steps", Lane.CONTROL, Done.class, DisputedSteps.Told.class);
 
@@ -71,20 +72,25 @@ public final class ClusterClock implements AgreedTime {
   private final Scheduler scheduler;
 
   private final RetryingTask comparing;
-  private final DisputedSteps steps = new DisputedSteps();
+  private final StepsFile file;
+  private final DisputedSteps steps;
 
-  /** The voters that have told this member of the steps that they have seen. */
-  private final Set<String> informants = ConcurrentHashMap.newKeySet();
+  /** The voters that have told this member of their steps, and when each last did. */
+  private final Map<String, Long> informants = new ConcurrentHashMap<>();
 
   private volatile @Nullable Agreement agreement;
   private volatile Supplier<Instant> latestStamp = () -> Instant.EPOCH;
 
   /** Is given the other voters' addresses, or nothing while this member does not run Raft. */
   public ClusterClock(
-      Network network, Scheduler scheduler, Supplier<Optional<Collection<String>>> otherVoters) {
+      Network network,
+      Scheduler scheduler,
+      Disk disk,
+      Supplier<Optional<Collection<String>>> otherVoters) {
     this.network = network;
     this.scheduler = scheduler;
-
+    file = new StepsFile(scheduler, disk);
+    steps = new DisputedSteps(file.stored());
     comparing =
         new RetryingTask(
             scheduler, "comparing clocks", () -> otherVoters.get().ifPresent(this::compare));
@@ -147,6 +153,7 @@ public final class ClusterClock implements AgreedTime {
     if (next != null) {
       steps.observe(
           next.agreed, round.isUnanimous(next.agreed), latestStamp.get(), scheduler.nanoTime());
+      file.store(steps.toStore(scheduler.nanoTime())); // Before a stamp can follow a step.
       agreement = next;
       if (next.error().minus(last == null ? Duration.ZERO : last.error()).abs().toSeconds() > 0) {
         LOG.warn(
@@ -178,21 +185,28 @@ public final class ClusterClock implements AgreedTime {
       }
     }
 
-    /** A voter's clock counts only once its steps are known. */
+    /** The clock of a voter that is new, or has been silent, counts once its steps are known. */
     void ask(String address) {
-      if (informants.contains(address)) {
-        askTime(address);
-        return;
-      }
       long sent = scheduler.nanoTime();
+      Long answered = informants.get(address);
+      boolean isKnown = answered != null && sent - answered <= DisputedSteps.GAP.toNanos();
+      if (isKnown) {
+        askTime(address);
+      }
       Futures.when(
           network.call(address, STEPS, Done.DONE, TIMEOUT),
           told -> {
-            steps.learn(told, sent);
-            informants.add(address);
-            askTime(address);
+            steps.learn(told, sent, answered != null);
+            informants.put(address, sent);
+            if (!isKnown) {
+              askTime(address);
+            }
           },
-          _ -> hear(null, sent));
+          _ -> {
+            if (!isKnown) {
+              hear(null, sent);
+            }
+          });
     }
 
     private void askTime(String address) {

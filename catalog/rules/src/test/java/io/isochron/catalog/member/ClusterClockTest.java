@@ -3,12 +3,15 @@ package io.isochron.catalog.member;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isochron.core.disk.Disk;
 import io.isochron.core.run.Scheduler;
+import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.sim.SimNetwork;
 import io.isochron.testkit.sim.SimProcess;
 import io.isochron.testkit.sim.SimWorld;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,17 +19,20 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterClockTest {
   private static final List<String> NAMES = List.of("a", "b", "c");
+  private static final List<String> MOST = List.of("a", "b");
   private static final Duration HOUR = Duration.ofHours(1);
   private static final Duration A_FEW_ROUNDS = Duration.ofSeconds(3);
 
   private final SimWorld world = new SimWorld(1);
   private final SimNetwork network = new SimNetwork(world);
   private final Map<String, SimProcess> processes = new TreeMap<>();
+  private final Map<String, SimDisk> disks = new TreeMap<>();
   private final Map<String, ClusterClock> clocks = new TreeMap<>();
 
   @ParameterizedTest
@@ -116,19 +122,91 @@ class ClusterClockTest {
         });
   }
 
-  @Test
-  @ExpectedToFail("the members remember a step, and none stores it")
-  void aStepOfMostClocksStaysInDoubtThoughAllMembersRestartAtOnce() {
+  @ParameterizedTest(name = "by {0} s, and then {1} clocks are wrong")
+  @CsvSource({"3600, 0", "3600, 2", "3600, 3", "-3600, 0", "-3600, 2", "-3600, 3"})
+  void aStepOfMostClocksStaysInDoubtThoughAllMembersRestartAtOnce(int seconds, int stillWrong) {
     play(
         truth -> {
-          List<String> wrong = List.of("a", "b");
-          wrong.forEach(name -> processes.get(name).stepClock(HOUR));
+          Instant before = truth.now().minusSeconds(2);
+          Instant lastStamp = truth.now();
+          clocks.values().forEach(clock -> clock.watch(() -> lastStamp));
+          truth.sleep(A_FEW_ROUNDS);
+          Duration step = Duration.ofSeconds(seconds);
+          MOST.forEach(name -> processes.get(name).stepClock(step));
+          truth.sleep(A_FEW_ROUNDS.multipliedBy(4));
+          Instant time = truth.now();
+          Instant stamp = Collections.max(List.of(time, clocks.get("a").instant()));
+          for (int restart = 0; restart < 2; restart++) {
+            restartAll(NAMES.subList(0, stillWrong), step);
+            truth.sleep(A_FEW_ROUNDS);
+            assertThat(clocks.values())
+                .allMatch(
+                    clock -> clock.doubtAbout(time).filter(it -> it.covers(stamp)).isPresent())
+                .allMatch(clock -> clock.doubtAbout(before).isEmpty());
+          }
+        });
+  }
+
+  @Test
+  void aDoubtFromBeforeARestartCoversLaterTimesOnlyUntilAllClocksAgree() {
+    play(
+        truth -> {
+          MOST.forEach(name -> processes.get(name).stepClock(HOUR));
+          truth.sleep(A_FEW_ROUNDS);
+          restartAll(MOST, HOUR);
+          truth.sleep(A_FEW_ROUNDS.multipliedBy(4));
+          Instant disputed = clocks.get("a").instant();
+          processes.get("c").stepClock(HOUR);
+          truth.sleep(A_FEW_ROUNDS.multipliedBy(4));
+          assertThat(clocks.values())
+              .allMatch(clock -> clock.doubtAbout(disputed).isPresent())
+              .allMatch(clock -> clock.doubtAbout(clock.instant()).isEmpty());
+        });
+  }
+
+  @ParameterizedTest(name = "after {0} ms, and all restart: {1}")
+  @CsvSource({"1200, false", "10000, false", "10000, true"})
+  void aStepThatWasTakenBackIsKnownToAMemberThatWasCutOff(int millis, boolean allRestart) {
+    play(
+        truth -> {
+          MOST.forEach(name -> network.cut("c", name));
+          MOST.forEach(name -> processes.get(name).stepClock(HOUR));
+          truth.sleep(Duration.ofMillis(millis));
+          Instant stamp = clocks.get("a").instant();
+          MOST.forEach(name -> processes.get(name).stepClock(HOUR.negated()));
+          truth.sleep(A_FEW_ROUNDS);
+          network.heal();
+          if (allRestart) {
+            restartAll(List.of(), Duration.ZERO);
+          }
+          truth.sleep(A_FEW_ROUNDS);
+          assertThat(clocks.values()).allMatch(clock -> clock.doubtAbout(stamp).isPresent());
+        });
+  }
+
+  @Test
+  void aStepThatEveryClockTookLeavesNoDoubtAfterARestart() {
+    play(
+        truth -> {
+          MOST.forEach(name -> processes.get(name).stepClock(HOUR));
           truth.sleep(A_FEW_ROUNDS);
           Instant stamp = clocks.get("a").instant();
-          processes.values().forEach(SimProcess::kill);
-          NAMES.forEach(name -> start(name, wrong.contains(name) ? HOUR : Duration.ZERO));
+          processes.get("c").stepClock(HOUR);
           truth.sleep(A_FEW_ROUNDS);
-          assertThat(clocks.get("a").doubtAbout(stamp)).isPresent();
+          restartAll(NAMES, HOUR);
+          truth.sleep(A_FEW_ROUNDS);
+          assertThat(clocks.values()).allMatch(clock -> clock.doubtAbout(stamp).isEmpty());
+        });
+  }
+
+  @Test
+  @ExpectedToFail("it looks exactly like a step of the other clock, which must cost nothing")
+  void aStepOfMostClocksWhileAllMembersAreDownIsInDoubt() {
+    play(
+        truth -> {
+          restartAll(MOST, HOUR);
+          truth.sleep(A_FEW_ROUNDS);
+          assertThat(clocks.get("a").doubtAbout(clocks.get("a").instant())).isPresent();
         });
   }
 
@@ -160,12 +238,19 @@ class ClusterClockTest {
         });
   }
 
+  private void restartAll(List<String> wrong, Duration error) {
+    processes.values().forEach(SimProcess::kill);
+    disks.values().forEach(SimDisk::powerLoss);
+    NAMES.forEach(name -> start(name, wrong.contains(name) ? error : Duration.ZERO));
+  }
+
   private void start(String name, Duration error) {
     SimProcess process = world.newProcess(name);
     process.stepClock(error);
     List<String> others = NAMES.stream().filter(other -> !other.equals(name)).toList();
+    Disk disk = disks.computeIfAbsent(name, _ -> new SimDisk(1)).mount();
     ClusterClock clock =
-        new ClusterClock(network.attach(process, name), process, () -> Optional.of(others));
+        new ClusterClock(network.attach(process, name), process, disk, () -> Optional.of(others));
     clock.start();
     processes.put(name, process);
     clocks.put(name, clock);
