@@ -68,6 +68,24 @@ class SmallWritesTest extends GatewayTest {
     assertThat(two.run("SELECT n FROM # WHERE id = 1")).isEqualTo("5");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", " WHERE id = 1"})
+  void soDoesOneThatReadsItsTablesHistory(String where) throws SQLException {
+    AtomicInteger left = new AtomicInteger(1);
+    SmallCluster.CATALOGS
+        .getFirst()
+        .intercept(
+            command -> {
+              if (left.getAndDecrement() > 0) {
+                assertThat(catchThrowable(() -> two.run("UPDATE # SET n = 50 WHERE id = 1")))
+                    .isNull();
+              }
+              return command;
+            });
+    one.run("UPSERT INTO # SELECT 1, 'a', max(n) + 1 FROM # FOR SYSTEM_TIME ALL" + where);
+    assertThat(two.run("SELECT n FROM # WHERE id = 1")).isEqualTo("51");
+  }
+
   @Test
   void oneThatKeepsLosingHasTheWritersOfWhatItReadsWait() throws SQLException {
     one.run(

@@ -177,10 +177,12 @@ public final class Changes {
               session.settings(),
               snapshot,
               parameters,
-              it ->
+              (it, period) ->
                   new LockingScans(
                       it.table().id(),
-                      overlaid(it, overlay, () -> mayReadSysFrom(statement, plan)),
+                      period == TableRef.Period.HISTORY
+                          ? it
+                          : overlaid(it, overlay, () -> mayReadSysFrom(statement, plan)),
                       transaction));
 
       try (var _ = Queries.holdHistory(session, snapshot, plan)) {

@@ -70,7 +70,7 @@ final class CopyFilter {
         new LongVector(LongStream.range(0, rows.rows()).toArray(), rows.rows());
     Snapshot snapshot = new Snapshot(session, Parameters.NONE);
     Run run =
-        new Run(session, session.settings(), snapshot, Parameters.NONE, it -> it) {
+        new Run(session, session.settings(), snapshot, Parameters.NONE, (it, _) -> it) {
           @Override
           public RowCursor systemView(String name, Map<Integer, Vector> wanted) {
             return RowCursor.of(new Rows(rows.rows(), columns));

@@ -321,7 +321,7 @@ public final class Queries {
 
   private Run run(Settings settings) {
     boolean uncommitted = session.transaction().ownsWrite() && !session.transaction().isExplicit();
-    return new Run(session, settings, snapshot, parameters, table -> table) {
+    return new Run(session, settings, snapshot, parameters, (table, _) -> table) {
       @Override
       public Vector call(Expr.SessionCall function, Rows arguments) {
         if (uncommitted && function.name().equals(SessionFunction.LAST_COMMIT_DELTA.sqlName())) {

@@ -16,7 +16,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -28,30 +28,30 @@ public class Run implements QueryContext {
   private final Parameters parameters;
   private final SessionCalls calls;
   private final Answerers answerers = new Answerers();
-  private final Function<TableAccess, OpenTable> currentRows;
+  private final BiFunction<TableAccess, TableRef.Period, OpenTable> latest;
 
   /**
    * A run under these settings.
    *
-   * @param currentRows may alter how a table is seen that is read at the statement's delta
+   * @param latest may alter how a table is seen that is read at, or up to, the statement's delta
    */
   public Run(
       SessionState session,
       Settings settings,
       Snapshot snapshot,
       Parameters parameters,
-      Function<TableAccess, OpenTable> currentRows) {
+      BiFunction<TableAccess, TableRef.Period, OpenTable> latest) {
     this.session = session;
     this.settings = settings;
     this.snapshot = snapshot;
     this.parameters = parameters;
-    this.currentRows = currentRows;
+    this.latest = latest;
     calls = new SessionCalls(session, snapshot);
   }
 
   /** A run like this one, in which the system view of a name has these rows. */
   public Run with(String view, Rows rows) {
-    return new Run(session, settings, snapshot, parameters, currentRows) {
+    return new Run(session, settings, snapshot, parameters, latest) {
       @Override
       public RowCursor systemView(String name, Map<Integer, Vector> wanted) {
         return name.equals(view) ? RowCursor.of(rows) : super.systemView(name, wanted);
@@ -76,7 +76,10 @@ public class Run implements QueryContext {
     TableAccess table =
         new TableAccess(
             session, span.table(), span.first(), span.last(), settings.readOptions(), answerers);
-    return reference.period() == TableRef.Period.CURRENT ? currentRows.apply(table) : table;
+    return switch (reference.period()) {
+      case CURRENT, HISTORY -> latest.apply(table, reference.period());
+      case AS_OF_DELTA, AS_OF_TIME, CHANGES -> table;
+    };
   }
 
   @Override
