@@ -20,11 +20,9 @@ was opened as a long one, and so refused small statements; and a `DROP TAG IF EX
 **Not taken.** Refusing every statement that needs an early effect would always break scripts that format 1 ran, to mend a race. One reservation for the whole catalog would let
 any user hold up a `REVOKE`.
 
-**Still open.** Only the gateway knows the inverses, so if it dies or is cut off the definitions stay, as they always did in format 1. The client loses its connection or gets a warning, and
-nothing is lost. Keeping the inverses in the catalog was not tried: ending a dead gateway's writes would have to make deltas.
-`DefinitionsTest.anEarlyDefinitionIsTakenBackThoughItsGatewayIsCutOff` is expected to fail.
+**Left open at first.** Only the gateway knew the inverses. [The catalog now keeps them](new-early-definition-outlives-gateway.md).
 
-**Test.** `DefinitionsTest.whoeverIsTold...`, `aWriteToAnEarlyTable...`, `nobodyBuildsOn...`, `aNewTableIsTakenAway...`, `anOptionIsNotTakenBack...` and `earlyDefinitionsStay...`, each seen to fail
+**Test.** `DefinitionsTest.whoeverIsTold...`, `aWriteToAnEarlyTable...`, `nobodyBuildsOn...`, `aNewTableIsTakenAway...` and `anOptionIsNotTakenBack...`, each seen to fail
 first. The trigger passes on real processes.
 
 **Cost.** That wait, and 55P03 after it. Up to three more entries for a query with an early effect. A query of several definitions that is cancelled while it waits for an index at its end now commits, with a warning.

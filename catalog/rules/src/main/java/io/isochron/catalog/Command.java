@@ -45,13 +45,21 @@ public sealed interface Command {
    * Runs several definitions in turn, or none. Each makes the delta and the events that it would
    * alone.
    *
-   * @param holds the writes that {@link HoldLabel} opened for their labels, which end here
+   * @param holds the writes that {@link HoldLabel} opened for their labels, and any reservation
+   *     whose definitions become final; they end here
    * @param premise what they were worked out from, unless each was from the catalog's own state
-   * @param commit that of the premise's write, which follows them
+   * @param then the commit of the premise's write, or their {@link Inverses}
    */
   record Together(
-      List<As> parts, List<Long> holds, @Nullable Premise premise, @Nullable Command commit)
+      List<As> parts, List<Long> holds, @Nullable Premise premise, @Nullable Command then)
       implements Command {}
+
+  /**
+   * Leaves with a reservation what takes back the definitions of the {@link Together} that it ends.
+   *
+   * @param forGood keeps none instead, nor those of earlier definitions
+   */
+  record Inverses(long write, List<Definition> inverses, boolean forGood) implements Command {}
 
   /**
    * Opens a write of no table, by which a definition's label shows among the open writes for as
@@ -62,8 +70,10 @@ public sealed interface Command {
   /**
    * Sets the {@link Reservation} of a write, or opens one for it if that is 0. {@code TABLE_BUSY}
    * if another has any of the names.
+   *
+   * @param ownsHeir whether the transaction has opened that write, rather than joined it
    */
-  record Reserve(long write, String user, List<Reservation.Name> names, long heir)
+  record Reserve(long write, String user, List<Reservation.Name> names, long heir, boolean ownsHeir)
       implements Command {}
 
   /** Opens a brief write that never commits, to keep tables from changing under a reader. */
@@ -181,7 +191,10 @@ public sealed interface Command {
   /** Says what an open write does beyond changing rows, for the event that its commit will be. */
   record Describe(long write, Deed deed) implements Command {}
 
-  /** Rolls a write back. Any node may. */
+  /**
+   * Rolls a write back, and takes back the definitions that it has reserved. Any node may. {@code
+   * ACTIVE_TRANSACTION} if it has ended but they stay.
+   */
   record Abort(long write) implements Command {}
 
   /** Creates a table as a delta of its own, and places its shards. */

@@ -73,6 +73,7 @@ public final class Supervisor {
           if (isLeader.getAsBoolean()) {
             watch.poll(catalog.state());
             watch.marks(catalog.state()).forEach(submit);
+            takeBacks(catalog.state()).forEach(submit);
           } else {
             watch.forget();
           }
@@ -106,6 +107,14 @@ public final class Supervisor {
             scrub.compareNextShard();
           }
         });
+  }
+
+  /** What takes back the early definitions of transactions whose gateway was lost. */
+  private static List<Command> takeBacks(CatalogState state) {
+    return state.writes().values().stream()
+        .filter(write -> write.undo().due())
+        .<Command>map(write -> new Command.Abort(write.id()))
+        .toList();
   }
 
   private static void carryOut(

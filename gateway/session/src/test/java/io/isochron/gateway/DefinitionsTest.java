@@ -3,6 +3,7 @@ package io.isochron.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
@@ -15,11 +16,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The definitions of one query take effect together or not at all. */
 class DefinitionsTest extends GatewayTest {
@@ -340,20 +343,20 @@ class DefinitionsTest extends GatewayTest {
     assertThat(other.join()).isNull();
   }
 
-  @Test
-  void earlyDefinitionsStayOnceTheirReservationIsCancelledAndTheErrorSaysSo() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "UPDATE # SET n = 1; COMMIT"})
+  void aTransactionWhoseReservationIsCancelledIsTakenBackAndCannotCommit(String rest)
+      throws SQLException {
     one.run(CREATE + "; SELECT last_commit_delta(); BEGIN");
     two.run("SELECT cancel_write(write_id) FROM sys.writes");
-    two.run("CREATE TABLE IF NOT EXISTS #_new (id INT PRIMARY KEY)");
-    assertThat(one.warning("SELECT 1 / 0")).contains("not undone");
-    assertThat(two.run("TABLE #_new")).isEmpty();
-    assertThat(one.warning("ROLLBACK; SELECT 1 / 0")).isNull();
+    two.run(CREATE + "; INSERT INTO #_new VALUES (1)");
+    one.refuses(SqlState.ROLLED_BACK, rest);
+    one.run("ROLLBACK");
+    assertThat(two.run("TABLE #_new")).isEqualTo("1");
+    assertThat(two.rows()).isEqualTo(UNCHANGED);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only its gateway knows how to take back an early definition",
-      withExceptions = AssertionError.class)
   void anEarlyDefinitionIsTakenBackThoughItsGatewayIsCutOff() throws Exception {
     one.run(CREATE + "; SELECT last_commit_delta(); BEGIN");
     catalogOfOne.cutOff(true);
@@ -361,6 +364,64 @@ class DefinitionsTest extends GatewayTest {
     catalogOfOne.behave();
     awaitNone("TABLE sys.writes");
     two.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_new");
+  }
+
+  /** What ends a query, and the command that commits it. */
+  static Stream<Arguments> endings() {
+    return Stream.of(
+        arguments("SELECT 1", Command.Together.class),
+        arguments("CREATE VIEW #_view AS TABLE #", Command.Together.class),
+        arguments("UPDATE # SET n = 1", Command.CommitRows.class),
+        arguments(
+            "BEGIN; SELECT write_id(); UPSERT INTO # VALUES (3, 'c', 30); COMMIT",
+            Command.Commit.class),
+        arguments("CREATE VIEW #_view AS TABLE #; UPDATE # SET n = 1", Command.Together.class));
+  }
+
+  @ParameterizedTest
+  @MethodSource("endings")
+  void anEarlyDefinitionStaysExactlyIfTheCommitOfItsQueryReachesTheCatalog(
+      String ending, Class<? extends Command> commit) throws Exception {
+    for (boolean reaches : List.of(false, true)) {
+      catalogOfOne.intercept(
+          command -> {
+            boolean isEarly =
+                command instanceof Command.Together it && it.then() instanceof Command.Inverses;
+            if (commit.isInstance(command) && !isEarly) {
+              catalogOfOne.cutOff(true); // For all that comes after it.
+              if (!reaches) {
+                throw SqlState.OUTCOME_UNKNOWN.error("lost");
+              }
+            }
+            return command;
+          });
+      Throwable error =
+          catchThrowable(() -> one.run(CREATE + "; SELECT last_commit_delta(); " + ending));
+      catalogOfOne.behave();
+      awaitNone("TABLE sys.writes");
+      if (reaches) {
+        assertThat(error).isNull();
+        assertThat(two.run("TABLE #_new")).isEmpty();
+      } else {
+        assertThat(error).hasMessageContaining("lost");
+        two.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_new");
+        assertThat(two.rows()).isEqualTo(UNCHANGED);
+      }
+    }
+  }
+
+  @Test
+  void aTableThatWasAlteredEarlyTwiceIsTakenBack() throws SQLException {
+    String early = "; SELECT last_commit_delta(); ";
+    assertThat(
+            one.warning(
+                "ALTER TABLE # ADD x INT"
+                    + early
+                    + "ALTER TABLE # ADD y INT"
+                    + early
+                    + "SELECT 1 / 0"))
+        .isNull();
+    assertThat(two.rows()).isEqualTo(UNCHANGED);
   }
 
   /** Starts a statement through the second gateway. It ends with its error, or with null. */

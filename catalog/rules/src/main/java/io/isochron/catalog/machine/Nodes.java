@@ -50,6 +50,10 @@ final class Nodes {
     draft.recorder.addOnceTimed(
         Deeds.fork(
             "recover", draft.before, "the catalog goes on with " + String.join(", ", members)));
+    // A lost entry may have committed their definitions, which must then not be taken back.
+    draft.writes.values().stream()
+        .filter(write -> !write.undo().due())
+        .forEach(write -> Writes.end(draft, write));
     for (Node node : draft.nodes.values()) {
       beginRun(draft, node, false);
       if (node.role().equals(Node.CATALOG) && !members.contains(node.name())) {

@@ -70,6 +70,7 @@ final class PendingChanges {
     if (count > 0) {
       draft.stages = draft.stages.plus(write.id(), count);
     }
+    TakeBack.keepWith(draft, write);
     List<String> names = changed.keySet().stream().map(id -> draft.table(id).name()).toList();
     draft.makeDelta(write.id(), write.label(), write.user(), names, rows, fingerprint);
   }

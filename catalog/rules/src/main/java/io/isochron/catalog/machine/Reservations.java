@@ -38,7 +38,15 @@ public final class Reservations {
     if (reserve.write() == 0) {
       Writes.begin(draft, sender, new Command.Open(reserve.user(), Writes.NOTHING));
     }
-    draft.put(draft.write(id).withReservation(new Reservation(reserve.names(), reserve.heir())));
+    OpenWrite write = Writes.living(draft, id);
+    // A request that its gateway gave up on may come after that for a later write.
+    long ownWrite =
+        Math.max(
+            write.reservation() == null ? 0 : write.reservation().ownWrite(),
+            reserve.ownsHeir() ? reserve.heir() : 0);
+    draft.put(
+        write.withReservation(
+            new Reservation(reserve.names(), reserve.heir(), ownWrite, write.undo())));
   }
 
   /** What must be left alone if a definition is to undo others, which have made this state. */
@@ -121,7 +129,7 @@ public final class Reservations {
       if (wanted.test(name)) {
         throw SqlState.TABLE_BUSY
             .error(
-                "\"%s\" is held by write %d, for definitions of a transaction that is still open; retry when it ends, or make them final with cancel_write('%2$d')"
+                "\"%s\" is held by write %d, for definitions of a transaction that is still open; retry when it ends, or roll it back with cancel_write('%2$d')"
                     .formatted(name.name(), holder.id()))
             .with(IsochronException.Field.CONSTRAINT, CONSTRAINT);
       }

@@ -26,6 +26,11 @@ public final class Rules {
           && submit.command() instanceof Command.Together together) {
         return Together.run(draft, submit.boot(), together);
       }
+      if (entry.request() instanceof Request.Submit submit
+          && submit.command() instanceof Command.Abort(long write)
+          && !draft.write(write).undo().inverses().isEmpty()) {
+        return TakeBack.run(draft, submit.boot(), draft.write(write));
+      }
       run(draft, entry.request());
     } catch (IsochronException refusal) {
       return Step.unchanged(state, Outcome.refused(state, refusal));
@@ -65,7 +70,7 @@ public final class Rules {
         draft.decide(decided.known());
         run(draft, sender, decided.command());
       }
-      case Command.Together _ ->
+      case Command.Together _, Command.Inverses _ ->
           throw SqlState.INVALID_PARAMETER.error(
               "definitions that run together must be a whole entry");
       case Command.HoldLabel hold -> Writes.holdLabel(draft, sender, hold);

@@ -67,9 +67,12 @@ public final class Together {
       deltas.addAll(step.deltas());
       events.addAll(step.events());
     }
-    if (together.commit() != null) {
+    if (together.then() instanceof Command.Inverses inverses) {
       draft = draft.next();
-      Step step = commit(draft, sender, together.commit());
+      TakeBack.note(draft, first.before, inverses);
+    } else if (together.then() != null) {
+      draft = draft.next();
+      Step step = commit(draft, sender, together.then());
       deltas.addAll(step.deltas());
       events.addAll(step.events());
     }

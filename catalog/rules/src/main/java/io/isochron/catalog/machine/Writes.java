@@ -3,6 +3,7 @@ package io.isochron.catalog.machine;
 import static io.isochron.core.error.IsochronException.Field.CONSTRAINT;
 import static io.isochron.core.error.IsochronException.Field.TABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Boot;
@@ -11,6 +12,7 @@ import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Patch;
+import io.isochron.catalog.state.Reservation;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
@@ -305,10 +307,27 @@ final class Writes {
     draft.writes = draft.writes.minus(write.id());
   }
 
-  /** Rolls back the writes that a run opened or streams to. */
+  /** An open write whose transaction can still commit. */
+  static OpenWrite living(Draft draft, long id) {
+    OpenWrite write = draft.write(id);
+    if (write.undo().due()) {
+      throw SqlState.ROLLED_BACK.error(
+          "write %d is being rolled back, since its gateway was out of reach; run the transaction again"
+              .formatted(id));
+    }
+    return write;
+  }
+
+  /**
+   * Rolls back the writes that a run opened or streams to. Taking back definitions makes deltas, so
+   * their reservation lasts until a supervisor aborts it.
+   */
   static void endThoseOf(Draft draft, Boot boot) {
     for (OpenWrite write : draft.writes.values()) {
-      if (write.gateway().equals(boot) || write.streams().containsValue(boot)) {
+      if (write.gateway().equals(boot) && !write.undo().inverses().isEmpty()) {
+        Reservation reservation = requireNonNull(write.reservation());
+        draft.put(write.withReservation(reservation.withUndo(write.undo().asDue())));
+      } else if (write.gateway().equals(boot) || write.streams().containsValue(boot)) {
         end(draft, write);
       }
     }

@@ -35,6 +35,11 @@ public record OpenWrite(
     @Since(2) List<Integer> newTables,
     @Since(2) @Nullable Reservation reservation) {
 
+  /** What its rollback takes back. */
+  public Undo undo() {
+    return reservation == null ? Undo.NONE : reservation.undo();
+  }
+
   public OpenWrite withClaim(List<Integer> held, @Nullable String newLabel, boolean isShared) {
     return new OpenWrite(
         id,

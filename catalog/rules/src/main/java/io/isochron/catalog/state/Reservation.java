@@ -6,9 +6,14 @@ import java.util.List;
  * What a transaction has defined ahead of its end, and may yet take back. Until then nobody else
  * may build on it.
  *
- * @param heir the transaction's own write, which may take the tables; or 0
+ * @param heir the write that the transaction has opened or joined, which may take the tables; or 0
+ * @param ownWrite the latest that it has opened, whose commit is the transaction's; or 0
  */
-public record Reservation(List<Name> names, long heir) {
+public record Reservation(List<Name> names, long heir, long ownWrite, Undo undo) {
+  public Reservation withUndo(Undo changed) {
+    return new Reservation(names, heir, ownWrite, changed);
+  }
+
   /** What is reserved under a name. */
   public enum Kind {
     /** The definition of a table, view or index. */

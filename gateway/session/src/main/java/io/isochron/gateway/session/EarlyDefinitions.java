@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.catalog.Accepted;
 import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
-import io.isochron.catalog.Premise;
 import io.isochron.catalog.machine.Reservations;
 import io.isochron.catalog.machine.Together;
 import io.isochron.catalog.state.CatalogState;
@@ -18,14 +17,11 @@ import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.User;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
-import io.isochron.core.run.Deadline;
-import io.isochron.core.run.Futures;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The definitions that took effect before the end of their transaction, and how to take them back.
- * Meanwhile a reservation in the catalog keeps other connections from building on them. One thread
- * at a time.
+ * Meanwhile a reservation in the catalog keeps other connections from building on them. It holds
+ * their inverses, which the catalog runs unless the transaction commits. One thread at a time.
  */
 final class EarlyDefinitions {
   private static final Logger LOG = LoggerFactory.getLogger(EarlyDefinitions.class);
@@ -44,12 +40,10 @@ final class EarlyDefinitions {
 
   // Of those that are still pending.
   private final List<Command.Definition> rehearsedInverses = new ArrayList<>();
-  private final Set<Integer> rehearsedTables = new HashSet<>();
   private boolean destructive;
 
   // Of those that have taken effect.
   private final List<Command.Definition> inverses = new ArrayList<>();
-  private final Map<Integer, Long> unchangedSince = new TreeMap<>();
   private final Set<Securable> kept = new HashSet<>();
 
   /** The id of the write that has their names reserved, or 0. */
@@ -57,6 +51,7 @@ final class EarlyDefinitions {
 
   private List<Reservation.Name> reserved = List.of();
   private long heir;
+  private boolean ownsHeir;
 
   /** Whether they will stay whatever happens. */
   private boolean frozen;
@@ -88,31 +83,71 @@ final class EarlyDefinitions {
                 rehearsedInverses.stream().flatMap(it -> Reservations.neededBy(it, after)))
             .distinct()
             .toList(),
-        heir);
+        heir,
+        ownsHeir);
     try {
       return attempt.get();
     } catch (IsochronException e) {
       if (e.state() == SqlState.TABLE_BUSY || e.state() == SqlState.ROLLED_BACK) {
-        reserve(before, heir);
+        reserve(before, heir, ownsHeir);
       }
       throw e;
     }
   }
 
-  /** Lets the transaction's write take the tables that are reserved. */
-  void admit(long write) {
+  /** Lets the write that the transaction has opened, or joined, take the reserved tables. */
+  void admit(long write, boolean isOwn) {
     if (hasAny()) {
-      reserve(reserved, write);
+      reserve(reserved, write, isOwn);
     }
   }
 
-  private void reserve(List<Reservation.Name> names, long newHeir) {
-    if (!names.equals(reserved) || newHeir != heir) {
-      Command.Reserve reserve = new Command.Reserve(reservation, session.user(), names, newHeir);
+  private void reserve(List<Reservation.Name> names, long newHeir, boolean isOwn) {
+    if (!names.equals(reserved) || newHeir != heir || isOwn != ownsHeir) {
+      Command.Reserve reserve =
+          new Command.Reserve(reservation, session.user(), names, newHeir, isOwn);
       reservation = session.cluster().writes().reserve(reserve, session.settings().maxWait());
       reserved = names;
       heir = newHeir;
+      ownsHeir = isOwn;
     }
+  }
+
+  /** What must end the entry in which the pending ones take effect early, if anything. */
+  Command.@Nullable Inverses pendingInverses(boolean forGood) {
+    return hasAny()
+        ? new Command.Inverses(reservation, List.copyOf(rehearsedInverses), forGood || frozen)
+        : null;
+  }
+
+  /** The reservation, if the catalog would take them back unless the commit ends that. */
+  List<Long> atStake() {
+    return frozen || inverses.isEmpty() ? List.of() : List.of(reservation);
+  }
+
+  /**
+   * Makes them final, for a transaction that has nothing else to commit. Refused if they have been
+   * taken back.
+   */
+  void keep() {
+    if (!atStake().isEmpty()) {
+      Command keep = new Command.Together(List.of(), atStake(), null, null);
+      var _ = session.cluster().writes().run(keep, session.settings().maxWait());
+      frozen = true;
+    }
+  }
+
+  /** Ties them to the commit of the transaction's own write. If that is 0, makes them final. */
+  void beforeCommit(long ownWrite) {
+    if (ownWrite == 0) {
+      keep();
+    } else if (!atStake().isEmpty()) {
+      admit(ownWrite, true);
+    }
+  }
+
+  void writeCommitted() {
+    frozen |= !inverses.isEmpty();
   }
 
   /** Notes a pending definition, and the states around it. */
@@ -121,7 +156,6 @@ final class EarlyDefinitions {
       case Command.CreateTable it -> {
         int id = requireNonNull(after.tableIds().get(it.name())).getLast();
         made.add(Securable.table(id));
-        rehearsedTables.add(id);
         rehearsedInverses.add(new Command.DropTable(id, true, false, it.user(), null));
       }
       case Command.ChangeColumns it -> {
@@ -175,7 +209,6 @@ final class EarlyDefinitions {
 
   private void undoBy(Command.ChangeColumns change, ColumnChange inverse) {
     if (!made.contains(Securable.table(change.table()))) {
-      rehearsedTables.add(change.table());
       rehearsedInverses.add(
           new Command.ChangeColumns(change.table(), inverse, change.user(), null));
     }
@@ -241,90 +274,46 @@ final class EarlyDefinitions {
   }
 
   /**
-   * The pending ones have taken effect as they were rehearsed, and made deltas up to one.
+   * The pending ones have taken effect as they were rehearsed.
    *
    * @param forGood nothing that the transaction has defined may be taken back from now on
    */
-  void applied(long delta, boolean forGood) {
+  void applied(boolean forGood) {
     inverses.addAll(rehearsedInverses);
-    rehearsedTables.forEach(table -> unchangedSince.putIfAbsent(table, delta));
     kept.addAll(made);
     frozen |= forGood;
   }
 
-  /** Returns a warning if any stay. */
-  @Nullable IsochronException undo(boolean allowed) {
-    boolean undone = inverses.isEmpty() || (allowed && !frozen && sendInverses());
-    boolean warns = frozen || !undone;
-    forget();
-    return warns
-        ? SqlState.ACTIVE_TRANSACTION.error(
-            "some definitions of this transaction have taken effect, and are not undone; sys.events lists them")
-        : null;
-  }
-
-  private boolean sendInverses() {
-    Deadline deadline = session.cluster().deadline(session.settings());
+  /** Returns a warning if any stay, for good or for now. */
+  @Nullable IsochronException undo() {
     try {
-      do {
-        CatalogState state = Futures.join(session.cluster().fresh(session.settings()));
-        var _ = session.rights(state);
-        if (send(state)) {
-          return true;
-        }
-      } while (!deadline.hasPassed());
-    } catch (IsochronException e) {
-      LOG.info("the definitions of a failed query stay: {}", e.getMessage());
-    }
-    return false;
-  }
-
-  /**
-   * Returns false if another definition has come since this state. Refused if the reservation has
-   * ended, since others may then rely on them.
-   */
-  private boolean send(CatalogState state) {
-    List<Command.As> parts =
-        asUser(inverses.stream().map(it -> sparingTags(it, state)).toList(), state);
-    Premise premise = Premise.of(state, unchangedSince, 0);
-    try {
-      session
-          .cluster()
-          .writes()
-          .run(
-              new Command.Together(parts, List.of(reservation), premise, null),
-              session.settings().maxWait());
-      return true;
-    } catch (IsochronException e) {
-      if (e.state() != SqlState.ROLLED_BACK
-          || !premise.holdsIn(state)
-          || !state.writes().containsKey(reservation)) {
-        throw e;
+      if (frozen) {
+        return SqlState.ACTIVE_TRANSACTION.error(
+            "some definitions of this transaction have taken effect, and are not undone; sys.events lists them");
       }
-      return false;
+      if (!inverses.isEmpty()) {
+        var _ = session.cluster().writes().cancel(reservation, session.settings().maxWait());
+      }
+      return null;
+    } catch (IsochronException e) {
+      LOG.info("the definitions of a failed query are not undone: {}", e.getMessage());
+      return e.state() == SqlState.ACTIVE_TRANSACTION
+          ? e
+          : SqlState.ACTIVE_TRANSACTION.error(
+              "some definitions of this transaction have taken effect, and are not undone yet; unless it has committed, the catalog undoes them once it is back");
+    } finally {
+      forget();
     }
-  }
-
-  /** Another connection's tag of every table keeps a new one's deltas, so that is only dropped. */
-  private Command.Definition sparingTags(Command.Definition inverse, CatalogState state) {
-    return inverse instanceof Command.DropTable drop
-            && state.tags().values().stream()
-                .filter(tag -> !inverses.contains(new Command.DropTag(tag.name())))
-                .anyMatch(tag -> tag.tables().contains(drop.table()))
-        ? new Command.DropTable(drop.table(), false, false, drop.user(), null)
-        : inverse;
   }
 
   void forgetRehearsal() {
     rehearsedInverses.clear();
-    rehearsedTables.clear();
     made.retainAll(kept);
     destructive = false;
   }
 
   void forget() {
     inverses.clear();
-    unchangedSince.clear();
     kept.clear();
     if (hasAny()) {
       session.cluster().writes().letGo(reservation);
@@ -332,6 +321,7 @@ final class EarlyDefinitions {
     reservation = 0;
     reserved = List.of();
     heir = 0;
+    ownsHeir = false;
     frozen = false;
     forgetRehearsal();
   }

@@ -317,8 +317,18 @@ public final class PendingDefinitions {
   }
 
   /** Lets the transaction's write take the tables of those that have taken effect early. */
-  public void admit(long ownWrite) {
-    early.admit(ownWrite);
+  public void admit(long id) {
+    early.admit(id, session.transaction().ownsWrite());
+  }
+
+  /** As {@link EarlyDefinitions#beforeCommit}. */
+  void beforeCommit(long ownWrite) {
+    early.beforeCommit(ownWrite);
+  }
+
+  /** The transaction's own write has committed, and so have those that took effect early. */
+  void writeCommitted() {
+    early.writeCommitted();
   }
 
   private Write openWrite() {
@@ -473,6 +483,7 @@ public final class PendingDefinitions {
     } finally {
       session.watchdog().stop();
     }
+    early.keep(); // None may have been left to take effect.
   }
 
   void committed() {
@@ -482,11 +493,11 @@ public final class PendingDefinitions {
   }
 
   /** Returns a warning if any stay. */
-  @Nullable IsochronException rollBack(boolean mayUndo) {
+  @Nullable IsochronException rollBack() {
     failure = null;
     droppedReads.forget();
     forget();
-    return early.undo(mayUndo);
+    return early.undo();
   }
 
   private void requireNoFailure() {
@@ -563,7 +574,7 @@ public final class PendingDefinitions {
       }
     }
     boolean mayFail = isEarly && heldLabels.isEmpty();
-    early.applied(accepted.delta(), !mayFail);
+    early.applied(!mayFail);
     List<LongConsumer> actions = List.copyOf(afterwards);
     forget();
     try {
@@ -580,16 +591,24 @@ public final class PendingDefinitions {
     if (!heldLabels.isEmpty()) {
       session.requireClient();
     }
-    Command together =
-        new Command.Together(labelledOnce(), List.copyOf(heldLabels.values()), premise, commit);
     Writes writes = session.cluster().writes();
-    Supplier<Accepted> attempt = () -> writes.run(together, session.settings().maxWait());
+    Supplier<Accepted> attempt =
+        () -> writes.run(together(premise, commit, isEarly), session.settings().maxWait());
     return writes
         .queues()
         .inTurn(
             List.of(),
             session.patience(),
             isEarly ? () -> early.reserving(requireNonNull(rehearsed), attempt) : attempt);
+  }
+
+  private Command together(@Nullable Premise premise, @Nullable Command commit, boolean isEarly) {
+    List<Long> holds = new ArrayList<>(heldLabels.values());
+    if (!isEarly) {
+      holds.addAll(early.atStake());
+    }
+    Command then = isEarly ? early.pendingInverses(!heldLabels.isEmpty()) : commit;
+    return new Command.Together(labelledOnce(), List.copyOf(holds), premise, then);
   }
 
   /** A label goes to the last delta that is made under it, and so stands for them all. */

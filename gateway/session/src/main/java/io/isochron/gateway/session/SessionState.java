@@ -263,7 +263,7 @@ public final class SessionState {
                   failing.releaseAfter(mayBeRepeat ? repeats.explain(error) : error, settings());
               // A savepoint is later than every definition, so going back to it keeps them.
               if (failing.latestSavepoint() == 0) {
-                notUndone = definitions.rollBack(told.state() != SqlState.OUTCOME_UNKNOWN);
+                notUndone = definitions.rollBack();
               }
               return told;
             });
@@ -319,8 +319,10 @@ public final class SessionState {
     } catch (IsochronException e) {
       throw ending.releaseAfter(e, settings());
     }
-    Long delta = ending.commit(settings(), rowRules, client::requireConnected);
+    Long delta =
+        ending.commit(settings(), rowRules, client::requireConnected, definitions::beforeCommit);
     if (delta != null) {
+      definitions.writeCommitted();
       noteCommit(delta);
     }
   }
@@ -339,7 +341,7 @@ public final class SessionState {
     try {
       ending.release(settings());
     } finally {
-      Optional.ofNullable(definitions.rollBack(true)).ifPresent(this::warn);
+      Optional.ofNullable(definitions.rollBack()).ifPresent(this::warn);
       settings.rollBack();
     }
   }

@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -458,11 +459,16 @@ public final class Transaction {
    *
    * @param requireClient throws if the client has gone. It may have looked for the label before the
    *     catalog knew of it.
+   * @param before is given the id of its own write, or 0, and may refuse the commit
    */
   @Nullable Long commit(
-      Settings settings, Function<Table, WholeRows> rules, Runnable requireClient) {
+      Settings settings,
+      Function<Table, WholeRows> rules,
+      Runnable requireClient,
+      LongConsumer before) {
     try {
       requireLabelOfJoined(settings);
+      before.accept(write == null ? 0 : write.id());
     } catch (IsochronException e) {
       throw releaseAfter(e, settings);
     }

@@ -1,0 +1,133 @@
+package io.isochron.catalog.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.Premise;
+import io.isochron.catalog.state.MovedHistory;
+import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.Reservation;
+import io.isochron.catalog.state.User;
+import io.isochron.core.error.SqlState;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A table that was created ahead of its transaction's end stays if, and only if, that commits. */
+class TakeBackTest {
+  private static final List<Reservation.Name> NAMES =
+      List.of(Reservation.Kind.RELATION.of("t"), Reservation.Kind.ROWS.of("t"));
+
+  private final Script script = new Script();
+  private final long reservation =
+      script.submit(new Command.Reserve(0, User.ADMIN, NAMES, 0, false)).index();
+  private final int table = createEarly();
+  private final Command keep = new Command.Together(List.of(), List.of(reservation), null, null);
+  private final Command abort = new Command.Abort(reservation);
+
+  private int createEarly() {
+    Premise premise = Premise.of(script.state(), Map.of(), 0);
+    Command.Definition drop =
+        new Command.DropTable(premise.nextTable(), true, false, User.ADMIN, null);
+    Command.Definition create =
+        new Command.CreateTable("t", Script.SCHEMA, Script.ENGINES, User.ADMIN, null);
+    script.submit(
+        new Command.Together(
+            List.of(new Command.As(User.ADMIN, create)),
+            List.of(),
+            premise,
+            new Command.Inverses(reservation, List.of(drop), false)));
+    return premise.nextTable();
+  }
+
+  /** Opens a write that holds the table. */
+  private long heir(boolean isOwn) {
+    long write = script.submit(new Command.Open(User.ADMIN, Writes.NOTHING)).index();
+    script.submit(new Command.Reserve(reservation, User.ADMIN, NAMES, write, isOwn));
+    script.submit(new Command.Extend(write, new Command.Claim(List.of(table), null, null, true)));
+    return write;
+  }
+
+  private void assertRefused(Command command, SqlState state) {
+    assertThat(script.refusal(command).state()).isEqualTo(state);
+  }
+
+  @Test
+  void itIsHeldUntilItIsTakenBackThoughItsGatewayHasRestarted() {
+    script.start("gateway-1");
+    script.restartFromSnapshot();
+    assertThat(script.state().writes().values()).singleElement().matches(it -> it.undo().due());
+    assertRefused(
+        new Command.Open(User.ADMIN, new Command.Claim(List.of(table), null, null, false)),
+        SqlState.TABLE_BUSY);
+    script.submit("gateway-2", abort);
+    assertThat(script.state().tables()).isEmpty();
+    assertThat(script.state().writes()).isEmpty();
+    assertThat(script.deltas).hasSize(2);
+  }
+
+  @Test
+  void aGatewayThatWasMarkedDownCannotCommitIt() {
+    long write = heir(true);
+    script.submit("gateway-2", new Command.Mark(script.boot("gateway-1"), false));
+    for (Command late :
+        List.of(
+            keep,
+            script.commit(write, table, 0),
+            new Command.Reserve(reservation, User.ADMIN, NAMES, 0, false))) {
+      assertRefused(late, SqlState.ROLLED_BACK);
+    }
+  }
+
+  @Test
+  void aCommitThatComesAfterTheTakeBackIsRefused() {
+    long write = heir(true);
+    script.submit(abort);
+    assertRefused(script.commit(write, table, 0), SqlState.ROLLED_BACK);
+    assertRefused(keep, SqlState.ROLLED_BACK);
+    assertThat(script.state().tables()).isEmpty();
+  }
+
+  @Test
+  void aTakeBackThatComesAfterTheCommitIsRefused() {
+    long write = heir(true);
+    script.submit(new Command.Reserve(reservation, User.ADMIN, NAMES, write - 1, true)); // Late.
+    script.submit(script.commit(write, table, 0));
+    assertRefused(abort, SqlState.ROLLED_BACK);
+    assertThat(script.state().tables()).containsKey(table);
+  }
+
+  @Test
+  void aCommitThatIsRolledBackDoesNotKeepIt() {
+    long write = heir(true);
+    script.submit(new Command.OpenStream(write, User.ADMIN, List.of(table), null));
+    assertRefused(script.commit(write, table, 0), SqlState.ROLLED_BACK);
+    script.submit(abort);
+    assertThat(script.state().tables()).isEmpty();
+  }
+
+  @Test
+  void rowsThatAnotherConnectionHasCommittedKeepIt() {
+    script.submit(script.commit(heir(false), table, 0));
+    assertRefused(abort, SqlState.ACTIVE_TRANSACTION);
+    assertThat(script.state().tables()).containsKey(table);
+    assertThat(script.state().writes()).isEmpty();
+  }
+
+  @Test
+  void soDoesAnotherConnectionsWriteThatHoldsIt() {
+    long joined = heir(false);
+    assertRefused(abort, SqlState.ACTIVE_TRANSACTION);
+    assertThat(script.state().writes().values()).extracting(OpenWrite::id).containsExactly(joined);
+    script.submit(script.commit(joined, table, 0));
+  }
+
+  @Test
+  void aRecoveryKeepsItSinceItsCommitMayBeAmongTheLostEntries() {
+    script
+        .log(new Request.Recover(List.of(), List.of(), List.of(), MovedHistory.UNKNOWN))
+        .accepted();
+    assertThat(script.state().writes()).isEmpty();
+    assertThat(script.state().tables()).containsKey(table);
+  }
+}
