@@ -411,6 +411,28 @@ class DefinitionsTest extends GatewayTest {
   }
 
   @Test
+  void aQueryThatAsksForTheIdOfAJoinedWriteKeepsItsDefinitions() throws SQLException {
+    String write = two.run("BEGIN; SELECT write_id()");
+    one.run(
+        CREATE
+            + "; SET LOCAL write = '%s'; SELECT write_id(); UPSERT INTO # VALUES (3, 'c', 30)"
+                .formatted(write));
+    two.run("COMMIT");
+    assertThat(two.run("SELECT count(*) FROM # WHERE id NOT IN (TABLE #_new)")).isEqualTo("3");
+  }
+
+  @Test
+  void aQueryDoesNotReadTheHistoryThatItHasTruncated() throws SQLException {
+    long updated = one.commit("UPDATE # SET n = 1");
+    String truncate = "ALTER TABLE # TRUNCATE HISTORY BEFORE DELTA " + updated + "; ";
+    one.refuses(
+        SqlState.HISTORY_GONE, truncate + "SELECT * FROM # FOR SYSTEM_TIME AS OF DELTA " + loaded);
+    String versions = "SELECT count(*) FROM # FOR SYSTEM_TIME ALL";
+    assertThat(one.run(versions)).isEqualTo("4");
+    assertThat(one.run(truncate + versions)).isEqualTo("2");
+  }
+
+  @Test
   void aTableThatWasAlteredEarlyTwiceIsTakenBack() throws SQLException {
     String early = "; SELECT last_commit_delta(); ";
     assertThat(

@@ -74,7 +74,7 @@ final class SessionCalls {
       }
       case TAGGED_DELTA -> snapshot.taggedDelta(requireNonNull(text(in, 0, row)));
       case WRITE_ID -> {
-        if (session.transaction().isExplicit()) {
+        if (session.transaction().isExplicit() || settings.write() != null) {
           snapshot.settle(); // Other connections must find the tables.
         }
         long write = session.transaction().share(settings);

@@ -28,10 +28,9 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +52,9 @@ public final class Snapshot implements Tables {
    */
   private record Read(String user, Securable thing, @Nullable String view) {}
 
-  private final Set<Read> reads = new HashSet<>();
+  /** Each with the name that its thing had, since a dropped view's id may pass to another. */
+  private final Map<Read, Optional<String>> reads = new HashMap<>();
+
   private volatile @Nullable Access checked;
   private final SessionState session;
   private final Settings settings;
@@ -330,7 +331,7 @@ public final class Snapshot implements Tables {
   private void note(Read read) {
     if (prospect().isReal()
         || real().rights(readerIn(real(), read)).has(Right.SELECT, read.thing)) {
-      reads.add(read);
+      reads.computeIfAbsent(read, _ -> real().findName(read.thing));
     }
   }
 
@@ -342,8 +343,18 @@ public final class Snapshot implements Tables {
     CatalogState now = session.cluster().catalog().state();
     if (!reads.isEmpty() && now.access() != checked && now.index() > state().index()) {
       var _ = session.rights(now);
-      reads.forEach(read -> now.rights(readerIn(now, read)).require(Right.SELECT, read.thing));
+      reads.forEach((read, name) -> requireKept(now, read, name));
       checked = now.access();
+    }
+  }
+
+  private static void requireKept(CatalogState now, Read read, Optional<String> name) {
+    Rights rights = now.rights(readerIn(now, read));
+    rights.require(Right.SELECT, read.thing);
+    if (name.isPresent() && !rights.isSuperuser() && !name.equals(now.findName(read.thing))) {
+      throw SqlState.NOT_PERMITTED.error(
+          "permission denied; \"%s\" has been dropped, and its rights with it"
+              .formatted(name.get()));
     }
   }
 
@@ -417,7 +428,8 @@ public final class Snapshot implements Tables {
         };
     real().requireCommitted(last);
     boolean latest = period == TableRef.Period.CURRENT || period == TableRef.Period.HISTORY;
-    Table table = latest && readsAltered(name) ? altered(name, last) : stored(name, last);
+    Table table =
+        truncated(latest && readsAltered(name) ? altered(name, last) : stored(name, last));
     long first =
         switch (period) {
           case CURRENT, AS_OF_DELTA, AS_OF_TIME -> last;
@@ -435,6 +447,15 @@ public final class Snapshot implements Tables {
               .formatted(name, first, table.createdAt()));
     }
     return new Span(table, first, last);
+  }
+
+  /** Without the history that pending definitions truncate. */
+  private Table truncated(Table table) {
+    Table pending = prospect().isReal() ? null : state().tables().get(table.id());
+    return pending == null || pending.floor() <= table.floor()
+        ? table
+        : table.withHistory(
+            table.history().raisedTo(Math.min(pending.floor(), real().lastDelta()), 0));
   }
 
   /** The table that had a name at a real delta, as the engines have it. */

@@ -477,6 +477,9 @@ public final class PendingDefinitions {
       commitWrite.run();
       return;
     }
+    if (holdsWrite && write == null && failure == null) {
+      failure = SqlState.INTERNAL.error("the transaction's write does not carry its definitions");
+    }
     session.startStatement();
     try {
       failingForGood(holdsWrite ? commitWrite : this::apply);
