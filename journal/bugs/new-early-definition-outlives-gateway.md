@@ -14,6 +14,7 @@ write too. So the log decides between the two, and the loser is refused.
 Nothing that another client has committed is destroyed. The names are reserved until the take-back. A joined write is the only other way into the tables, and if it holds or has changed one, the definitions stay.
 
 **Also found,** by reading and by the model tester of the clients: a table whose columns were changed early twice was never taken back, since the second change counted as another's.
+The first fix missed a table that was created early and then altered early, since that change has no inverse of its own. A new model tester found it (`aTableThatWasCreatedEarly...`, seen to fail first; the find exits 0 on real processes).
 
 **Not taken.** Taking back in the entry that marks a gateway down or starts it: those entries would make deltas, and could be refused. Taking back after `cluster recover` or a restore: the
 commit may be among the entries that are missing, and the table's delta among those that were said to be kept. Running inverses that their user no longer has the right to.

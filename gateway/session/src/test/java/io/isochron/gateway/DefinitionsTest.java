@@ -433,6 +433,14 @@ class DefinitionsTest extends GatewayTest {
   }
 
   @Test
+  void aTableThatWasCreatedEarlyAndThenAlteredEarlyIsTakenBack() throws SQLException {
+    String early = "; SELECT last_commit_delta(); ";
+    assertThat(one.warning(CREATE + early + "ALTER TABLE #_new ADD x INT" + early + "SELECT 1 / 0"))
+        .isNull();
+    two.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_new");
+  }
+
+  @Test
   void aTableThatWasAlteredEarlyTwiceIsTakenBack() throws SQLException {
     String early = "; SELECT last_commit_delta(); ";
     assertThat(

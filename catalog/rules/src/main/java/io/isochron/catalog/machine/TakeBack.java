@@ -39,15 +39,17 @@ final class TakeBack {
   private static Undo extended(
       Undo undo, Command.Inverses added, CatalogState before, Draft draft) {
     Map<Integer, Long> since = new TreeMap<>(undo.unchangedSince());
-    for (int id : added.inverses().stream().flatMap(TakeBack::reshaped).distinct().toList()) {
+    List<Command.Definition> all =
+        Stream.concat(undo.inverses().stream(), added.inverses().stream()).toList();
+    // Not only the added ones: a change to a table that is to be dropped has no inverse.
+    for (int id : all.stream().flatMap(TakeBack::reshaped).distinct().toList()) {
       Table old = before.tables().get(id);
       Long known = since.get(id);
       if (known == null || old != null && old.lastDelta() <= known) {
         since.put(id, draft.table(id).lastDelta());
       }
     }
-    return new Undo(
-        Stream.concat(undo.inverses().stream(), added.inverses().stream()).toList(), since, false);
+    return new Undo(all, since, false);
   }
 
   private static Stream<Integer> reshaped(Command.Definition inverse) {
