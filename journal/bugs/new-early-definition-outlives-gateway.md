@@ -15,6 +15,8 @@ Nothing that another client has committed is destroyed. The names are reserved u
 
 **Also found,** by reading and by the model tester of the clients: a table whose columns were changed early twice was never taken back, since the second change counted as another's.
 The first fix missed a table that was created early and then altered early, since that change has no inverse of its own. A new model tester found it (`aTableThatWasCreatedEarly...`, seen to fail first; the find exits 0 on real processes).
+That tester also found that a small statement which only looked into such a table could hold it still, and the take-back was then refused for good. Such a hold now leaves out
+reserved tables, which others cannot change anyway (`TakeBackTest.aReaderThatHolds...`, seen to fail first; the find exits 0 on real processes).
 
 **Not taken.** Taking back in the entry that marks a gateway down or starts it: those entries would make deltas, and could be refused. Taking back after `cluster recover` or a restore: the
 commit may be among the entries that are missing, and the table's delta among those that were said to be kept. Running inverses that their user no longer has the right to.

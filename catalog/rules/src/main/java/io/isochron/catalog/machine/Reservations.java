@@ -117,6 +117,12 @@ public final class Reservations {
     }
   }
 
+  static boolean hasRowsOf(Draft draft, Table table) {
+    return draft.writes.values().stream()
+        .map(OpenWrite::reservation)
+        .anyMatch(it -> it != null && it.names().contains(ROWS.of(table.name())));
+  }
+
   /** Whether an error is a refusal by these rules, which is worth waiting out. */
   public static boolean isRefusal(IsochronException error) {
     return error.state() == SqlState.TABLE_BUSY

@@ -67,15 +67,22 @@ final class Writes {
         new Command.Open(hold.user(), new Command.Claim(List.of(), null, hold.label(), false)));
   }
 
-  /** Its gateway has checked the right to read them. */
+  /**
+   * Its gateway has checked the right to read them. A reserved one is left out: others cannot
+   * change it anyway, and the hold would bar the take-back.
+   */
   static void holdTables(Draft draft, Boot sender, Command.HoldTables hold) {
     begin(draft, sender, new Command.Open(hold.user(), NOTHING, true));
-    for (int id : hold.tables()) {
+    List<Integer> held =
+        hold.tables().stream()
+            .filter(id -> !Reservations.hasRowsOf(draft, draft.livingTable(id)))
+            .toList();
+    for (int id : held) {
       Table table = draft.livingTable(id);
       requireUnlocked(draft, table);
       draft.put(table.withLock(draft.index));
     }
-    draft.put(draft.write(draft.index).withClaim(hold.tables(), null, false));
+    draft.put(draft.write(draft.index).withClaim(held, null, false));
   }
 
   static void begin(Draft draft, Boot sender, Command.Open open) {

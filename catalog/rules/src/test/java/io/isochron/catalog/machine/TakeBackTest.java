@@ -107,6 +107,16 @@ class TakeBackTest {
   }
 
   @Test
+  void aReaderThatHoldsItsTablesStillDoesNotKeepIt() {
+    int other = script.create("other");
+    long hold = script.submit(new Command.HoldTables(User.ADMIN, List.of(table, other))).index();
+    script.submit(abort);
+    assertThat(script.state().tables()).containsOnlyKeys(other);
+    assertThat(script.table(other).lockedBy()).isEqualTo(hold);
+    script.submit(new Command.Abort(hold));
+  }
+
+  @Test
   void rowsThatAnotherConnectionHasCommittedKeepIt() {
     script.submit(script.commit(heir(false), table, 0));
     assertRefused(abort, SqlState.ACTIVE_TRANSACTION);
