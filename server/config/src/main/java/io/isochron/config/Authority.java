@@ -65,9 +65,13 @@ public record Authority(Secrets secrets) {
     }
   }
 
+  public boolean hasKey() {
+    return Files.exists(keyFile());
+  }
+
   /** Refuses a key that others can read. It may be kept elsewhere until a certificate is due. */
   public void requirePrivateKey() {
-    if (Files.exists(keyFile())) {
+    if (hasKey()) {
       Secrets.checkPrivate(keyFile());
     }
   }

@@ -179,7 +179,7 @@ final class ClusterCommand {
         LocalCluster.open(place.folder).telling(ClusterCommand::tell).recover(plan);
       } else {
         operator.recover(plan, PATIENCE);
-        new Deployment(place.file()).writeMachines();
+        new Deployment(place.file()).writeMachinesIfAny();
       }
       reviewed.forget();
     }
@@ -251,7 +251,7 @@ final class ClusterCommand {
       try (Operator operator = new Operator(place.file(), ClusterCommand::tell)) {
         new Roster(operator).remove(node, patience);
       }
-      new Deployment(place.file()).writeMachines();
+      new Deployment(place.file()).writeMachinesIfAny();
     }
     System.out.println("removed " + node);
   }

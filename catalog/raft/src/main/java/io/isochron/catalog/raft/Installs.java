@@ -75,6 +75,7 @@ final class Installs {
     }
     lastTransfer = transfer;
     cutOverruled(division, piece);
+    requireWritten(division.getRaftLog());
     InstallSnapshotReplyProto reply =
         withoutElections(
             raft, division, hasEntries(division.getRaftLog(), piece) ? emptied(piece) : piece);
@@ -136,14 +137,20 @@ final class Installs {
    * Whether the log has all that a snapshot covers. Ratis would keep the entries after that, take
    * them for unwritten, and never write them again.
    */
-  private static boolean hasEntries(RaftLog log, InstallSnapshotRequestProto piece)
-      throws IOException {
+  private static boolean hasEntries(RaftLog log, InstallSnapshotRequestProto piece) {
     TermIndex last = lastOf(piece);
-    boolean has = last.equals(log.getTermIndex(last.getIndex()));
-    if (has && log.getFlushIndex() < last.getIndex()) {
+    return last.equals(log.getTermIndex(last.getIndex()));
+  }
+
+  /**
+   * A deposed leader may have writes queued. An install would drop them, and then fail for a file
+   * that they were to begin.
+   */
+  private static void requireWritten(RaftLog log) throws IOException {
+    TermIndex last = log.getLastEntryTermIndex();
+    if (last != null && log.getFlushIndex() < last.getIndex()) {
       throw new IOException("entry %d is not yet on the disk".formatted(last.getIndex()));
     }
-    return has;
   }
 
   private static boolean follows(RaftServer.Division division, InstallSnapshotRequestProto piece) {

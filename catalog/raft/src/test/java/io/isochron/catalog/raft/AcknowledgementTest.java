@@ -84,8 +84,8 @@ class AcknowledgementTest {
           .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftGroupId.valueOf(cluster())));
     }
 
-    /** Sends its own state as the snapshot of a later entry, by way of a scratch folder. */
-    void assertTakesSnapshot(Position at, Path scratch) throws IOException {
+    /** Its own state as the snapshot of a later entry, by way of a scratch folder. */
+    byte[] snapshot(Position at, Path scratch) throws IOException {
       Snapshot own = log().image().snapshot();
       SnapshotFolder folder = new SnapshotFolder(scratch, cluster());
       folder.save(new Snapshot(at, own.voters(), false, own.replica()));
@@ -107,17 +107,17 @@ class AcknowledgementTest {
           .setTermIndex(at.toTermIndex().toProto())
           .addFileChunks(whole)
           .setDone(true);
+      return request.build().toByteArray();
+    }
+
+    void assertTakesSnapshot(byte[] request) throws IOException {
       // It refuses if it has just stood for election, and a leader then tries again.
       AtomicReference<byte[]> reply = new AtomicReference<>();
       members.await(
           "it answers",
           () ->
               reply.updateAndGet(
-                      _ ->
-                          members
-                              .call(name, INSTALL, request.build().toByteArray())
-                              .exceptionally(_ -> null)
-                              .join())
+                      _ -> members.call(name, INSTALL, request).exceptionally(_ -> null).join())
                   != null);
       assertThat(InstallSnapshotReplyProto.parseFrom(reply.get()).getServerReply().getSuccess())
           .isTrue();
@@ -218,6 +218,33 @@ class AcknowledgementTest {
     }
   }
 
+  @Test
+  void aDeposedLeaderWhoseWritesAreStillQueuedGoesOnAfterASnapshot() throws IOException {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      String name = members.leaderAmong(THREE);
+      RatisLog log = members.member(name).running();
+      Entry barrier = Entry.untimed(new Request.Barrier());
+      Futures.join(log.append(barrier));
+      Follower deposed = new Follower(members, name, log.status().requireLog().last());
+      Position at = new Position(log.term() + 100, deposed.last().index() + 1000);
+      byte[] snapshot = deposed.snapshot(at, root.resolve("scratch"));
+      CompletableFuture<?> sync = LogFaults.holdSyncs(members.member(name));
+      try {
+        for (int i = 0; i < 300; i++) { // They fill several files of the log.
+          var _ = log.append(barrier);
+        }
+        members.cut(name, THREE);
+        var _ = members.call(name, INSTALL, snapshot).exceptionally(_ -> null).join();
+      } finally {
+        sync.complete(null);
+      }
+      deposed.assertTakesSnapshot(snapshot);
+
+      Follower after = new Follower(members, name, at);
+      after.assertTakes(at.term(), after.entry(at.term(), 1));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aMemberTakesTheEntriesAfterASnapshotThatItsLogGoesBeyond(boolean matches)
@@ -228,7 +255,7 @@ class AcknowledgementTest {
       before.assertTakes(old, before.entry(old, 1), before.entry(old, 2), before.entry(old, 3));
       long term = matches ? old : old + 1;
       Position at = new Position(term, before.last().index() + 1);
-      before.assertTakesSnapshot(at, root.resolve("scratch"));
+      before.assertTakesSnapshot(before.snapshot(at, root.resolve("scratch")));
 
       Follower after = new Follower(members, before.name(), at);
       after.assertTakes(term, after.entry(term, 1), after.entry(term, 2));

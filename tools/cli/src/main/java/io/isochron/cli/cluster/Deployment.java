@@ -38,7 +38,11 @@ public record Deployment(ConfigFile file) {
   }
 
   public Path machineFolder(NodeConfig node) {
-    return file.folder().resolve("machines").resolve(node.rpc().address().host());
+    return machines().resolve(node.rpc().address().host());
+  }
+
+  private Path machines() {
+    return file.folder().resolve("machines");
   }
 
   /**
@@ -48,6 +52,16 @@ public record Deployment(ConfigFile file) {
   public void writeMachines() {
     try (var _ = file.lock()) {
       writeMachines(file.read());
+    }
+  }
+
+  /**
+   * The same, after a change that needs no new certificate. The file may then be a local cluster's,
+   * or a machine's own copy, and those have nothing to bring up to date.
+   */
+  public void writeMachinesIfAny() {
+    if (Files.exists(machines()) || new Authority(file.secrets()).hasKey()) {
+      writeMachines();
     }
   }
 

@@ -63,6 +63,22 @@ class DeploymentTest {
         .containsEntry("PGSSLROOTCERT", deployment.file().secrets().authorityFile().toString());
   }
 
+  @Test
+  void aRecoveryOrARemovalWritesMachinesFoldersOnlyInTheOperatorsOwn() throws IOException {
+    Deployment deployment = deploy("operator");
+    Path machine = deployment.machineFolder(deployment.file().read().node("gateway-1"));
+    Path local = folder.resolve("local");
+    LocalCluster.create(local, ClusterConfig.local(7000, Map.of()));
+    for (Path other : List.of(machine, local)) {
+      new Deployment(ConfigFile.in(other)).writeMachinesIfAny();
+      assertThat(other.resolve("machines")).doesNotExist();
+    }
+
+    Files.delete(ConfigFile.in(machine).path());
+    deployment.writeMachinesIfAny();
+    assertThat(ConfigFile.in(machine).path()).exists();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"ca.key", "cluster-secret"})
   void aSecretThatOthersCanReadIsNotPassedOn(String name) throws IOException {
