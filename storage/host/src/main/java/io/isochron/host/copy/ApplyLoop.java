@@ -46,6 +46,7 @@ final class ApplyLoop {
   private final RetryingTask applying;
   private final StageKeeper keeper;
   private final SmallChanges small;
+  private final MissingHistory missing;
   private Deadline nextLook;
   private HistoryHolds.@Nullable Held held;
 
@@ -61,6 +62,7 @@ final class ApplyLoop {
     slot = new CopySlot(id, applying::wake);
     nextLook = context.scheduler().deadline(Duration.ZERO);
     upkeep = new Upkeep(context, id, slot);
+    missing = new MissingHistory(context, id, slot, upkeep, applying::wake);
     small = new SmallChanges(context, id, slot, upkeep);
   }
 
@@ -131,7 +133,7 @@ final class ApplyLoop {
         } else if (now.applied() < shard.lastChange()) {
           advance(table, now.applied(), shard.between(now.applied(), Long.MAX_VALUE));
         } else {
-          return false;
+          return missing.fetch();
         }
       }
     }
