@@ -27,10 +27,9 @@ final class Namespace implements Server {
       END
       """;
 
-  private static final String WRITER = ".writer";
-
   private final Sessions sessions;
   private final String name;
+  private final WriterToken writer;
 
   /** Two sessions that create the same schema at once collide, IF NOT EXISTS or not. */
   private final ReentrantLock creating = new ReentrantLock();
@@ -38,6 +37,7 @@ final class Namespace implements Server {
   Namespace(Sessions sessions, String name) {
     this.sessions = sessions;
     this.name = name;
+    writer = WriterToken.of(name);
   }
 
   @Override
@@ -62,7 +62,7 @@ final class Namespace implements Server {
   @Override
   public Store create(Generation generation, Schema schema) {
     ensureSchema();
-    return PostgresStore.create(sessions, Tables.of(name, generation), schema);
+    return PostgresStore.create(sessions, Tables.of(name, generation), writer, schema);
   }
 
   private void ensureSchema() {
@@ -85,7 +85,7 @@ final class Namespace implements Server {
   @Override
   public Store open(Generation generation) {
     sessions.read(Sessions::requireSyncing);
-    return PostgresStore.open(sessions, Tables.of(name, generation));
+    return PostgresStore.open(sessions, Tables.of(name, generation), writer);
   }
 
   @Override
@@ -113,13 +113,12 @@ final class Namespace implements Server {
 
   @Override
   public Optional<String> writer() {
-    String table = name + WRITER;
     return sessions
         .read(
             session ->
-                session.query("SELECT to_regclass(?)", table).isEmpty()
-                    ? List.<byte[]>of()
-                    : session.query("SELECT token FROM " + table))
+                writer.hasTable(session)
+                    ? session.query("SELECT token FROM " + writer.table())
+                    : List.<byte[]>of())
         .stream()
         .map(text -> new String(text, UTF_8))
         .findFirst();
@@ -127,7 +126,7 @@ final class Namespace implements Server {
 
   @Override
   public boolean replaceWriter(@Nullable String expected, String next) {
-    String table = name + WRITER;
+    String table = writer.table();
     if (expected != null) {
       String update = "UPDATE " + table + " SET token = ? WHERE token = ?";
       return sessions.write(session -> session.update(update, next, expected)) == 1;

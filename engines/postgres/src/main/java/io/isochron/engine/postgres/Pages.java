@@ -46,12 +46,14 @@ final class Pages implements BatchCursor {
   private long bytes;
   private boolean cut;
 
-  Pages(Sessions sessions, Tables tables, Layout layout, Mark needed, Scan scan) {
+  Pages(
+      Sessions sessions, Tables tables, WriterToken writer, Layout layout, Mark needed, Scan scan) {
     this.sessions = sessions;
     this.needed = needed;
     query =
         new VersionQuery(
             tables,
+            writer,
             layout.only(scan.columns()),
             Retyped.of(tables, layout),
             scan.first(),

@@ -19,6 +19,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -37,15 +38,17 @@ final class PostgresStore implements Store {
 
   private final Sessions sessions;
   private final Tables tables;
+  private final WriterToken writer;
   private volatile Layout layout;
 
-  private PostgresStore(Sessions sessions, Tables tables, Layout layout) {
+  private PostgresStore(Sessions sessions, Tables tables, WriterToken writer, Layout layout) {
     this.sessions = sessions;
     this.tables = tables;
+    this.writer = writer;
     this.layout = layout;
   }
 
-  static Store create(Sessions sessions, Tables tables, Schema schema) {
+  static Store create(Sessions sessions, Tables tables, WriterToken writer, Schema schema) {
     Layout layout = Layout.of(schema);
     String typed =
         layout.fields().stream().map(Layout.Field::definition).collect(Collectors.joining(", "));
@@ -61,7 +64,7 @@ final class PostgresStore implements Store {
         INSERT INTO %2$s (sys_key, sys_from, sys_to) VALUES ('', 0, 0)
         """
             .formatted(tables.current(), tables.history(), typed, publishable(tables));
-    PostgresStore store = new PostgresStore(sessions, tables, layout);
+    PostgresStore store = new PostgresStore(sessions, tables, writer, layout);
     return sessions.write(
         session -> {
           session.execute(script);
@@ -70,7 +73,7 @@ final class PostgresStore implements Store {
         });
   }
 
-  static Store open(Sessions sessions, Tables tables) {
+  static Store open(Sessions sessions, Tables tables, WriterToken writer) {
     String select = "SELECT sys_rest FROM " + tables.current() + " WHERE " + Tables.IS_MARK;
     List<byte[]> found = sessions.read(session -> session.query(select));
     if (found.isEmpty()) {
@@ -85,7 +88,7 @@ final class PostgresStore implements Store {
     }
     Layout layout = Layout.decode(found.getFirst());
     sessions.read(Retyped.of(tables, layout)::requireNone);
-    return new PostgresStore(sessions, tables, layout);
+    return new PostgresStore(sessions, tables, writer, layout);
   }
 
   /** A published table with no unique index refuses UPDATE and DELETE without this. */
@@ -96,8 +99,13 @@ final class PostgresStore implements Store {
 
   @Override
   public Mark mark() {
-    VersionQuery query = new VersionQuery(tables, layout, Retyped.of(tables, layout), 0, 0);
+    VersionQuery query = new VersionQuery(tables, writer, layout, Retyped.of(tables, layout), 0, 0);
     return sessions.read(session -> query.run(session, "false", _ -> {}));
+  }
+
+  @Override
+  public Store reportingWriter(Consumer<@Nullable String> seen) {
+    return new PostgresStore(sessions, tables, new WriterToken(writer.table(), seen), layout);
   }
 
   @Override
@@ -226,7 +234,8 @@ final class PostgresStore implements Store {
 
   @Override
   public List<StoredRow> lookup(Mark needed, long delta, BytesVector keys) {
-    VersionQuery query = new VersionQuery(tables, layout, Retyped.of(tables, layout), delta, delta);
+    VersionQuery query =
+        new VersionQuery(tables, writer, layout, Retyped.of(tables, layout), delta, delta);
     TupleReader reader = new TupleReader(query.layout());
     String condition = Conditions.among(IndexKeys.of(keys));
     sessions.read(session -> query.run(session, condition, reader::add)).require(needed);
@@ -244,7 +253,7 @@ final class PostgresStore implements Store {
 
   @Override
   public BatchCursor scan(Mark needed, Scan scan) {
-    return new Pages(sessions, tables, layout, needed, scan);
+    return new Pages(sessions, tables, writer, layout, needed, scan);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.isochron.engine.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.engine.server.Mark;
 import java.nio.ByteBuffer;
@@ -13,18 +15,19 @@ import java.util.stream.IntStream;
 
 /**
  * A read of the versions that are valid at some delta from {@code first} to {@code last}. One
- * statement, and so one snapshot, gives both tables' marks and then the rows. A retyped column
- * withholds a mark.
+ * statement, and so one snapshot, gives both tables' marks, each with the writer's token, and then
+ * the rows. A retyped column withholds a mark.
  */
-record VersionQuery(Tables tables, Layout layout, Retyped retyped, long first, long last) {
+record VersionQuery(
+    Tables tables, WriterToken writer, Layout layout, Retyped retyped, long first, long last) {
   /** Hands over the tuples that pass a condition, in order. They count only if this returns. */
   Mark run(Session session, String condition, Consumer<ByteBuffer> tuples) throws SQLException {
     List<Mark> marks = new ArrayList<>();
     session.copyOut(
-        sql(condition),
+        sql(condition, writer.expression(session)),
         tuple -> {
           if (tuple.getInt(tuple.position()) == 0) {
-            marks.add(mark(tuple));
+            marks.add(readMark(tuple));
           } else {
             tuples.accept(tuple);
           }
@@ -36,16 +39,19 @@ record VersionQuery(Tables tables, Layout layout, Retyped retyped, long first, l
         marks.getFirst().applied(), Math.min(marks.getFirst().floor(), marks.getLast().floor()));
   }
 
-  /** In a mark's tuple SYS_FROM follows two empty fields, and SYS_TO comes last. */
-  private static Mark mark(ByteBuffer tuple) {
+  /** A mark's tuple begins with an empty field, the token and SYS_FROM, and SYS_TO comes last. */
+  private Mark readMark(ByteBuffer tuple) {
+    int length = tuple.position(tuple.position() + Integer.BYTES).getInt();
+    byte[] token = new byte[Math.max(0, length)];
+    tuple.get(token);
+    writer.seen().accept(length < 0 ? null : new String(token, UTF_8));
     return new Mark(
-        tuple.getLong(tuple.position() + 3 * Integer.BYTES),
-        tuple.getLong(tuple.limit() - Long.BYTES));
+        tuple.getLong(tuple.position() + Integer.BYTES), tuple.getLong(tuple.limit() - Long.BYTES));
   }
 
-  private String sql(String condition) {
+  private String sql(String condition, String token) {
     String fields = Layout.names(layout.fields());
-    String mark = "sys_key, NULL::bytea, sys_from::bigint, " + fields;
+    String mark = "sys_key, " + token + ", sys_from::bigint, " + fields;
     String row =
         layout.restIds().length > 0
             ? layout.columns()

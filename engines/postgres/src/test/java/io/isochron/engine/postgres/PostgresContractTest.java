@@ -33,6 +33,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -80,7 +81,7 @@ class PostgresContractTest extends ServerContract {
 
   @Override
   protected Runnable backUp(String schema) {
-    String saved = schema + "_saved";
+    String saved = "saved_" + UUID.randomUUID().toString().replace('-', '_');
     execute("CREATE SCHEMA " + saved);
     forTables(schema, "", "CREATE TABLE " + saved + ".%1$I AS TABLE " + schema + ".%1$I");
     return () ->

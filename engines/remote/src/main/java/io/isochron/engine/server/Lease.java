@@ -86,10 +86,17 @@ final class Lease {
     disk.sync();
   }
 
-  /** Copies that have outlived their token may be anyone's. */
   private boolean isOwn(Server server, @Nullable String token) {
+    return vouchesFor(token) || token == null && server.list().isEmpty();
+  }
+
+  /**
+   * Whether copies that lie beside this token are the node's own. Those that have outlived their
+   * token may be anyone's.
+   */
+  boolean vouchesFor(@Nullable String token) {
     if (token == null) {
-      return !kept || server.list().isEmpty();
+      return !kept;
     }
     return token.matches(TOKEN)
         && (isNew

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * A namespace for as long as the node holds its {@link Lease}. Once another has written there, the
  * node leaves all of it alone and goes to a new one, where its copies are found lost and rebuilt.
  *
- * <p>The server may be set back at any moment, and then take the other's rows. So each read and
- * apply is followed by a look at the token.
+ * <p>The server may be set back at any moment, and then take the other's rows. So each read gets
+ * the token together with its rows, and each apply is followed by a look at it.
  */
 final class LeasedServer implements Server {
   private static final long PATIENCE_SECONDS = 60;
@@ -143,9 +143,18 @@ final class LeasedServer implements Server {
     /** The floor that the last purge was for. */
     private long purged;
 
+    /** Whether a read has met a token that is not the node's own. */
+    private volatile boolean sawAnother;
+
     LeasedStore(Server server, Store store) {
       this.server = server;
-      this.store = store;
+      this.store = store.reportingWriter(this::saw);
+    }
+
+    private void saw(@Nullable String token) {
+      if (!lease.vouchesFor(token)) {
+        sawAnother = true;
+      }
     }
 
     private void require(Supplier<Boolean> step) {
@@ -155,10 +164,11 @@ final class LeasedServer implements Server {
       }
     }
 
-    /** The lease is looked at afterwards, since whoever wrote what was read renewed it before. */
+    /** What was read beside another's token is refused, even if the node's own is back by now. */
     private <T extends @Nullable Object> T checked(T read) {
-      if (!server.equals(current()) || !lease.isHeldIn(server)) {
+      if (!server.equals(current()) || sawAnother) {
         require(() -> lease.isHeldIn(server));
+        throw Mark.moved();
       }
       return read;
     }

@@ -8,6 +8,7 @@ import io.isochron.engine.Copy;
 import io.isochron.engine.Scan;
 import io.isochron.engine.Snapshot;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,16 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Store {
   Mark mark();
+
+  /**
+   * A store to use in place of this new one, each of whose reads reports what {@link Server#writer}
+   * was in the very step that read the mark, or null. A server that keeps a token must do so.
+   *
+   * @param seen does not block or throw
+   */
+  default Store reportingWriter(Consumer<@Nullable String> seen) {
+    return this;
+  }
 
   /**
    * Applies changes as {@link Copy#apply} does, but durably, if the server can.

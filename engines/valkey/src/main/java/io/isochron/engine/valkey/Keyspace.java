@@ -139,7 +139,7 @@ final class Keyspace implements Server {
   }
 
   private Script script(Generation generation) {
-    return new Script(connections, prefix + generation);
+    return new Script(connections, prefix + generation, prefix + WRITER, _ -> {});
   }
 
   @Override

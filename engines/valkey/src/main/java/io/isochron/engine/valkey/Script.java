@@ -11,14 +11,20 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.Protocol.Command;
 
 /**
  * The requests of {@code store.lua}, about one sorted set. Its first member is the mark, so that
  * whatever evicts, flushes or restores the rows takes the mark along.
+ *
+ * @param writerKey where the namespace has its token
+ * @param writerSeen is told the token at each read
  */
-record Script(Connections connections, String key) {
+record Script(
+    Connections connections, String key, String writerKey, Consumer<@Nullable String> writerSeen) {
   /** The step of a copy in which no apply is unfinished. */
   static final String AT_REST = "-";
 
@@ -48,7 +54,7 @@ record Script(Connections connections, String key) {
   }
 
   CommandArguments request(String name) {
-    return new CommandArguments(Command.EVAL).addObjects(SOURCE, 1, key, name);
+    return new CommandArguments(Command.EVAL).addObjects(SOURCE, 2, key, writerKey, name);
   }
 
   /** For each key, its last member up to a delta, or an empty one. */
@@ -79,11 +85,12 @@ record Script(Connections connections, String key) {
   private Reply read(CommandArguments request) {
     List<byte[]> parts =
         ((List<?>) connections.run(request)).stream().map(byte[].class::cast).toList();
-    List<String> head = parts.stream().limit(3).map(part -> new String(part, UTF_8)).toList();
+    List<String> head = parts.stream().limit(4).map(part -> new String(part, UTF_8)).toList();
     if (head.get(0).length() > 18 || head.get(1).length() > 18) {
       throw Mark.lost();
     }
+    writerSeen.accept(head.get(3).isEmpty() ? null : head.get(3));
     Mark mark = new Mark(Long.parseLong(head.get(0)), Long.parseLong(head.get(1)));
-    return new Reply(mark, head.get(2), parts.subList(3, parts.size()));
+    return new Reply(mark, head.get(2), parts.subList(4, parts.size()));
   }
 }

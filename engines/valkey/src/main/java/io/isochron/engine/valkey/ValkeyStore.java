@@ -15,6 +15,7 @@ import io.isochron.engine.server.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,12 @@ record ValkeyStore(Script script) implements Store {
   @Override
   public Mark mark() {
     return script.last(0, NO_KEYS).mark();
+  }
+
+  @Override
+  public Store reportingWriter(Consumer<@Nullable String> seen) {
+    return new ValkeyStore(
+        new Script(script.connections(), script.key(), script.writerKey(), seen));
   }
 
   @Override

@@ -1,5 +1,6 @@
 -- Every request about one copy, which is the sorted set KEYS[1]. A script is atomic, so the mark
--- that it reads is true of all else that it reads or writes. ARGV[1] names the request.
+-- that it reads is true of all else that it reads or writes. ARGV[1] names the request, and
+-- KEYS[2] has the writer's token.
 local copy = KEYS[1]
 local mark = redis.call('ZRANGE', copy, 0, 0)[1]
 local applied, floor, step = string.match(mark or '', '^#1 (%d+) (%d+) (%S+)$')
@@ -15,11 +16,16 @@ local function set_mark(new_applied, new_floor, new_step)
   end
 end
 
+-- What the reply to every read begins with.
+local function head()
+  return {applied, floor, step, redis.call('ZRANGE', KEYS[2], 0, 0)[1] or ''}
+end
+
 local requests = {}
 
 -- For each pair of bounds, the last member between them, or ''.
 function requests.last()
-  local found = {applied, floor, step}
+  local found = head()
   for i = 2, #ARGV, 2 do
     local members = redis.call('ZRANGE', copy, ARGV[i + 1], ARGV[i], 'BYLEX', 'REV', 'LIMIT', 0, 1)
     found[#found + 1] = members[1] or ''
@@ -29,7 +35,7 @@ end
 
 -- The members from one place on, until a count or a size is reached.
 function requests.page()
-  local found = {applied, floor, step}
+  local found = head()
   local at = redis.call('ZLEXCOUNT', copy, '-', '(' .. ARGV[2])
   local stop = math.min(redis.call('ZCARD', copy), at + ARGV[3])
   local room = tonumber(ARGV[4])

@@ -3,6 +3,7 @@ package io.isochron.testkit.engine;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
@@ -10,24 +11,34 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Schema;
 import io.isochron.engine.Copy;
 import io.isochron.engine.Engine;
 import io.isochron.engine.EngineProvider;
 import io.isochron.engine.Scan;
+import io.isochron.engine.server.Generation;
 import io.isochron.engine.server.Server;
 import io.isochron.engine.server.ServerEngine;
 import io.isochron.engine.server.ServerProvider;
 import io.isochron.engine.server.ServerUrl;
+import io.isochron.engine.server.Store;
 import io.isochron.testkit.sim.SimDisk;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Random;
 import java.util.ServiceLoader;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -219,6 +230,102 @@ public abstract class ServerContract extends EngineContract {
           assertEverythingIsRefused(trial);
           assertThat(Trial.survives(SqlState.DAMAGED, trial::openAfresh)).isFalse();
         });
+  }
+
+  @Test
+  void aLookupInAStateFromBeforeARecoveryIsRefusedThoughTheServerIsRestoredAtOnce() {
+    readJustBeforeARestore(copy -> NumberedRows.writers(copy, 2, 15));
+  }
+
+  @Test
+  void aScanInAStateFromBeforeARecoveryIsRefusedThoughTheServerIsRestoredAtOnce() {
+    readJustBeforeARestore(
+        copy -> {
+          try (BatchCursor rows = copy.scan(Scan.at(2))) {
+            rows.next();
+          }
+        });
+  }
+
+  /** The server has a delta 2 that a recovery lost, until the node next asks for its token. */
+  private void readJustBeforeARestore(Consumer<Copy> read) {
+    AtomicReference<String> namespace = new AtomicReference<>();
+    Queue<Runnable> beforeAsking = new ArrayDeque<>();
+    Function<String, Server> clients =
+        name -> {
+          namespace.set(name);
+          return new Intercepted(plugin().client(ServerUrl.parse(url()), name), beforeAsking);
+        };
+    Disk disk = new SimDisk(0).mount();
+    String node = UUID.randomUUID().toString();
+    Runnable toLostDelta;
+    try (ServerEngine engine = ServerEngine.ofNode(clients, disk, node, 1);
+        Copy copy = engine.open(Trial.ID)) {
+      NumberedRows.apply(copy, NumberedRows.upserts(LongStream.range(0, 10)));
+      try (Server bare = clients.apply(namespace.get())) {
+        assumeTrue(bare.writer().isPresent(), "this server keeps no token");
+      }
+      Runnable toFirstDelta = backUp(namespace.get());
+      NumberedRows.apply(copy, NumberedRows.upserts(LongStream.range(10, 20)));
+      toLostDelta = backUp(namespace.get());
+      toFirstDelta.run();
+    }
+    try (ServerEngine recovered = ServerEngine.ofNode(clients, disk, node, 1)) {
+      recovered.disownEarlierStates();
+      try (Copy copy = recovered.open(Trial.ID)) {
+        NumberedRows.apply(copy, NumberedRows.upserts(LongStream.range(20, 50)));
+        beforeAsking.add(backUp(namespace.get()));
+        toLostDelta.run();
+        assertRefused(() -> read.accept(copy));
+      }
+      try (Copy reopened = recovered.open(Trial.ID)) {
+        assertThat(NumberedRows.count(reopened, Scan.at(2))).isEqualTo(40);
+      }
+    }
+  }
+
+  /** A client that runs what is queued whenever it is asked for the token. */
+  private record Intercepted(Server server, Queue<Runnable> beforeAsking) implements Server {
+    @Override
+    public Optional<String> writer() {
+      Optional.ofNullable(beforeAsking.poll()).ifPresent(Runnable::run);
+      return server.writer();
+    }
+
+    @Override
+    public boolean replaceWriter(@Nullable String expected, String next) {
+      return server.replaceWriter(expected, next);
+    }
+
+    @Override
+    public void check() {
+      server.check();
+    }
+
+    @Override
+    public List<Generation> list() {
+      return server.list();
+    }
+
+    @Override
+    public Store create(Generation generation, Schema schema) {
+      return server.create(generation, schema);
+    }
+
+    @Override
+    public Store open(Generation generation) {
+      return server.open(generation);
+    }
+
+    @Override
+    public void drop(Generation generation) {
+      server.drop(generation);
+    }
+
+    @Override
+    public void close() {
+      server.close();
+    }
   }
 
   /** After a recovery of the catalog, a delta's number may stand for other changes. */
