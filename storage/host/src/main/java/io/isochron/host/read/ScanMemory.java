@@ -11,6 +11,7 @@ import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.run.MemoryBudget.Need;
 import io.isochron.core.run.Turns;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -71,7 +72,46 @@ final class ScanMemory {
           ? request.refusal(requestBytes)
           : SqlState.UNAVAILABLE.error("it has no memory for another scan");
     }
-    return new Share(request, budget.open(), turns, outputBytes);
+    long roomForCursor = turns.count() * BYTES_A_TURN - outputBytes;
+    long shortOfAQuery = hotTurns.count() * BYTES_A_TURN - OUTPUT_BYTES - roomForCursor;
+    return new Share(
+        request,
+        budget.open(),
+        turns,
+        outputBytes,
+        new Loan(hotTurns, shortOfAQuery / BYTES_A_TURN));
+  }
+
+  /**
+   * Spare turns of queries, which give a scan of cold history as much room as a query has. It never
+   * waits for them, and never gets them all.
+   */
+  private static final class Loan {
+    private final Turns lender;
+    private final long most;
+    private final AtomicLong turns = new AtomicLong();
+
+    Loan(Turns lender, long most) {
+      this.lender = lender;
+      this.most = most;
+    }
+
+    boolean tryToGrow() {
+      long more = turns.get() < most ? lender.takeSpare(1) : 0;
+      turns.addAndGet(more);
+      return more > 0;
+    }
+
+    boolean isWanted() {
+      return turns.get() > 0 && lender.areWanted();
+    }
+
+    void repay() {
+      long owed = turns.getAndSet(0);
+      if (owed > 0) {
+        lender.giveBack(owed);
+      }
+    }
   }
 
   /** One scan's part. Its calls come one at a time. */
@@ -80,6 +120,7 @@ final class ScanMemory {
     private final Account account;
     private final Turns turns;
     private final long outputBytes;
+    private final Loan loan;
     private final Hold resting;
     private final Hold program;
     private final Hold coldFiles;
@@ -96,8 +137,9 @@ final class ScanMemory {
     /** The turns to wait for before it starts again, if it has been refused for want of them. */
     private long turnsToStart;
 
-    private Share(Hold request, Account account, Turns turns, long outputBytes) {
+    private Share(Hold request, Account account, Turns turns, long outputBytes, Loan loan) {
       this.outputBytes = outputBytes;
+      this.loan = loan;
       this.request = request;
       this.account = account;
       this.turns = turns;
@@ -134,18 +176,27 @@ final class ScanMemory {
       if (turnsNeeded() > turnsHeld) {
         turnsHeld += turns.takeSpare(turnsNeeded() - turnsHeld);
       }
-      long beyond = Math.max(0, outputBytes + cursorBytes - turnsHeld * BYTES_A_TURN);
-      if ((begun || turnsHeld >= turnsNeeded()) && beyondTurns.trySet(beyond, Need.LASTING)) {
+      boolean mayBorrow = turnsHeld == turns.count();
+      while (mayBorrow && !beyondTurns.trySet(beyond(loan.turns.get()), Need.SPARE)) {
+        mayBorrow = loan.tryToGrow();
+      }
+      if ((begun || turnsHeld >= turnsNeeded())
+          && beyondTurns.trySet(beyond(loan.turns.get()), Need.LASTING)) {
         return;
       }
       if (turnsHeld < turns.count()) {
         turnsToStart = Math.min(turns.count(), Math.max(turnsNeeded(), 2 * turnsHeld));
-      } else if (beyondTurns.isHopeless(beyond)) {
+      } else if (beyondTurns.isHopeless(beyond(loan.most))) {
         throw SqlState.OUT_OF_MEMORY.error(
             "merging a shard's versions needs over %d MB, more than this engine node has for scans; read fewer columns or deltas, or give it more memory"
                 .formatted(cursorBytes >> 20));
       }
       throw SqlState.UNAVAILABLE.error("it has no memory for another scan");
+    }
+
+    /** What it holds beyond its own turns and so many borrowed ones. */
+    private long beyond(long borrowed) {
+      return Math.max(0, outputBytes + cursorBytes - (turnsHeld + borrowed) * BYTES_A_TURN);
     }
 
     /**
@@ -220,9 +271,9 @@ final class ScanMemory {
       return true;
     }
 
-    /** Whether other scans wait for turns of its kind. Any thread may ask. */
+    /** Whether other scans wait for turns that it holds. Any thread may ask. */
     boolean othersWait() {
-      return turns.areWanted();
+      return turns.areWanted() || loan.isWanted();
     }
 
     /** Whether it holds so much that opening it again would be dear. */
@@ -231,6 +282,7 @@ final class ScanMemory {
     }
 
     private void endTurn() {
+      loan.repay();
       long held = turnsHeld;
       if (held > 0) {
         turnsHeld = 0;

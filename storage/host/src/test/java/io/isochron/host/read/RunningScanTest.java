@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an engine's cursor holds counts against a node's memory for scans. */
 @Timeout(120)
@@ -67,11 +66,34 @@ class RunningScanTest {
   }
 
   @Test
-  @ExpectedToFail("a move has only the turns for cold history, which are half as many")
   void aMoveOfHistoryHasRoomForWhatAQueryHas() {
     try (ScanMemory.Share move = memory.admitMove()) {
       Futures.join(move.awaitTurn());
       assertThatCode(() -> move.addForCursor(90 * MB)).doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void aReadOfColdHistoryHasThatRoomTooAndLeavesQueriesSomeTurns() {
+    try (ScanMemory.Share cold = memory.admit(0, true);
+        ScanMemory.Share query = memory.admit(0, false)) {
+      Futures.join(cold.awaitTurn());
+      cold.addForCursor(96 * MB);
+      assertThat(query.awaitTurn()).isDone();
+      assertThatThrownBy(() -> cold.addForCursor(MB)).hasMessageContaining("give it more memory");
+    }
+    assertThat(Futures.join(finish(start(96))).ended()).isTrue();
+  }
+
+  @Test
+  void aMoveThatFindsNoSpareTurnsOfQueriesIsTriedAgain() {
+    try (ScanMemory.Share query = memory.admit(0, false);
+        ScanMemory.Share move = memory.admitMove()) {
+      Futures.join(query.awaitTurn());
+      query.addForCursor(30 * MB);
+      Futures.join(move.awaitTurn());
+      assertThatThrownBy(() -> move.addForCursor(90 * MB))
+          .hasMessageContaining("no memory for another scan");
     }
   }
 
