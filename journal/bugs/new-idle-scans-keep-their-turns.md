@@ -19,6 +19,4 @@ every 0.3 s. A scan of many files is no longer closed after each page while nobo
 
 **Cost.** On a node with a line, a gateway that is paused for 2 s has its unordered scans begun again.
 
-**What is left.** The model tester of this fix found that the time for which a reply is on the wire counts as silence. With nodes of 500 MB on a link of 40 Mbit/s, a `GROUP BY` with 118 MB of
-groups was begun again until it got 55000. Before the fix it failed already at 100 Mbit/s. A cure would spare the scans of a gateway that is still asking for others; it was not tried.
-`LongRowScansTest.aScanIsKeptWhileItsReplyCrossesASlowLink` is expected to fail.
+The time for which a reply was on the wire counted as silence too, which is [a bug of its own](new-slow-link-restarts-scans.md).

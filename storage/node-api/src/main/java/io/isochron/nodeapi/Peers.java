@@ -32,6 +32,7 @@ public final class Peers {
   private final Catalog catalog;
   private final Network network;
   private final Scheduler scheduler;
+  private final PageCalls pageCalls;
   private final Map<String, Long> suspectSince = new ConcurrentHashMap<>();
   private final AtomicInteger turns = new AtomicInteger();
 
@@ -39,6 +40,7 @@ public final class Peers {
     this.catalog = catalog;
     this.network = network;
     this.scheduler = scheduler;
+    pageCalls = new PageCalls(network, scheduler);
   }
 
   public Catalog catalog() {
@@ -51,16 +53,24 @@ public final class Peers {
 
   public <Q, R> CompletableFuture<R> call(
       Node node, Method<Q, R> method, Q request, Duration timeout) {
-    return network
-        .call(node.address(), method, request, timeout)
-        .whenComplete(
-            (_, failure) -> {
-              if (failure == null) {
-                suspectSince.remove(node.name());
-              } else if (is(SqlState.NODE_UNREACHABLE, failure)) {
-                suspect(node);
-              }
-            });
+    return watched(node, network.call(node.address(), method, request, timeout));
+  }
+
+  /** Waits for a scan's pages, beyond the timeout while the node's other long replies arrive. */
+  <Q> ReadCalls.Pages awaitPages(
+      Node node, Method<Q, ReadCalls.Pages> method, Q request, Duration timeout) {
+    return Futures.join(watched(node, pageCalls.await(node, method, request, timeout)));
+  }
+
+  private <R> CompletableFuture<R> watched(Node node, CompletableFuture<R> reply) {
+    return reply.whenComplete(
+        (_, failure) -> {
+          if (failure == null) {
+            suspectSince.remove(node.name());
+          } else if (is(SqlState.NODE_UNREACHABLE, failure)) {
+            suspect(node);
+          }
+        });
   }
 
   /**

@@ -31,6 +31,13 @@ public final class ReadCalls {
 
   public static final Duration PAGE_PATIENCE = Duration.ofMillis(300);
 
+  /** A scan whose client has been this quiet is closed. The client can resume it if it is alive. */
+  public static final Duration SCAN_IDLE = Duration.ofSeconds(30);
+
+  /** Says that replies are slow to arrive, so that a scan's client may only seem to be quiet. */
+  public static final Method<Done, Done> PAGES_ARE_LATE =
+      Method.of("pages-are-late", Lane.CONTROL, Done.class, Done.class);
+
   public static final Method<Cursor, Done> CLOSE_SCAN =
       Method.of("close-scan", Lane.CONTROL, Cursor.class, Done.class);
 

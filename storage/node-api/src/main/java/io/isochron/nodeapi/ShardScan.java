@@ -261,14 +261,13 @@ public final class ShardScan implements PageCursor {
         throw abandoned();
       }
       ReadCalls.Pages reply =
-          Futures.join(
-              source == null
-                  ? peers.call(
-                      node,
-                      ReadCalls.OPEN_SCAN,
-                      new ReadCalls.OpenScan(route.copy(), route.needed(), rest, program),
-                      timeout)
-                  : peers.call(node, ReadCalls.NEXT_PAGE, source.next, timeout));
+          source == null
+              ? peers.awaitPages(
+                  node,
+                  ReadCalls.OPEN_SCAN,
+                  new ReadCalls.OpenScan(route.copy(), route.needed(), rest, program),
+                  timeout)
+              : peers.awaitPages(node, ReadCalls.NEXT_PAGE, source.next, timeout);
       long received = (source == null ? 0 : source.next.received()) + reply.pages().size();
       ended = reply.ended();
       server = node;

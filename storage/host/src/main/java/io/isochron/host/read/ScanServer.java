@@ -5,6 +5,7 @@ import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.MemoryBudget;
@@ -32,10 +33,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class ScanServer {
   private static final int MOST_SCANS = 4096;
 
-  /** A scan whose client has been this quiet is closed. The client can resume it if it is alive. */
-  private static final Duration IDLE = Duration.ofSeconds(30);
-
-  /** The same for a scan that keeps others from their turns. */
+  /** As {@link ReadCalls#SCAN_IDLE}, for a scan that keeps others from their turns. */
   private static final Duration IDLE_IN_THE_WAY = Duration.ofSeconds(2);
 
   private final Peers peers;
@@ -48,6 +46,9 @@ public final class ScanServer {
   private final AtomicLong lastNumber = new AtomicLong();
   private final Map<Long, RunningScan> scans = new ConcurrentSkipListMap<>();
 
+  /** Until then a quiet client may be waiting for a reply that is still on the wire. */
+  private volatile Deadline pagesAreLate;
+
   public ScanServer(
       Peers peers,
       Copies copies,
@@ -59,6 +60,7 @@ public final class ScanServer {
     this.peers = peers;
     boot = peers.catalog().boot();
     scheduler = peers.scheduler().forRequests();
+    pagesAreLate = scheduler.deadline(Duration.ZERO);
     this.copies = copies;
     this.cold = cold;
     memory = new ScanMemory(node, memoryBytes);
@@ -76,6 +78,12 @@ public final class ScanServer {
           }
           return CompletableFuture.completedFuture(Done.DONE);
         });
+    network.serve(
+        ReadCalls.PAGES_ARE_LATE,
+        _ -> {
+          pagesAreLate = scheduler.deadline(IDLE_IN_THE_WAY);
+          return CompletableFuture.completedFuture(Done.DONE);
+        });
     RetryingTask.repeat(
         scheduler,
         "closing idle scans",
@@ -83,7 +91,8 @@ public final class ScanServer {
         () ->
             scans.forEach(
                 (number, scan) -> {
-                  if (scan.hasBeenIdleFor(scan.isInTheWay() ? IDLE_IN_THE_WAY : IDLE)) {
+                  boolean makesWay = scan.isInTheWay() && pagesAreLate.hasPassed();
+                  if (scan.hasBeenIdleFor(makesWay ? IDLE_IN_THE_WAY : ReadCalls.SCAN_IDLE)) {
                     close(number);
                   }
                 }));
