@@ -28,3 +28,5 @@ went by the floor, not by what is still stored.
 **Rerun.** A wiped node, paused for 15 s of every 18 under steady writes, rebuilt each of its 64 copies once and came level. That script was not run on the old code, and its rebuilds did not outlast the stages.
 
 **What is left.** A copy is rebuilt once more if the history after its shard's last released change had gone before the first rebuild began. The hold keeps that from recurring.
+`RisingFloorTest.aShardThatLayStillWhileItsHistoryExpiredIsRebuiltOnlyOnce` is expected to fail. A cure would remember up to which delta the shard was unchanged, and catch up from there. It was not tried:
+the bug costs only time, and a mistake in the cure would skip a change.

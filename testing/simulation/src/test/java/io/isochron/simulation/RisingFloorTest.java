@@ -15,10 +15,13 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A policy raises the floor on time, and cuts off no read or rebuild that has begun. */
 class RisingFloorTest {
@@ -128,6 +131,23 @@ class RisingFloorTest {
   @ParameterizedTest(name = "paused for {0} s")
   @ValueSource(ints = {0, 45})
   void rebuildsThatOutlastBothTheStagesAndTheRetainedHistoryComeToAnEnd(int pause) {
+    rebuildsOnce(pause, _ -> {});
+  }
+
+  @Test
+  @ExpectedToFail("its copy is as of a delta that is no longer kept, so it cannot catch up")
+  void aShardThatLayStillWhileItsHistoryExpiredIsRebuiltOnlyOnce() {
+    String elsewhere = Stream.of("a", "b", "c").filter(key -> Rows.shard(key) != 0).findFirst().orElseThrow();
+    rebuildsOnce(
+        0,
+        scene -> {
+          long lastChange = scene.table().shards().getFirst().lastChange();
+          IntStream.range(0, 10).forEach(_ -> scene.upsert(List.of(elsewhere), 10));
+          scene.await(() -> scene.table().history().kept() > lastChange);
+        });
+  }
+
+  private static void rebuildsOnce(int pause, Consumer<Scene> beforeTheWipe) {
     Scene.play(
         SimCluster.ENGINES,
         scene -> {
@@ -136,6 +156,7 @@ class RisingFloorTest {
           scene.catalog.submit(
               new Command.SetPolicies(scene.table().id(), null, Age.parse("5 deltas")),
               scene.clock.deadline(Scene.WAIT));
+          beforeTheWipe.accept(scene);
           scene.await(() -> scene.catalog.state().stages().isEmpty());
           String wiped = scene.holder("column");
           Set<Long> rebuiltAsOf = new HashSet<>();
@@ -143,6 +164,7 @@ class RisingFloorTest {
               (from, _, _, request) -> {
                 if (from.equals(wiped)
                     && request instanceof ReadCalls.OpenScan open
+                    && open.copy().shard() == 0
                     && !open.scan().changedOnly()
                     && rebuiltAsOf.add(open.scan().last())) {
                   keepBusy(scene.node(wiped).process, Duration.ofMinutes(4));
