@@ -24,8 +24,10 @@ one of the current epoch ends that epoch, which can restart a move only once for
 **A review found a new way to lose history.** One lost listing made up to 512 whole files unreadable, for good if the store had no backup of it. The scrub now makes it
 again from those files (`LostListing`), and stores the result only if it has the catalog's digest. A second copy of each listing would not have helped someone who
 had copied only `*.parquet`. The model tester of cold history then paused a node during a move, so that it left a twin of a file, and lost the listing before the next sweep: it was never
-made again. Among twins, the sum of the names now decides (`ColdFilesTest.aListingIsWorkedOutThoughAPieceWasWrittenTwice`). It still fails if one of the files is damaged too, or if the
-move left unswept files that are no twins, or over 30 twins (`aListingIsWorkedOutThoughAFailedMoveLeftOtherFilesAmongItsOwn`, expected to fail). The find exits 0.
+made again. Among twins, the sum of the names now decides (`ColdFilesTest.aListingIsWorkedOutThoughAPieceWasWrittenTwice`). That left strays that are no twins, and over 30 twins, as when a move is run again after its gateway died.
+So a file's name now says which move and which attempt at its piece wrote it, and each move's last attempts are tried on their own. Searching by keys and row counts was weighed: it cannot choose among hundreds of twins.
+`aListingIsWorkedOutThoughAFailedMoveLeftOtherFilesAmongItsOwn` was expected to fail, and now names its files as a move does. It and the two tests after it failed with the names ignored.
+A name has 44 random bits, where it had 64. A listing still cannot be made again if one of its files is damaged too, since those bytes are nowhere. The find exits 0.
 
 **Tests.** `ListingsTest`: reads, the sweep, the scrub, a damaged or missing listing, a node with a store of its own, and the fault simulation with everything listed.
 `BackupTest.historyThatIsInListingsIsRestoredWhole`, and three in `RetentionTest`. `theCatalogCanListSevenYearsOfKestrelsColdFiles` now weighs

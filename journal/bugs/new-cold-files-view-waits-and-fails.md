@@ -7,11 +7,14 @@ A read that was open while eight listed ranges were joined got 40001. `WHERE dam
 
 **Cause.** The view read each listing in turn, waiting 10 s for each engine node, with no deadline and no way to cancel. Nothing keeps a listing for it.
 
-**Fix.** The wait can be cancelled, ends 2 s after `max_wait`, and begins with the node that answered last. The view reads whole ranges, about 8,192 files at a time, and
+**Fix.** The wait can be cancelled, ends 2 s after `max_wait`, and begins with the node that answered last. The view reads whole ranges, and
 if a listing has gone it goes on from the table as it is now. `WHERE damaged` passes over ranges with no mark.
 
-**Tests.** The three in `ListingsTest` whose names begin with `theListOfFiles`, each seen to fail before.
+That first read 8,192 files at a time, so a larger table still gave 40001 if a rewrite joined ranges on both sides of the place where the read stood. Going on would have shown some versions twice.
+A rewrite joins at most 1 GB, so the view now keeps 2 GB of ranges read ahead of what it has shown, and finishes the joined range from those (`RangeWalk`).
 
-**Rerun.** `cold-files-ignores-timeout` and `cold-files-40001` exit 0.
+**Tests.** The three in `ListingsTest` whose names begin with `theListOfFiles`, each seen to fail before. `RangeWalkTest`, which failed with nothing read ahead.
 
-**Cost.** A larger table can still give 40001, if a rewrite joins ranges on both sides of the place where the read stands. Going on would show some versions twice.
+**Rerun.** `cold-files-ignores-timeout` and `cold-files-40001` exit 0. The larger table was not run on real processes: it takes over 16 GB of cold files.
+
+**Cost.** A read holds the records of up to 65,536 files. Only while rewrites are hundreds of moves behind can they join more than that under one read, which then gets 40001.

@@ -88,7 +88,7 @@ public final class Backup {
       CatalogState state,
       CatalogState now,
       String suffix) {
-    this.calls = calls;
+    this.calls = calls.about(now);
     this.place = place;
     this.state = state;
     this.now = now;
@@ -151,7 +151,8 @@ public final class Backup {
       String suffix = randomSuffix(operator.scheduler());
       Backup backup = new Backup(calls, place, state, now, suffix);
       // A recovery, or a copy of the cluster, may have given the same number to another delta.
-      if (!now.recoveries().equals(state.recoveries())
+      if (!now.lineage().recoveries().equals(state.lineage().recoveries())
+          || !now.recoveries().equals(state.recoveries())
           || now.lastDelta() < state.lastDelta()
           || !backup.lastDelta().equals(start.lastDelta())) {
         throw cannotResume("this cluster's history is no longer the one that it began with");

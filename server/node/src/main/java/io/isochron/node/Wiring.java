@@ -6,11 +6,12 @@ import io.isochron.backup.Receiver;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.client.KnownMembers;
+import io.isochron.catalog.feed.Offers;
 import io.isochron.catalog.raft.CatalogMember;
 import io.isochron.catalog.raft.MemberSettings;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.NotedHistory;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.client.OperatorMethods;
 import io.isochron.cold.store.ColdStore;
@@ -28,6 +29,7 @@ import io.isochron.console.health.MemberVitals;
 import io.isochron.console.health.Vitals;
 import io.isochron.console.http.HttpServer;
 import io.isochron.console.web.Console;
+import io.isochron.core.bytes.Codec;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.disk.WriteBackDisk;
 import io.isochron.core.error.IsochronException;
@@ -43,6 +45,7 @@ import io.isochron.gateway.Gateway;
 import io.isochron.gateway.GatewaySettings;
 import io.isochron.host.Host;
 import io.isochron.host.HostSettings;
+import io.isochron.host.cold.ArchivedRanges;
 import io.isochron.host.stage.LastSweep;
 import io.isochron.nodeapi.HealthCalls;
 import io.isochron.pgwire.Seats;
@@ -129,7 +132,7 @@ public final class Wiring {
     Optional<UUID> known = folder.cluster();
     known.ifPresent(network::belongTo);
     if (node.toNode().isEngine()) {
-      network.serve(CatalogMethods.LAST_SWEEP, _ -> scheduler.spawn(() -> lastSweep(folder)));
+      answerRecoveries(folder);
     }
     bind(node.rpc(), () -> network.listen(node.rpc().listen()));
     OperatorMethods.introduce(network, folder.path());
@@ -203,12 +206,32 @@ public final class Wiring {
     return state.lineage().era();
   }
 
-  private Lineage lastSweep(DataFolder folder) {
+  /** From the disk, since there is no catalog to wait for then. */
+  private void answerRecoveries(DataFolder folder) {
+    Offers offers = new Offers(scheduler);
+    network.serve(
+        CatalogMethods.LAST_SWEEP,
+        _ -> scheduler.spawn(() -> new LastSweep(scheduler, hostDisk(folder)).read()));
+    network.serve(CatalogMethods.NOTES, _ -> scheduler.spawn(() -> offers.offer(notes(folder))));
+    network.serve(
+        CatalogMethods.NOTES_PIECE, wanted -> scheduler.spawn(() -> offers.piece(wanted)));
+  }
+
+  private byte[] notes(DataFolder folder) {
+    return Codec.of(NotedHistory.All.class)
+        .encode(
+            folder.cluster().isEmpty()
+                ? new NotedHistory.All(Map.of())
+                : scheduler.call(
+                    Scheduler.Pool.SYNC, () -> ArchivedRanges.readAll(hostDisk(folder))));
+  }
+
+  private Disk hostDisk(DataFolder folder) {
     UUID cluster =
         folder
             .cluster()
             .orElseThrow(() -> SqlState.UNAVAILABLE.error(node.name() + " has no data"));
-    return new LastSweep(scheduler, folder.disk(cluster).folder(HOST)).read();
+    return folder.disk(cluster).folder(HOST);
   }
 
   private Map<String, String> listedMembers() {

@@ -14,6 +14,27 @@ public record ColdName(UUID cluster, int table, long epoch) {
       Pattern.compile(
           "t(\\d{1,9})_e(\\d{1,18})_s\\d+_\\p{XDigit}{16}\\.(?:parquet|list|probe)(\\.part)?");
 
+  private static final Pattern ORIGIN =
+      Pattern.compile("_(\\p{XDigit}{4})(\\p{XDigit})\\p{XDigit}{11}\\.parquet$");
+
+  /** The bits of a name that are drawn for each file. */
+  private static final int OWN_BITS = 44;
+
+  /**
+   * What wrote a file, which tells a lost listing's files from strays. In format 1 it is random.
+   *
+   * @param move drawn for each move; 16 bits of it count
+   * @param attempt how often the file's piece had been asked for before; up to 15 count
+   */
+  public record Origin(int move, int attempt) {
+    public static Origin of(String name) {
+      Matcher parts = ORIGIN.matcher(name);
+      return parts.find()
+          ? new Origin(Integer.parseInt(parts.group(1), 16), Integer.parseInt(parts.group(2), 16))
+          : new Origin(0, 0);
+    }
+  }
+
   /** How the names of all a cluster's files begin. */
   public static String prefix(UUID cluster) {
     return cluster + "_";
@@ -50,12 +71,17 @@ public record ColdName(UUID cluster, int table, long epoch) {
 
   /** A new name. It is random, since a request to export may be carried out twice. */
   public String next(int shard, RandomGenerator random) {
-    return prefix()
-        + "s"
-        + shard
-        + "_"
-        + HexFormat.of().toHexDigits(random.nextLong())
-        + ".parquet";
+    return name(shard, random.nextLong());
+  }
+
+  /** The same for a file of a move. */
+  public String next(int shard, Origin origin, RandomGenerator random) {
+    long first = (long) origin.move() << 4 | Math.min(origin.attempt(), 0xf);
+    return name(shard, first << OWN_BITS | random.nextLong(1L << OWN_BITS));
+  }
+
+  private String name(int shard, long bits) {
+    return prefix() + "s" + shard + "_" + HexFormat.of().toHexDigits(bits) + ".parquet";
   }
 
   /**

@@ -12,6 +12,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,7 +41,20 @@ public final class LostListing {
 
   /** A file as it describes itself. Its keys are whole, and {@code range} counts the table's. */
   private record Found(
-      ColdFile file, long nameHash, long range, byte[] firstKey, byte[] lastKey, long firstFrom) {
+      ColdFile file,
+      ColdName.Origin origin,
+      long nameHash,
+      long range,
+      byte[] firstKey,
+      byte[] lastKey,
+      long firstFrom) {
+    boolean supersedes(Found other) {
+      return origin.attempt() > other.origin.attempt()
+          && file.shard() == other.file.shard()
+          && Arrays.compareUnsigned(firstKey, other.lastKey) <= 0
+          && Arrays.compareUnsigned(other.firstKey, lastKey) <= 0;
+    }
+
     ColdFile asInFormat1() {
       return new ColdFile(
           file.name(),
@@ -108,6 +122,7 @@ public final class LostListing {
     FileIndex.Group first = groups.getFirst();
     return new Found(
         FileBuilder.recordOf(name, shard, bytes, bytes.length, index, groups),
+        ColdName.Origin.of(name),
         ColdListing.hash(name),
         ranges.stream().filter(range -> range.after() < first.lastTo()).count(),
         first.firstKey(),
@@ -116,14 +131,31 @@ public final class LostListing {
   }
 
   /**
-   * Its bytes, if all its files were considered and are whole. The only strays that may lie among
-   * them are twins of theirs, as a piece of a move that was done twice leaves.
+   * Its bytes, if all its files were considered and are whole. Their names tell them from strays.
+   * Among the files of format 1, the only strays that may lie are twins of theirs.
    */
   public Optional<byte[]> bytes() {
     found.sort(IN_ORDER);
+    Collection<List<Found>> moves =
+        found.stream().collect(groupingBy(it -> it.origin().move())).values();
+    return Stream.concat(moves.stream().map(LostListing::lastAttempts), Stream.of(found))
+        .distinct()
+        .flatMap(files -> bytesFrom(files).stream())
+        .findFirst();
+  }
+
+  /** A move's pieces share no key, and it records the last attempt at each. */
+  private static List<Found> lastAttempts(List<Found> move) {
+    List<Found> repeated = move.stream().filter(it -> it.origin.attempt() > 0).toList();
+    return move.stream()
+        .filter(one -> repeated.stream().noneMatch(other -> other.supersedes(one)))
+        .toList();
+  }
+
+  private Optional<byte[]> bytesFrom(List<Found> sorted) {
     List<List<Found>> places =
         List.copyOf(
-            found.stream()
+            sorted.stream()
                 .collect(groupingBy(it -> it.file.digest(), LinkedHashMap::new, toList()))
                 .values());
     return IntStream.rangeClosed(0, places.size() - lost.files())

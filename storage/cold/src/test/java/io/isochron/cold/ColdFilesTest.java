@@ -27,12 +27,12 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ColdFilesTest {
   private static final List<DataType> TYPES =
@@ -120,8 +120,18 @@ class ColdFilesTest {
   }
 
   private List<ColdFile> write(Batch versions, int fileBytes) {
-    ColdWriter writer =
-        new ColdWriter(store, SCHEMA, LIVE, 0, () -> "f" + disk.files().size(), fileBytes);
+    return write(versions, fileBytes, () -> "f" + disk.files().size());
+  }
+
+  /** Writes a file for each group, under the names that a move gives. */
+  private List<ColdFile> move(Batch versions, int move, int attempt) {
+    ColdName names = new ColdName(SimDisk.CLUSTER, 1, 0);
+    SplittableRandom random = new SplittableRandom(disk.files().size());
+    return write(versions, 1, () -> names.next(0, new ColdName.Origin(move, attempt), random));
+  }
+
+  private List<ColdFile> write(Batch versions, int fileBytes, Supplier<String> names) {
+    ColdWriter writer = new ColdWriter(store, SCHEMA, LIVE, 0, names, fileBytes);
     for (int from = 0; from < versions.rows(); from += 3000) {
       writer.add(versions.slice(from, Math.min(versions.rows(), from + 3000)));
     }
@@ -167,18 +177,39 @@ class ColdFilesTest {
     List<ColdFile> twice = write(versions, 1);
     List<ColdFile> kept =
         IntStream.range(0, once.size()).mapToObj(n -> (n % 2 == 0 ? once : twice).get(n)).toList();
-    Listings.Encoded listing = Listings.encode("list", 1, 0, kept);
-    LostListing lost = new LostListing(store, listing.listing(), List.of());
-    disk.files().forEach(name -> lost.consider(name, 0));
-    assertThat(lost.bytes()).hasValue(listing.bytes());
+    assertWorkedOut(kept);
   }
 
   @Test
-  @ExpectedToFail("only a run of files, or their twins, is tried")
   void aListingIsWorkedOutThoughAFailedMoveLeftOtherFilesAmongItsOwn() {
     Batch versions = versions(20_000, 1, 1);
-    Listings.Encoded listing = Listings.encode("list", 1, 0, write(versions, 1));
-    write(versions.slice(6000, 7000), 1);
+    List<ColdFile> files = move(versions, -1, 0);
+    move(versions.slice(6000, 7000), 2, 0);
+    assertWorkedOut(files);
+  }
+
+  @Test
+  void aListingIsWorkedOutThoughAnEarlierAttemptCutItsFilesElsewhere() {
+    Batch versions = versions(20_000, 1, 1);
+    move(versions.slice(6000, 7000), 1, 0);
+    assertWorkedOut(move(versions, 1, 1));
+  }
+
+  @Test
+  void aListingIsWorkedOutThoughEveryFileHasTwins() {
+    Batch versions = versions(64, 1, 1);
+    List<ColdFile> files = new ArrayList<>();
+    for (int row = 0; row < versions.rows(); row++) {
+      Batch piece = versions.slice(row, row + 1);
+      move(piece, 1, 1);
+      move(piece, 2, 0);
+      files.addAll(move(piece, 2, 1));
+    }
+    assertWorkedOut(files);
+  }
+
+  private void assertWorkedOut(List<ColdFile> files) {
+    Listings.Encoded listing = Listings.encode("list", 1, 0, files);
     LostListing lost = new LostListing(store, listing.listing(), List.of());
     disk.files().forEach(name -> lost.consider(name, 0));
     assertThat(lost.bytes()).hasValue(listing.bytes());

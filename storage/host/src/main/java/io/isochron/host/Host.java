@@ -132,7 +132,7 @@ public final class Host {
     ColdHistory cold =
         new ColdHistory(
             catalog, new ColdReader(coldStore, memory.part(settings.memoryBytes() / 8)));
-    ArchivedRanges archived = new ArchivedRanges(catalog, scheduler, disk.folder("archived"), cold);
+    ArchivedRanges archived = new ArchivedRanges(catalog, scheduler, disk, cold);
     new LostDeltas(context, archived).undo();
     archived.follow();
     Copies copies = new Copies(context, settings.verifyPause());

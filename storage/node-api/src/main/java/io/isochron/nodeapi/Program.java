@@ -42,9 +42,11 @@ public sealed interface Program {
    * Writes the versions that have ended to the cold store, and sends one page: their {@link Files}.
    * The scan is ordered and has every column.
    *
+   * @param move goes into the files' names, as does {@code attempt}
    * @param schema every column that the table has had, each under a name of its own
    */
-  record Export(long epoch, Schema schema, int[] liveIds) implements Program {}
+  record Export(long epoch, int move, int attempt, Schema schema, int[] liveIds)
+      implements Program {}
 
   /**
    * Reads exported files back, and fails unless they hold exactly the scan's ended versions. Sends

@@ -17,6 +17,7 @@ import io.isochron.core.run.SystemScheduler;
 import io.isochron.rpc.Address;
 import io.isochron.rpc.Method;
 import io.isochron.rpc.NettyNetwork;
+import io.isochron.rpc.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -103,6 +104,11 @@ public final class Operator implements AutoCloseable {
 
   public <Q, R> R call(String address, Method<Q, R> method, Q request, Duration timeout) {
     return Futures.join(network.call(address, method, request, timeout));
+  }
+
+  /** The network, for calls that only the nodes of one era of the catalog may answer. */
+  public Network within(long era) {
+    return network.enter(era);
   }
 
   public CatalogAdmin admin() {

@@ -167,6 +167,7 @@ public final class CatalogAdmin {
     unknown.removeAll(before.all().keySet());
     unheard.addAll(unknown);
     long highestTerm = statuses.values().stream().mapToLong(MemberStatus::term).max().orElseThrow();
+    boolean couldHaveCommitted = !unknown.isEmpty() || before.couldCommitAlone(unheard);
     return new Recovery(
         clusterId,
         best.name(),
@@ -181,7 +182,8 @@ public final class CatalogAdmin {
         preview.seenLater(),
         preview.tablesAtRisk(),
         preview.unheardSealers(),
-        !unknown.isEmpty() || before.couldCommitAlone(unheard));
+        couldHaveCommitted ? preview.unheardNotes() : Set.of(),
+        couldHaveCommitted);
   }
 
   /**

@@ -468,7 +468,8 @@ public final class CatalogMember implements AutoCloseable {
           salvage.guide() == null ? null : salvage.guide().node(),
           salvage.seenLater(),
           salvage.tablesAtRisk(),
-          salvage.unheardSealers());
+          salvage.unheardSealers(),
+          salvage.unheardNotes());
     } finally {
       lock.unlock();
     }

@@ -90,7 +90,8 @@ final class MemberMethods {
       @Nullable String guide,
       Map<String, Long> seenLater,
       List<String> tablesAtRisk,
-      Set<String> unheardSealers) {}
+      Set<String> unheardSealers,
+      Set<String> unheardNotes) {}
 
   /**
    * Makes a member's whole log the truth.

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param tablesAtRisk those whose data lost entries are known to have put out of reach
  * @param unheardSealers the engine nodes that alone can tell whether the rows of the log's last
  *     writes are gone, and that did not answer
+ * @param unheardNotes the engine nodes that may know of cold files which lost entries replaced, and
+ *     that did not answer
  * @param couldHaveCommitted whether the unheard voters were enough to commit on their own
  */
 public record Recovery(
@@ -37,7 +40,15 @@ public record Recovery(
     Map<String, Long> seenLater,
     List<String> tablesAtRisk,
     Set<String> unheardSealers,
+    Set<String> unheardNotes,
     boolean couldHaveCommitted) {
+
+  /** The engine nodes that should be started before the plan is made again. */
+  public Set<String> nodesToAsk() {
+    Set<String> nodes = new TreeSet<>(unheardSealers);
+    nodes.addAll(unheardNotes);
+    return nodes;
+  }
 
   /** What the operator should read before agreeing. */
   public String describe() {
@@ -60,6 +71,11 @@ public record Recovery(
       lines.add(
           "Start %s first, and plan again. That log ends in writes that may never have committed, and only those nodes can tell. If such a write is kept and its rows are gone, its tables WILL be unreadable from there on."
               .formatted(unheardSealers));
+    }
+    if (!unheardNotes.isEmpty()) {
+      lines.add(
+          "Start %s if you can, and plan again. If lost entries replaced cold files, only the engine nodes know where that history is now."
+              .formatted(unheardNotes));
     }
     if (!seenLater.isEmpty()) {
       lines.add(

@@ -34,15 +34,17 @@ import org.slf4j.LoggerFactory;
  *
  * @param helper the node that supplied the last entries, if the log lacked any
  * @param ahead by name, the nodes that have seen entries which are lost all the same
- * @param guide the one of those that has said where those entries moved history, if any
+ * @param guide the node that has said where those entries moved history, if any
  * @param unheardSealers as in {@link DoubtfulStages}
+ * @param unheardNotes as in {@link HistoryNotes}
  */
 record Salvage(
     Replica replica,
     @Nullable String helper,
     Map<String, Seen> ahead,
     @Nullable Guide guide,
-    Set<String> unheardSealers) {
+    Set<String> unheardSealers,
+    Set<String> unheardNotes) {
   private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
 
   record Guide(String node, MovedHistory moved) {}
@@ -88,8 +90,7 @@ record Salvage(
       replay(replica, image, seen.keptAfter().index());
       if (follow(replica, node, seen, peers) && replica.state().nodes().containsKey(self)) {
         ahead.values().removeIf(it -> it.latest().index() <= replica.state().index());
-        return new Salvage(
-            replica, node.name(), ahead, guide(replica, furthestFirst, ahead, peers), Set.of());
+        return guided(replica, node.name(), furthestFirst, ahead, Set.of(), peers);
       }
     }
     long through =
@@ -109,8 +110,29 @@ record Salvage(
       replay(committed, image, through);
       kept = committed.state().nodes().containsKey(self) ? committed : own;
     }
-    return new Salvage(
-        kept, null, ahead, guide(kept, furthestFirst, ahead, peers), doubts.unheard());
+    return guided(kept, null, furthestFirst, ahead, doubts.unheard(), peers);
+  }
+
+  /** Learns where the history is from a running node, and then from disks that have seen more. */
+  private static Salvage guided(
+      Replica kept,
+      @Nullable String helper,
+      List<Node> furthestFirst,
+      Map<String, Seen> ahead,
+      Set<String> unheardSealers,
+      Peers peers) {
+    CatalogState state = kept.state();
+    Guide running = guide(kept, furthestFirst, ahead, peers);
+    Seen seen = running == null ? null : ahead.get(running.node());
+    HistoryNotes notes =
+        seen == null
+            ? HistoryNotes.of(state, state.index(), state.lineage(), peers)
+            : HistoryNotes.of(state, seen.latest().index(), seen.lineage(), peers);
+    Guide guide =
+        notes
+            .correct(state, running == null ? MovedHistory.UNKNOWN : running.moved())
+            .orElse(running);
+    return new Salvage(kept, helper, ahead, guide, unheardSealers, notes.unheard());
   }
 
   /** The last of a state's deltas that a running node has seen, if that is later than one known. */

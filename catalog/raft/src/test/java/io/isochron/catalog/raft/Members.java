@@ -7,11 +7,15 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.client.KnownMembers;
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.NotedHistory;
 import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.Piece;
 import io.isochron.catalog.wire.Standing;
+import io.isochron.core.bytes.Codec;
 import io.isochron.core.disk.LocalDisk;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -33,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -257,6 +262,19 @@ final class Members implements AutoCloseable {
     Run run = new Run(name);
     runs.put(name, run);
     run.serve(CatalogMethods.LAST_SWEEP, _ -> CompletableFuture.completedFuture(lineage));
+  }
+
+  /** Starts an engine node that waits for the catalog, and last noted the tables of this state. */
+  void startHavingNoted(String name, CatalogState state) {
+    Map<Integer, NotedHistory> tables = new TreeMap<>();
+    state.tables().forEach((id, table) -> tables.put(id, NotedHistory.of(state, table)));
+    byte[] notes = Codec.of(NotedHistory.All.class).encode(new NotedHistory.All(tables));
+    stop(name);
+    Run run = new Run(name);
+    runs.put(name, run);
+    run.serve(
+        CatalogMethods.NOTES,
+        _ -> CompletableFuture.completedFuture(new Piece(0, notes.length, notes)));
   }
 
   /** The network goes first, so the others see a crash. */

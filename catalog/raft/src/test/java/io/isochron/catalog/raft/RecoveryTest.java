@@ -37,7 +37,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class RecoveryTest {
@@ -275,15 +274,15 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("the state lists the files that the rewrite has replaced and had deleted")
   void coldFilesThatLostEntriesRewroteAreFoundThoughEveryNodeHasRestarted() {
     try (Members members = new Members(root, THREE, 20).form()) {
       Catalog catalog = members.join("gateway-1");
       int table = createTable(members, catalog);
       ColdRange range = new ColdRange(0, 1, List.of(FILE));
       catalog.submit(new Command.Archive(table, 0, range), members.deadline());
+      CatalogState before = catalog.state();
       Command rewrite = new Command.Archive(table, 1, range.withFiles(List.of(FILE.copiedTo("g"))));
-      Recovery plan =
+      Recovery blind =
           loseTheMajority(
               members,
               catalog,
@@ -291,15 +290,35 @@ class RecoveryTest {
                 catalog.submit(rewrite, members.deadline());
                 members.stop("gateway-1");
               });
+      assertThat(blind.describe()).contains("Start [row-1, row-2] if you can");
 
-      assertThat(
-              recover(members, plan)
-                  .table("t", 21)
-                  .orElseThrow()
-                  .history()
-                  .files()
-                  .map(ColdFile::name))
-          .containsExactly("g");
+      members.startHavingNoted("row-1", before);
+      members.startHavingNoted("row-2", catalog.state());
+      Recovery plan = planAsking(members, members.admin());
+      assertThat(plan.describe()).contains("Keep row-2 running");
+      TableHistory history = recover(members, plan).table("t", 21).orElseThrow().history();
+      assertThat(history.files().map(ColdFile::name)).containsExactly("g");
+    }
+  }
+
+  @Test
+  void aMoveThatNeverCommittedAndWhoseFilesWereSweptIsNotKept() {
+    try (Members members = new Members(root, THREE, 200).form()) {
+      Catalog catalog = members.join("gateway-1");
+      int table = createTable(members, catalog);
+      Command move = new Command.Archive(table, 0, new ColdRange(0, 1, List.of(FILE)));
+      String old = loseALeaderWith(members, catalog, move);
+      Catalog later = members.join("gateway-1");
+      later.submit(new Command.EndEpoch(table, 0), members.deadline());
+      goOnWithout(members, old, later);
+      SEALERS.forEach(name -> members.startHavingNoted(name, later.state()));
+
+      CatalogAdmin admin = members.adminThrough(old);
+      admin.recover(planAsking(members, admin), members.nodes(), members.deadline());
+      TableHistory history =
+          members.join("gateway-1").state().table("t", 1).orElseThrow().history();
+      assertThat(history.horizon()).isZero();
+      assertThat(history.cold()).isEmpty();
     }
   }
 
@@ -416,7 +435,11 @@ class RecoveryTest {
 
   /** Has the other members go on without one, stops all, and gives the lineage that they made. */
   private static Lineage goOnWithout(Members members, String old) {
-    Lineage later = members.join("gateway-1").state().lineage();
+    return goOnWithout(members, old, members.join("gateway-1"));
+  }
+
+  private static Lineage goOnWithout(Members members, String old, Catalog gateway) {
+    Lineage later = gateway.state().lineage();
     members.stop("gateway-1");
     members.stopAll(without(THREE, old));
     members.start(old);
@@ -460,12 +483,12 @@ class RecoveryTest {
     }
   }
 
-  /** A plan for which a sealer has answered in time. */
+  /** A plan for which the engine nodes that it needs have answered in time. */
   private static Recovery planAsking(Members members, CatalogAdmin admin) {
     AtomicReference<Recovery> plan = new AtomicReference<>();
     members.await(
-        "a sealer answers",
-        () -> plan.updateAndGet(_ -> admin.planRecovery()).unheardSealers().isEmpty());
+        "the engine nodes answer",
+        () -> plan.updateAndGet(_ -> admin.planRecovery()).nodesToAsk().isEmpty());
     return plan.get();
   }
 

@@ -2,6 +2,7 @@ package io.isochron.catalog.state;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,33 @@ public record MovedHistory(Map<Integer, TableHistory> tables, @Nullable ColdClai
       leavesFiles |= isMixed || !isReadable;
     }
     return new MovedHistory(tables, leavesFiles ? null : later.coldClaims());
+  }
+
+  /**
+   * This with the files that have taken the place of a table's, if a later note lacks some of
+   * those. Whatever else lost entries archived is left to the engines to take back.
+   */
+  public Optional<MovedHistory> correctedBy(CatalogState kept, int id, NotedHistory note) {
+    Table table = kept.tables().get(id);
+    if (table == null) {
+      return Optional.empty();
+    }
+    TableHistory old = tables.getOrDefault(id, table.history());
+    long last = kept.lastDeltaSharedWith(note.lineage());
+    if (old.cold().stream().allMatch(note::lists)
+        || Math.max(table.createdAt(), Math.max(old.keptHot(), note.kept())) > last) {
+      return Optional.empty();
+    }
+    long needed =
+        note.ranges().stream()
+            .filter(it -> it.after() < old.horizon())
+            .mapToLong(ColdRange::through)
+            .reduce(Math.min(old.horizon(), note.horizon()), Math::max);
+    TableHistory now =
+        new TableHistory(note.horizon(), note.kept(), note.epoch(), note.ranges(), null, null);
+    Map<Integer, TableHistory> all = new TreeMap<>(tables);
+    all.put(id, upTo(last, old, unmixed(Math.min(needed, last), old, now)));
+    return Optional.of(new MovedHistory(all, null));
   }
 
   /**

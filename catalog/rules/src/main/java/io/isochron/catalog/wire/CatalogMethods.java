@@ -6,6 +6,7 @@ import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.NotedHistory;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
@@ -84,6 +85,16 @@ public final class CatalogMethods {
    */
   public static final Method<Done, Lineage> LAST_SWEEP =
       Method.of("catalog.last-sweep", Lane.CONTROL, Done.class, Lineage.class);
+
+  /**
+   * An engine node sets its {@link NotedHistory.All} aside, and gives their first piece. It answers
+   * as it does {@link #LAST_SWEEP}.
+   */
+  public static final Method<Done, Piece> NOTES =
+      Method.of("catalog.notes", Lane.BULK, Done.class, Piece.class);
+
+  public static final Method<Piece.Wanted, Piece> NOTES_PIECE =
+      Method.of("catalog.notes-piece", Lane.BULK, Piece.Wanted.class, Piece.class);
 
   /** Answered by every member. */
   public static final Method<Done, Time> CLOCK =

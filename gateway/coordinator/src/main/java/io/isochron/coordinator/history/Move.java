@@ -50,6 +50,7 @@ final class Move {
   private final Table table;
   private final Step step;
   private final Pace pace;
+  private final int moveId;
   private final Headway headway;
   private final CompletableFuture<Done> failed = new CompletableFuture<>();
 
@@ -63,6 +64,7 @@ final class Move {
     this.table = table;
     this.step = step;
     this.pace = pace;
+    moveId = peers.scheduler().random().nextInt();
     String name =
         "moving the history of table %d from delta %d to %d"
             .formatted(table.id(), step.after(), step.through());
@@ -125,7 +127,7 @@ final class Move {
 
   private List<Piece> cut(int shard) {
     Program program = new Program.Cut(pace.pieceRows());
-    Errand.Answer answer = ask("cut", new Piece(shard, 0, KeyRange.ALL), program);
+    Errand.Answer answer = ask("cut", new Piece(shard, 0, KeyRange.ALL), () -> program);
     List<Piece> pieces = new ArrayList<>();
     byte[] from = Bytes.EMPTY;
     for (byte[] to : CUTS.decode(answer.page()).keys()) {
@@ -137,9 +139,18 @@ final class Move {
   }
 
   private List<ColdFile> export(Piece piece) {
-    Program export =
-        new Program.Export(table.history().epoch(), table.everyColumn(), table.schema().valueIds());
-    Errand.Answer written = ask("export", piece, export);
+    AtomicInteger attempts = new AtomicInteger();
+    Errand.Answer written =
+        ask(
+            "export",
+            piece,
+            () ->
+                new Program.Export(
+                    table.history().epoch(),
+                    moveId,
+                    attempts.getAndIncrement(),
+                    table.everyColumn(),
+                    table.schema().valueIds()));
     Program.Files files = FILES.decode(written.page());
     Node writer = written.node();
     Route witnesses = route(piece, witnesses(piece, writer));
@@ -197,9 +208,9 @@ final class Move {
   }
 
   /** Runs a program on one copy that has applied the range, sparing those that answer lookups. */
-  private Errand.Answer ask(String verb, Piece piece, Program program) {
+  private Errand.Answer ask(String verb, Piece piece, Supplier<Program> program) {
     Route route = route(piece, _ -> true);
-    return ask(verb, piece, route, () -> route.candidates(peers), _ -> program);
+    return ask(verb, piece, route, () -> route.candidates(peers), _ -> program.get());
   }
 
   private Errand.Answer ask(

@@ -13,7 +13,7 @@ final class Rewrites {
   private static final int WIDTH = 8;
 
   /** Ranges are not joined past this size, so that truncation can still free them one by one. */
-  private static final long FULL_BYTES = 1L << 30;
+  static final long FULL_BYTES = 1L << 30;
 
   private Rewrites() {}
 

@@ -4,9 +4,8 @@ import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.history.RangeWalk;
 import io.isochron.core.batch.Batch;
-import io.isochron.core.error.IsochronException;
-import io.isochron.core.error.SqlState;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.session.Cluster;
@@ -20,21 +19,16 @@ import java.util.List;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The rows of {@code sys.cold_files}, some whole ranges at a time. If a listing has been deleted
- * since the statement began, the rest of its table is shown as it is now.
- */
+/** The rows of {@code sys.cold_files}, a range at a time. */
 final class ColdFileRows implements RowCursor {
-  private static final int FILES_AT_ONCE = 8192;
-
   private final List<ResultColumn> columns;
   private final SessionState session;
   private final Deque<Table> tables;
   private final boolean onlyDamaged;
   private final Deque<List<List<@Nullable Object>>> pages = new ArrayDeque<>();
 
-  /** Where the ranges end that have been read of the first table. */
-  private long readThrough;
+  /** Over the first table, once that is begun. */
+  private @Nullable RangeWalk walk;
 
   ColdFileRows(
       List<ResultColumn> columns, SessionState session, List<Table> tables, boolean onlyDamaged) {
@@ -47,48 +41,34 @@ final class ColdFileRows implements RowCursor {
   @Override
   public @Nullable Rows next() {
     while (pages.isEmpty() && !tables.isEmpty()) {
-      try {
-        readSome(tables.getFirst());
-      } catch (IsochronException e) {
-        if (e.state() != SqlState.ROLLED_BACK || !goOnFromNow()) {
-          throw e;
-        }
-      }
+      readSome(tables.getFirst());
     }
     return pages.isEmpty() ? null : Cells.rows(columns, pages.remove());
   }
 
   private void readSome(Table table) {
-    List<List<@Nullable Object>> rows = new ArrayList<>();
-    long through = readThrough;
-    for (ColdRange range : table.history().cold()) {
-      if (range.through() > readThrough && rows.size() < FILES_AT_ONCE) {
-        if (!onlyDamaged || range.damagedFiles() > 0) {
-          filesOf(table, range).forEach(file -> rows.add(row(table, range, file)));
-        }
-        through = range.through();
-      }
+    if (walk == null) {
+      walk =
+          new RangeWalk(
+              table.history().cold(),
+              range -> onlyDamaged && range.damagedFiles() == 0 ? List.of() : filesOf(table, range),
+              () -> rangesNow(table));
     }
-    rows.stream().gather(Gatherers.windowFixed(Batch.ROWS)).forEach(pages::add);
-    readThrough = through;
-    if (rows.size() < FILES_AT_ONCE) {
+    ColdRange range = walk.next();
+    if (range == null) {
       tables.remove();
-      readThrough = 0;
+      walk = null;
+    } else {
+      range.files().stream()
+          .map(file -> row(table, range, file))
+          .gather(Gatherers.windowFixed(Batch.ROWS))
+          .forEach(pages::add);
     }
   }
 
-  /** False if some of the versions that are left now share files with some that have been shown. */
-  private boolean goOnFromNow() {
-    Table old = tables.remove();
-    Table now = session.cluster().catalog().state().tables().get(old.id());
-    if (now == null) {
-      readThrough = 0;
-      return true;
-    }
-    tables.addFirst(now);
-    return !now.history().cold().equals(old.history().cold())
-        && now.history().cold().stream()
-            .noneMatch(range -> range.after() < readThrough && readThrough < range.through());
+  private List<ColdRange> rangesNow(Table table) {
+    Table now = session.cluster().catalog().state().tables().get(table.id());
+    return now == null ? List.of() : now.history().cold();
   }
 
   /** A listing that is marked as damaged stands for its files, so that it can be found. */

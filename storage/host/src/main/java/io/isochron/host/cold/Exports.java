@@ -60,6 +60,7 @@ public final class Exports {
 
   public Program.Files write(CopyId id, Program.Export export, BatchCursor versions) {
     ColdName names = new ColdName(catalog.state().clusterId(), id.table(), export.epoch());
+    ColdName.Origin origin = new ColdName.Origin(export.move(), export.attempt());
     ColdWriter writer =
         new ColdWriter(
             (name, bytes, length) -> {
@@ -69,7 +70,7 @@ public final class Exports {
             export.schema(),
             export.liveIds(),
             id.shard(),
-            () -> names.next(id.shard(), scheduler.random()),
+            () -> names.next(id.shard(), origin, scheduler.random()),
             ColdWriter.FILE_BYTES);
     endedAfter(0, versions).forEach(writer::add);
     return new Program.Files(writer.finish());

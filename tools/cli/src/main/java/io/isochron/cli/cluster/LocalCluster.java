@@ -498,7 +498,7 @@ public final class LocalCluster {
     try (Operator operator = new Operator(file, listener)) {
       Recovery plan = operator.planRecovery();
       // A node that has just started may be slow to answer.
-      for (int again = 0; again < REPLANS && startToAsk(operator, plan.unheardSealers()); again++) {
+      for (int again = 0; again < REPLANS && startToAsk(operator, plan.nodesToAsk()); again++) {
         plan = operator.planRecovery();
       }
       return plan;
@@ -512,7 +512,7 @@ public final class LocalCluster {
       return false;
     }
     listener.accept(
-        "asking %s, which staged the last writes, and starting those that are down"
+        "asking %s about the last writes and moves, and starting those that are down"
             .formatted(nodes));
     start(nodes);
     boolean any = false;
