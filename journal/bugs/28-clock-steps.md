@@ -46,4 +46,4 @@ and both of the tester's cases now pass.
 
 **Cost.** After most clocks are put right, reads by time and policies by age cannot pass that moment until the last clock is right too, or its member is removed.
 No restart ends a refusal any longer, and one of most members during a dispute makes it last. Each member sends one more small message a second to each other, and syncs one file a second during a dispute.
-A backup does not hold the doubts, so a restored cluster goes by the stamps.
+A backup does not hold the doubts, which is [an open bug](new-restore-forgets-steps.md).

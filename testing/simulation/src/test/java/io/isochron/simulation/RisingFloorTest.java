@@ -137,7 +137,8 @@ class RisingFloorTest {
   @Test
   @ExpectedToFail("its copy is as of a delta that is no longer kept, so it cannot catch up")
   void aShardThatLayStillWhileItsHistoryExpiredIsRebuiltOnlyOnce() {
-    String elsewhere = Stream.of("a", "b", "c").filter(key -> Rows.shard(key) != 0).findFirst().orElseThrow();
+    String elsewhere =
+        Stream.of("a", "b", "c").filter(key -> Rows.shard(key) != 0).findFirst().orElseThrow();
     rebuildsOnce(
         0,
         scene -> {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.catalog.state.Node;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.RetryingTask;
 import io.isochron.testkit.sim.SimWorld;
 import java.time.Duration;
@@ -96,6 +98,41 @@ class WrongClockTest {
         Duration.ofSeconds(seconds),
         putRight,
         read -> assertThatThrownBy(read::get).hasMessageContaining("but not all, had stepped"));
+  }
+
+  @Test
+  void aTableWhosePolicyWaitsOutADoubtDoesNotHoldUpAnothers() {
+    SimWorld world = new SimWorld(1);
+    SimCluster cluster = new SimCluster(world, Plant.NONE);
+    cluster.referee.excuseStamps();
+    world.run(
+        Duration.ofMinutes(10),
+        clock -> {
+          cluster.nodes.forEach(cluster::start);
+          RetryingTask.repeat(clock, "heartbeats", Duration.ofMillis(200), cluster.log::tick);
+          SqlClient sql = new SqlClient(new Sessions(cluster, clock, new Ledger()));
+          sql.run("SET max_wait = '1min'");
+          String create = "CREATE TABLE %s (k INTEGER PRIMARY KEY) WITH (retain_history = '%d %s')";
+          sql.run(create.formatted("timed", Referee.LEAST_RETAINED, "seconds"));
+          sql.run(create.formatted("t", Referee.LEAST_RETAINED, "deltas"));
+          List<SimNode> wrong =
+              cluster.withRole(it -> it.role().equals(Node.CATALOG)).subList(0, 2);
+          clock.sleep(SETTLING);
+          wrong.forEach(member -> member.setClockError(Duration.ofHours(1)));
+          clock.sleep(SETTLING);
+          sql.run("UPSERT INTO timed VALUES (1)");
+          wrong.forEach(member -> member.setClockError(Duration.ZERO));
+          clock.sleep(Duration.ofSeconds(30));
+          for (int k = 0; k < Referee.LEAST_RETAINED + 10; k++) {
+            sql.run("UPSERT INTO t VALUES (" + k + ")");
+          }
+          clock.sleep(Duration.ofSeconds(30));
+
+          assertThatThrownBy(() -> sql.run("SELECT k FROM t FOR SYSTEM_TIME AS OF DELTA 5"))
+              .isInstanceOfSatisfying(
+                  IsochronException.class,
+                  e -> assertThat(e.state()).isEqualTo(SqlState.HISTORY_GONE));
+        });
   }
 
   @Test

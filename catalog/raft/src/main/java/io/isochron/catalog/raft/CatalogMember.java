@@ -306,7 +306,7 @@ public final class CatalogMember implements AutoCloseable {
     }
     new CatalogServer(settings.name(), replica, log, clock, scheduler).serve(network);
     phase = new Running(log);
-    SlowDiskWatch.start(log, scheduler);
+    SlowDiskWatch.start(log, clock, scheduler);
     LOG.info(
         "{} starts Raft in term {} at entry {}, with voters {}",
         settings.name(),

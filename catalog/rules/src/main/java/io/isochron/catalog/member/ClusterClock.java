@@ -130,6 +130,11 @@ public final class ClusterClock implements AgreedTime {
     return steps.about(time, scheduler.nanoTime());
   }
 
+  /** Whether its disk has refused a step, by which it therefore cannot stamp. */
+  public boolean isHeldUpByDisk() {
+    return file.isBehind();
+  }
+
   /** How far this member's own clock is ahead of the agreed time; zero if it is confirmed. */
   public Duration error() {
     Agreement last = agreement;
@@ -152,7 +157,11 @@ public final class ClusterClock implements AgreedTime {
     Agreement next = round.agreement(last);
     if (next != null) {
       steps.observe(
-          next.agreed, round.isUnanimous(next.agreed), latestStamp.get(), scheduler.nanoTime());
+          next.agreed,
+          round.hasMajority(),
+          round.isUnanimous(next.agreed),
+          latestStamp.get(),
+          scheduler.nanoTime());
       file.store(steps.toStore(scheduler.nanoTime())); // Before a stamp can follow a step.
       agreement = next;
       if (next.error().minus(last == null ? Duration.ZERO : last.error()).abs().toSeconds() > 0) {
@@ -233,6 +242,10 @@ public final class ClusterClock implements AgreedTime {
       return confirmations(own) >= majority;
     }
 
+    synchronized boolean hasMajority() {
+      return clocks.stream().anyMatch(clock -> confirmations(clock.earliest()) >= majority);
+    }
+
     synchronized boolean isUnanimous(Instant origin) {
       return confirmations(origin) == voters;
     }
@@ -241,7 +254,7 @@ public final class ClusterClock implements AgreedTime {
       return clocks.stream().filter(clock -> clock.confirms(origin)).count();
     }
 
-    /** Null unless a majority has answered. */
+    /** Null unless enough voters have answered. */
     synchronized @Nullable Agreement agreement(@Nullable Agreement last) {
       if (clocks.size() < majority) {
         return null;
@@ -249,18 +262,20 @@ public final class ClusterClock implements AgreedTime {
       if (isConfirmed()) {
         return new Agreement(own, own);
       }
+      // Any one of these clocks may be wrong, and a voter that has yet to answer may show which.
+      if (last == null && hearsay == null && !hasMajority() && clocks.size() < voters) {
+        return null;
+      }
       Instant atLeast =
           clocks.stream().map(Origin::earliest).sorted().toList().get(clocks.size() - majority);
       Instant atMost = clocks.stream().map(Origin::latest).sorted().toList().get(majority - 1);
       // With nothing to go on, too early is the lesser evil: stamps can never be taken back.
       Instant expected = last != null ? last.agreed : Objects.requireNonNullElse(hearsay, atLeast);
-      boolean othersAgree =
-          clocks.stream().anyMatch(clock -> confirmations(clock.earliest()) >= majority);
       Instant middle = clamp(expected, atLeast, atMost);
       // Wrong clocks that disagree are no majority, but the members must not drift apart for ever.
       return new Agreement(
           own,
-          othersAgree || confirmations(expected) == 0
+          hasMajority() || confirmations(expected) == 0
               ? middle
               : clamp(middle, expected.minus(MOST_DRIFT), expected.plus(MOST_DRIFT)));
     }

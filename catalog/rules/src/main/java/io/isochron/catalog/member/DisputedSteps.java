@@ -61,6 +61,10 @@ final class DisputedSteps {
   private @Nullable Dispute open;
   private @Nullable Instant origin;
   private long seenAt;
+
+  /** If not, most clocks may have stepped where this member could not hear them. */
+  private boolean sawMajority;
+
   private Instant stampThen = Instant.EPOCH;
 
   DisputedSteps(Stored stored) {
@@ -68,8 +72,10 @@ final class DisputedSteps {
     undone.addAll(stored.undone);
   }
 
-  /** Notes the origin of the agreed time, and whether every voter's clock confirms it. */
-  synchronized void observe(Instant agreed, boolean unanimous, Instant latestStamp, long nanos) {
+  /** Notes the origin of the agreed time, and whether most voters' clocks agree, or all. */
+  synchronized void observe(
+      Instant agreed, boolean majority, boolean unanimous, Instant latestStamp, long nanos) {
+    sawMajority = majority;
     if (open == null && origin != null && areApart(origin, agreed)) {
       // After a step back, stamps go on from the latest one.
       Instant next = Collections.max(List.of(stampThen, agreed.plusNanos(seenAt)));
@@ -114,7 +120,7 @@ final class DisputedSteps {
   }
 
   private boolean isWatching(long nanos) {
-    return origin != null && unwatched == null && nanos - seenAt <= GAP.toNanos();
+    return sawMajority && unwatched == null && nanos - seenAt <= GAP.toNanos();
   }
 
   private static @Nullable Doubt join(@Nullable Doubt one, @Nullable Doubt other) {

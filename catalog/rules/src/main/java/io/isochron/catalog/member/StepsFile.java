@@ -19,6 +19,7 @@ final class StepsFile {
   private final Scheduler scheduler;
   private final SmallFile<Stored> file;
   private Stored stored = Stored.NOTHING;
+  private volatile boolean behind;
 
   StepsFile(Scheduler scheduler, Disk disk) {
     this.scheduler = scheduler;
@@ -40,8 +41,19 @@ final class StepsFile {
   /** Blocks, unless nothing has changed. */
   void store(Stored next) {
     if (!next.equals(stored)) {
-      scheduler.run(Scheduler.Pool.SYNC, () -> file.write(next));
+      try {
+        scheduler.run(Scheduler.Pool.SYNC, () -> file.write(next));
+      } catch (IsochronException e) {
+        behind = true;
+        throw e;
+      }
       stored = next;
     }
+    behind = false;
+  }
+
+  /** Whether the last store failed. Any thread may ask. */
+  boolean isBehind() {
+    return behind;
   }
 }

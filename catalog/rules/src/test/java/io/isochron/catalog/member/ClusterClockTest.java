@@ -185,6 +185,72 @@ class ClusterClockTest {
   }
 
   @Test
+  void aMemberThatHeardOnlyOneOfTheSteppedClocksLearnsOfTheStep() {
+    play(
+        truth -> {
+          network.cut("c", "b");
+          MOST.forEach(name -> processes.get(name).stepClock(HOUR));
+          truth.sleep(A_FEW_ROUNDS);
+          Instant time = truth.now();
+          Instant stamp = clocks.get("b").instant();
+          processes.get("a").kill();
+          network.heal();
+          truth.sleep(A_FEW_ROUNDS);
+          assertThat(clocks.get("c").doubtAbout(time).filter(it -> it.covers(stamp))).isPresent();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3600, -3600})
+  void twoMembersThatStartWithClocksThatDisagreeWaitForTheThird(int seconds) {
+    play(
+        truth -> {
+          List.of("a", "b").forEach(name -> network.cut("c", name));
+          restartAll(List.of("a"), Duration.ofSeconds(seconds));
+          truth.sleep(A_FEW_ROUNDS);
+          assertThatThrownBy(clocks.get("b")::instant).hasMessageContaining("comparing its clock");
+          network.heal();
+          truth.sleep(A_FEW_ROUNDS);
+          requireAllShow(truth.now());
+          assertThat(clocks.values()).allMatch(clock -> clock.doubtAbout(truth.now()).isEmpty());
+        });
+  }
+
+  @Test
+  void aMemberThatCannotStoreAStepHasNoTimeAndSaysWhy() {
+    play(
+        truth -> {
+          disks.get("a").capacity(0);
+          MOST.forEach(name -> processes.get(name).stepClock(HOUR));
+          truth.sleep(A_FEW_ROUNDS);
+          assertThatThrownBy(clocks.get("a")::instant).hasMessageContaining("comparing its clock");
+          assertThat(NAMES).filteredOn(it -> clocks.get(it).isHeldUpByDisk()).containsExactly("a");
+          disks.get("a").capacity(Long.MAX_VALUE);
+          truth.sleep(A_FEW_ROUNDS.multipliedBy(4));
+          assertThat(clocks.get("a").isHeldUpByDisk()).isFalse();
+          requireAllShow(truth.now().plus(HOUR));
+        });
+  }
+
+  @Test
+  @ExpectedToFail("a backup holds the stamps, but not the members' doubts about them")
+  void aStepThatWasTakenBackStaysInDoubtOnTheNewDisksOfARestore() {
+    play(
+        truth -> {
+          MOST.forEach(name -> processes.get(name).stepClock(HOUR));
+          truth.sleep(A_FEW_ROUNDS);
+          Instant stamp = clocks.get("a").instant();
+          MOST.forEach(name -> processes.get(name).stepClock(HOUR.negated()));
+          truth.sleep(A_FEW_ROUNDS);
+          disks.clear();
+          restartAll(List.of(), Duration.ZERO);
+          clocks.values().forEach(clock -> clock.watch(() -> stamp));
+          truth.sleep(A_FEW_ROUNDS);
+          assertThat(clocks.get("a").doubtAbout(stamp)).isPresent();
+        });
+  }
+
+  @Test
   void aStepThatEveryClockTookLeavesNoDoubtAfterARestart() {
     play(
         truth -> {

@@ -73,18 +73,25 @@ public final class Policies {
   }
 
   private void forEachTable(String what, Consumer<Table> action) {
-    RetryingTask.repeat(
-        scheduler,
-        what,
-        TICK,
-        () -> {
-          for (int id : catalog.state().tables().keySet()) {
-            Table table = catalog.state().tables().get(id);
-            if (table != null && isLeader.getAsBoolean()) {
-              action.accept(table);
-            }
-          }
-        });
+    RetryingTask.repeat(scheduler, what, TICK, () -> visitTables(action));
+  }
+
+  /** One table's failure is thrown only once the others have had their turn. */
+  private void visitTables(Consumer<Table> action) {
+    IsochronException failure = null;
+    for (int id : catalog.state().tables().keySet()) {
+      Table table = catalog.state().tables().get(id);
+      if (table != null && isLeader.getAsBoolean()) {
+        try {
+          action.accept(table);
+        } catch (IsochronException e) {
+          failure = e;
+        }
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
   }
 
   private void truncate(Table table) {
