@@ -15,6 +15,11 @@ of writes that were open at an election would hold gigabytes for as long as a me
 **What is left.** An operator can go ahead without those nodes, since they may be lost too. Then nothing tells such a write from an acknowledged one, and it is kept. A node whose disk is
 full deletes the stage without the note.
 
+That case was run on real processes, by `--config` with every engine node down. No read was wrong: on all four engines scans and lookups from that delta on got 55000, as did `INSERT` and `CHECK TABLE`, and the delta
+before it read right. Other tables worked. But `sys.deltas` lists the write with its label, and an `UPSERT` commits that can never be read. Copying the table as of the earlier delta and purging it cleared every node.
+No fix was tried. Ending the log before the write would drop acknowledged deltas whenever its sealers are merely down. When one returns with its proof, later deltas may have been acknowledged already.
+`aWriteWhoseStageIsGoneIsNotKeptThoughItsSealersAnswerTooLate` is expected to fail.
+
 **Tests.** The catalog's `RecoveryTest.aWriteWhoseStageALaterLeaderHadDeletedIsNotKept`, which shows the old outcome too, as the plan with no sealer, and
 `aStagedWriteThatCommittedIsKeptThoughItsStageHasGoneSince`. Two cases of `StageServerTest`. The kept log of `ReusedDeltasTest` now ends in such a write. All were run only with the fix.
 The simulation's check that a settled node keeps no stage or fence under `host/` now excepts `swept`, which is one file that is meant to stay.

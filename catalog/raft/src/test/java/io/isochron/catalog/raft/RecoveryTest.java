@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class RecoveryTest {
@@ -467,6 +468,22 @@ class RecoveryTest {
       CatalogState state = members.join("gateway-1").state();
       assertThat(state.lastDelta()).isEqualTo(1);
       assertThat(state.stages()).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("without a sealer nothing tells it from a write that was acknowledged")
+  void aWriteWhoseStageIsGoneIsNotKeptThoughItsSealersAnswerTooLate() {
+    try (Members members = new Members(root, THREE, 200).form()) {
+      Catalog catalog = members.join("gateway-1");
+      String old = loseALeaderWith(members, catalog, stage(members, catalog));
+      Lineage later = goOnWithout(members, old);
+      CatalogAdmin admin = members.adminThrough(old);
+      Recovery blind = admin.planRecovery();
+      admin.recover(blind, members.nodes(), members.deadline());
+
+      members.startHavingSwept("row-1", later);
+      assertThat(members.join("gateway-1").state().lastDelta()).isEqualTo(1);
     }
   }
 
