@@ -27,7 +27,7 @@ had copied only `*.parquet`. The model tester of cold history then paused a node
 made again. Among twins, the sum of the names now decides (`ColdFilesTest.aListingIsWorkedOutThoughAPieceWasWrittenTwice`). That left strays that are no twins, and over 30 twins, as when a move is run again after its gateway died.
 So a file's name now says which move and which attempt at its piece wrote it, and each move's last attempts are tried on their own. Searching by keys and row counts was weighed: it cannot choose among hundreds of twins.
 `aListingIsWorkedOutThoughAFailedMoveLeftOtherFilesAmongItsOwn` was expected to fail, and now names its files as a move does. It and the two tests after it failed with the names ignored.
-A name has 44 random bits, where it had 64. A listing still cannot be made again if one of its files is damaged too, since those bytes are nowhere. The find exits 0.
+A name has 44 random bits, where it had 64. A listing still cannot be made again if one of its files is damaged too, since those bytes are nowhere. The find exited 0 before names told moves apart, and was not run again.
 
 **Tests.** `ListingsTest`: reads, the sweep, the scrub, a damaged or missing listing, a node with a store of its own, and the fault simulation with everything listed.
 `BackupTest.historyThatIsInListingsIsRestoredWhole`, and three in `RetentionTest`. `theCatalogCanListSevenYearsOfKestrelsColdFiles` now weighs

@@ -15,6 +15,7 @@ A rewrite joins at most 1 GB, so the view now keeps 2 GB of ranges read ahead of
 
 **Tests.** The three in `ListingsTest` whose names begin with `theListOfFiles`, each seen to fail before. `RangeWalkTest`, which failed with nothing read ahead.
 
-**Rerun.** `cold-files-ignores-timeout` and `cold-files-40001` exit 0. The larger table was not run on real processes: it takes over 16 GB of cold files.
+**Rerun.** `cold-files-ignores-timeout` and `cold-files-40001` exited 0 before the reading ahead, and were not run again. The larger table was not run on real processes: it takes over 16 GB of cold files.
 
-**Cost.** A read holds the records of up to 65,536 files. Only while rewrites are hundreds of moves behind can they join more than that under one read, which then gets 40001.
+**Cost.** A read holds the records of up to 65,536 files. Only while rewrites are hundreds of moves behind can they join more than that under one read, which then gets 40001
+(`RangeWalkTest.aWalkGoesOnThoughThousandsOfSmallRangesAreJoinedMeanwhile`, expected to fail).

@@ -14,6 +14,6 @@ as it does for [a lost rewrite](08-recover-loses-kept-table.md). The versions ar
 
 **Test.** The catalog's `RecoveryTest.aMoveThatNeverCommittedAndWhoseFilesWereSweptIsNotKept`, seen to fail with the notes ignored.
 
-**Rerun.** On real processes, a member's folder with a move was kept while all other folders and the store were put back to before it, and a shorter move followed. Four engines give every delta after a recovery from that folder.
+**Rerun.** On real processes, a member's folder with a move was kept while all other folders and the store were put back to before it, and a shorter move followed. After a recovery from that folder the files were missing before the fix, and four engines now give every delta.
 
 **Cost.** One small synced file on each engine node for each move that fails.

@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RangeWalkTest {
   private static final int RANGES = 200;
@@ -22,9 +24,12 @@ class RangeWalkTest {
   /** Eight deltas' files are as much as is ever joined. */
   private static ColdRange range(long after, long through) {
     int bytes = (int) ((through - after) * Rewrites.FULL_BYTES / 8 / FILES);
+    return new ColdRange(after, through, Collections.nCopies(FILES, file(bytes)));
+  }
+
+  private static ColdFile file(int bytes) {
     ColdFile.Extent index = new ColdFile.Extent(0, 0, 0);
-    ColdFile file = new ColdFile("f", 0, 1, bytes, 0, index, Bytes.EMPTY, Bytes.EMPTY, 1, false);
-    return new ColdRange(after, through, Collections.nCopies(FILES, file));
+    return new ColdFile("f", 0, 1, bytes, 0, index, Bytes.EMPTY, Bytes.EMPTY, 1, false);
   }
 
   private List<ColdFile> read(ColdRange range) {
@@ -53,5 +58,22 @@ class RangeWalkTest {
     assertThat(given.stream().flatMapToLong(it -> LongStream.range(it.after(), it.through())))
         .isEqualTo(LongStream.range(0, RANGES).boxed().toList());
     assertThat(given).allMatch(it -> it.files().size() == FILES);
+  }
+
+  @Test
+  @ExpectedToFail("only so many files are read ahead")
+  void aWalkGoesOnThoughThousandsOfSmallRangesAreJoinedMeanwhile() {
+    List<ColdFile> small = Collections.nCopies(FILES, file(1));
+    LongStream.range(0, 2000).forEach(after -> table.add(new ColdRange(after, after + 1, small)));
+    RangeWalk walk = new RangeWalk(List.copyOf(table), this::read, () -> List.copyOf(table));
+    ColdRange last = walk.next();
+
+    table.clear();
+    table.add(new ColdRange(0, 2000, small));
+    for (ColdRange next; (next = walk.next()) != null; ) {
+      last = next;
+    }
+
+    assertThat(last).extracting(ColdRange::through).isEqualTo(2000L);
   }
 }
