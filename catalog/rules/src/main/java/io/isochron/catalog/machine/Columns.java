@@ -22,14 +22,22 @@ final class Columns {
 
   /** Refuses a command after which the tables' schemas, old ones included, would be too large. */
   static void requireRoom(Draft draft) {
-    ByteSink encoded = new ByteSink();
+    long bytes = 0;
     for (Table table : draft.tables.values()) {
-      table.schemas().forEach(columns -> Codec.of(Table.Columns.class).write(columns, encoded));
+      for (Table.Columns columns : table.schemas()) {
+        bytes += draft.schemaBytes.computeIfAbsent(columns, Columns::encodedSize);
+      }
     }
-    if (encoded.size() > MOST_SCHEMA_BYTES) {
+    if (bytes > MOST_SCHEMA_BYTES) {
       throw SqlState.LIMIT_EXCEEDED.error(
           "the definitions of all tables, past ones included, would take over 16 MB; use shorter defaults, or purge dropped tables");
     }
+  }
+
+  private static int encodedSize(Table.Columns columns) {
+    ByteSink encoded = new ByteSink();
+    Codec.of(Table.Columns.class).write(columns, encoded);
+    return encoded.size();
   }
 
   static void change(Draft draft, Command.ChangeColumns command) {

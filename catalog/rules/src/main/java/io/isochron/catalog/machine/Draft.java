@@ -16,6 +16,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -67,6 +68,9 @@ final class Draft {
   /** The open write that commits with this entry's definitions, or 0. */
   long committing;
 
+  /** The sizes that the parts of one entry have measured, which may be thousands. */
+  IdentityHashMap<Table.Columns, Integer> schemaBytes = new IdentityHashMap<>(0);
+
   private final boolean audited;
   private final Labels labels;
   private long decidedAt;
@@ -113,6 +117,7 @@ final class Draft {
                 : label ->
                     label.equals(made.label()) ? Optional.of(made) : earlier.labelled(label));
     next.committing = committing;
+    next.schemaBytes = schemaBytes;
     return next;
   }
 

@@ -112,10 +112,11 @@ public record Table(
   public int[] everyValueId() {
     BitSet ids = new BitSet();
     for (Columns version : schemas) {
-      for (int id : version.schema().valueIds()) {
-        ids.set(id);
+      for (Column column : version.schema().columns()) {
+        ids.set(column.id());
       }
     }
+    schema().keyIds().forEach(ids::clear); // The key never changes.
     return ids.stream().toArray();
   }
 

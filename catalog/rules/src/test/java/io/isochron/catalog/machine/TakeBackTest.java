@@ -2,6 +2,7 @@ package io.isochron.catalog.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.Premise;
 import io.isochron.catalog.state.MovedHistory;
@@ -9,9 +10,12 @@ import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Reservation;
 import io.isochron.catalog.state.User;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.DataType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A table that was created ahead of its transaction's end stays if, and only if, that commits. */
 class TakeBackTest {
@@ -114,6 +118,40 @@ class TakeBackTest {
     assertThat(script.state().tables()).containsOnlyKeys(other);
     assertThat(script.table(other).lockedBy()).isEqualTo(hold);
     script.submit(new Command.Abort(hold));
+  }
+
+  /** Adds columns early to a table that stays, the first with a default of 6 MB. */
+  private Command addingEarly(int to, String... names) {
+    List<Command.As> parts = new ArrayList<>();
+    List<Command.Definition> inverses = new ArrayList<>();
+    for (String name : names) {
+      String value = parts.isEmpty() ? "x".repeat(6 << 20) : null;
+      ColumnChange add = new ColumnChange.Add(name, DataType.TEXT, false, value, null, null);
+      parts.add(new Command.As(User.ADMIN, new Command.ChangeColumns(to, add, User.ADMIN, null)));
+      inverses.add(
+          new Command.ChangeColumns(to, new ColumnChange.Drop(name, false), User.ADMIN, null));
+    }
+    return new Command.Together(
+        parts,
+        List.of(),
+        Premise.of(script.state(), Map.of(), 0),
+        new Command.Inverses(reservation, inverses, false));
+  }
+
+  @Test
+  void theSchemasOfOneEntryAllCountAgainstTheRoom() {
+    assertRefused(addingEarly(script.create("other"), "a", "b", "c"), SqlState.LIMIT_EXCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a take-back adds schemas, and no room is set aside for them",
+      withExceptions = AssertionError.class)
+  void columnsAreTakenBackThoughTheyHaveFilledTheRoomForSchemas() {
+    int other = script.create("other");
+    script.submit(addingEarly(other, "a", "b"));
+    script.log(script.request("gateway-1", abort));
+    assertThat(script.table(other).schema().columns().size()).isEqualTo(1);
   }
 
   @Test
