@@ -8,8 +8,8 @@ commit is this round's. Each file here is one bug, and begins with the bug's num
 | State | Bugs |
 | --- | --- |
 | Fixed | 1, 3, 5, 6, 9, 10, 12 to 19, 21 to 23, 25 to 27, 29 to 50, D4, D6 to D8, E1, E2 (as 44), part H's first four leads, and the `new-` files unless they say otherwise |
-| Fixed but for a case in the README's known issues | 7 and D2, 8, 11, 20 and D1, 24, 28. D9 can still cost one extra rebuild, which loses nothing |
-| New and open, in the README's known issues | The list of terms; a lost listing among a failed move's files; `sys.cold_files` beside a rewrite; scans over a slow link; `ARCHIVE HISTORY` of long rows on small nodes; a statement that was described before `ALTER TABLE` |
+| Fixed but for a case in the README's known issues | 7 and D2, 8, 11, 20 and D1, 24, 28, D9, and [a recovery without a write's sealers](new-recovery-keeps-write-without-rows.md) |
+| New and open, in the README's known issues | The list of terms; [doubts about the clocks after a restore](new-restore-forgets-steps.md); [a stale guide of a recovery](new-stale-guide-hides-notes.md); [1,000 column changes in one query](new-many-columns-stall-catalog.md); `sys.cold_files` beside very many rewrites; a statement that was described before `ALTER TABLE` |
 | Fixed, for any node that runs or starts beside the old members | 2 |
 | Right at a243c91 already | A1 to A12, B1 to B11, 4, C1 to C3, most of C5, C7's formulas, D12, E6, the catalog's untrimmed history |
 | Tried, and no safe fix exists | D10 |
@@ -31,10 +31,20 @@ E7: the change to `MovesTest` is not in this history, and `LimitsTest` has only 
 | 3b11bb2 to ea6e6ed | The fixes to the gateway and the loader | 7 | Not checked |
 | 5d4c38e | Core, clients, recovery and data tools, with new testers | 14, of which two lost deltas and four answered wrongly | Seeds 330071 to 330073: 29,190 commits, 115,555 reads and 50 faults showed [one bug](new-full-leader-exits.md). Two flagged reads were ones that `TRUNCATE HISTORY` may cut off |
 | ad52f4a to 6502eff | The fixes to cold listings, Raft and recovery, the gateway, and engine nodes | 10, most of them caused by those fixes | Seed 441207 at 1f83b26, 15 minutes: 26,766 commits, 81,515 reads and 77 faults broke one rule, through [a fix that was then undone](new-unnamed-statement-races-alter.md). Seed 441208 at 73dbc50, 200 s: no rule broken |
+| fafe0af | Core, clients and operator's tools, with new testers | 8, of which one lost acknowledged writes in plain use | Seeds 5170701 and 5170702, 26 minutes: 25,284 commits, 94,181 reads and 92 faults broke no promise. One flagged read was one that `TRUNCATE HISTORY` may cut off |
+| a1a71db to 2c2dd2b | The fixes to definitions, clocks and small changes | 8, of which one was caused by a fix | 1,533 commits and five faults broke no rule |
+| 3a4c33b, abe9d32 | The fixes to recovery and engine nodes; the last clock fixes by reading only | 1 | Seed 770183 at abe9d32, 15 minutes: 14,129 commits, 60,214 reads and 56 faults broke no rule |
 
-No tester has tried to break ae71842, or d5b5cdb and the commits after it, and no record covers those after 73dbc50. The cost of the fixes since ccc1a71 is not measured.
+No tester has seen aa3a296, or run the fixes for slow links, borrowed turns, snapshot installs and a reader's hold. Nobody else has checked the changes since fafe0af to `ClusterClockTest`, `AcknowledgementTest`,
+`LongRowScansTest`, `RisingFloorTest`, `ColdFilesTest`, `DefinitionsTest` and the catalog's `RecoveryTest`.
+
+At abe9d32, at a load average near 275, 75 of the 83 scripts from before the round were right. Four need adapted copies, which were not run again. `partial-upsert-chunk-too-large`, `long-expression-ends-nodes`
+and `lookup-blind-on-lagging-copy` got 55000, and `like-ignores-timeout` found the gateway busy afterwards. The whole suite, run beside them at 3a4c33b, failed `moves`, the moves of history (seed 288907533) and the minute of random faults (seed 843265565).
+
 Testers who wrote none of them read every change to a fault test from 9165071 to 6502eff. Three had dropped something: an assertion of the catalog's `RecoveryTest`, a case of `CopiedClusterTest`,
-and the second node of each engine in `ReusedDeltasTest`. Each was put back.
+and the second node of each engine in `ReusedDeltasTest`. Each was put back, and another tester found them as strict as before.
+A tester also checked [the new wait of `real-engines`](new-altered-table-starves-slow-engine.md): the old one asked for what is not promised, and the new one is as strict about what is.
+It no longer notices a server that is steadily slower than the writers, unless its backlog takes over 120 s.
 
 At befbc03, 75 of the 83 scripts from before the round were right, three were cut off for time and were right at 9165071, and four could not set their trigger up (`failed-install-wedges-follower`,
 `damaged-length-in-data-file`, `rebuild-restarts-as-floor-rises`, `leader-snapshot-stops-follower`). Those four have since passed, three of them as adapted copies. `like-ignores-timeout` timed out rightly but found the gateway busy
@@ -52,34 +62,39 @@ The tester of the operator's tools also read every change to a fault test. All w
 | `PostgresAgreementTest`'s two generated cases, `PartialChangesTest` | 50 runs | None |
 | `StatementFuzzTest`, `CopyAgreementTest` | 75,000 and 7,500 rounds | None |
 | `HttpServerTest`, `PackerTest`, `WireFuzzTest` | 50 runs, 50 runs and 100,000 rounds, early | None |
-| `SimulationTest` | 20,000 seeds from 310700000 at 52a37f9; the suite runs 200 | None |
-| `RealEnginesTest`, and each fault test five times | Not reached | |
+| `SimulationTest` | 20,000 seeds from 310700000 at 52a37f9, and 2,000 from 410700000 at e20a9e1; the suite runs 200 | None |
+| `RealEnginesTest` | 50 seeds from 906244324 at a1a71db, with 10,572 queries | No difference. They outlasted the method's limit of 600 s, which is meant for one |
+| The 13 fault tests of `testing/torture` | Four times, from e20a9e1 to 2c2dd2b, two at once on 11 cores | `moves` twice, as below |
 
-`moves` twice found that "the readers fell too far behind" while the suite shared 32 cores with seven or eight other clusters and builds: seed 716672749 at a load average of 200, and seed 466862547 at 300.
-No answer was wrong. On an idle machine the first seed's longest read took 461 ms. The test is unchanged.
+`moves` found four times that "the readers fell too far behind". Seeds 716672749 and 466862547 shared 32 cores with seven or eight other clusters and builds, and passed on an idle machine.
+Seeds 640230624 and 286271695 shared 11 cores with two other clusters, and were not replayed. No answer was wrong. Its two connections must make 200 reads a second, so it fails once a read takes
+over 10 ms for long. Within the whole suite on 32 cores, the longest backlog was 2.3 s of the 30 allowed. The test is unchanged.
 
 ## What the fixes cost
 
 `./isochron bench --ahead`, three times alternately on an idle machine of 32 cores. Every read and total was right.
 
-| | a243c91 | ccc1a71 |
+| | a243c91 | abe9d32 |
 | --- | --- | --- |
-| Seconds until applied, for each GB | 2.38, 2.16, 2.27 | 2.42, 2.71, 2.41 |
-| Worst delta of ten, s | 2.7, 3.1, 2.7 | 3.2, 3.2, 3.7 |
-| Its acknowledgement, s | 1.9, 2.2, 1.7 | 2.6, 2.4, 3.0 |
-| Worst read p99 within a delta, ms | 20, 13, 11 | 675, 7, 8 |
-| CPU seconds of the whole run | 2,776, 2,024, 2,246 | 2,142, 2,123, 2,196 |
+| Seconds until applied, for each GB | 3.41, 2.75, 1.98 | 2.07, 3.44, 2.18 |
+| Worst delta of ten, s | 4.5, 3.2, 2.3 | 2.4, 6.5, 2.7 |
+| Worst acknowledgement, s | 3.7, 2.4, 1.3 | 1.6, 5.6, 1.7 |
+| Worst read p99 within a delta, ms | 7, 10, 13 | 12, 3,224, 9 |
+| CPU seconds of the whole run | 2,801, 2,232, 2,126 | 2,096, 2,257, 2,182 |
 
-A usual delta takes about 2 s in both. With the fixes, some deltas of each run were acknowledged about a second later, and reads stalled once for 0.7 s. The cause was not found, and nothing was tuned.
+The usual delta differs by less than the runs do. But in one run with the fixes, reads stalled for 1 to 3 s in three deltas. They stalled once for 0.7 s in three runs of ccc1a71, and never in six of a243c91.
+The cause was not found, and nothing was tuned.
 
 ## Leads that nobody has tried
 
 - `RangeServer`, `LateWitness`, `LostDeltas` and many rebuilds' scans at once hold long rows that no budget counts.
-- A stalled election may raise a sitting leader's term. A snapshot's install drops the writes that a deposed leader had queued.
-- A backup that runs across a recovery sends no recovery's id. A recovery may keep an uncommitted `ARCHIVE` whose files were swept. A damaged `lineage` file may rewind every copy to 0.
-- A server that is restored between a read and the check of its writer's token can slip past the check.
-- `RETURNING last_commit_delta()` gives the previous commit's delta. A statement that reads by a key's prefix, and is answered before its Sync, can get 55P03 from unrelated writes.
-- `<> ALL` with 300,000 values got 55000 or 53200 on nodes of 600 MB.
-- `recover --config` on a local cluster's file recovers, and then exits 1 for a missing `ca.key`.
+- A member that restarts with its clock as wrong as one other's may never learn of the step. One restart during a dispute may now make its doubt permanent. A leader whose sync of a step hangs may keep the lead.
+- An apply checks a server's token only before and after. A snapshot's install may drop a queued purge of the log. A lost `TRUNCATE HISTORY` past the last kept delta once left old reads at 55000.
+- A statement that reads by a key's prefix, and is answered before its Sync, can get 55P03 from unrelated writes.
+- `REVOKE` and then `GRANT` in one query roll back that user's open write.
+- On nodes of 400 MB, a lone `SYSTEM_TIME ALL` over long rows gets 53200. A rebuild whose source gives 53200 may never try another engine.
+- An old disk with a stored dispute about the clocks, and a restart of all members, may refuse every time since. Removing the only member with the right clock makes a wrong step unanimous.
+- After a full restart, a recovery's plan says that no node has seen a later delta, though the engines have applied one. `recover` does not say that the cold store's owner must then be reset.
+- `Conversation.syncsNext` may read its inbox off the event loop. 5,850 pipelined reads did not show it.
 
-Two open bugs have a fix left to try: storing a dispute about the clocks (28), and keeping an early definition's inverse in the catalog (7).
+Two bugs have a fix left to try: [a wrong answer by time after a restore](new-restore-forgets-steps.md), and [history lost through a stale guide](new-stale-guide-hides-notes.md).
