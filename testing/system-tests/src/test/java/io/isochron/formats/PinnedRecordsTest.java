@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.isochron.core.bytes.Codec;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.bytes.Since;
 import io.isochron.rpc.Method;
@@ -58,9 +59,13 @@ class PinnedRecordsTest {
       boolean derives =
           type.getCodeUnitCallsFromSelf().stream()
               .anyMatch(call -> DERIVERS.contains(call.getTargetOwner().getSimpleName()));
+      // A class also names itself for its logger.
+      boolean hasCodec =
+          type.getFields().stream().anyMatch(it -> it.getRawType().isEquivalentTo(Codec.class));
       for (var literal : type.getReferencedClassObjects()) {
         Class<?> named = literal.getValue().reflect();
-        if (derives && !named.equals(type.reflect()) && (named.isRecord() || named.isSealed())) {
+        boolean encodes = derives && (hasCodec || !named.equals(type.reflect()));
+        if (encodes && (named.isRecord() || named.isSealed())) {
           encoded.add(named);
         }
       }

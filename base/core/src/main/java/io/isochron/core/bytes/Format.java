@@ -7,7 +7,7 @@ import io.isochron.core.error.SqlState;
  * reads what was stored in any earlier one.
  */
 public final class Format {
-  public static final int CURRENT = 2;
+  public static final int CURRENT = 3;
 
   private Format() {}
 
