@@ -11,6 +11,7 @@ import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.Tag;
 import io.isochron.catalog.state.View;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.Failure;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -48,6 +49,9 @@ final class Draft {
   /** In whole microseconds, and later than every earlier stamp whatever the clocks do. */
   final Instant stamp;
 
+  /** See {@link Entry#format}. A rule that is new in format 3 applies only from 3 up. */
+  final int entryFormat;
+
   final Recorder recorder;
 
   UUID clusterId;
@@ -77,12 +81,24 @@ final class Draft {
   private @Nullable DeltaRecord delta;
   private @Nullable Failure refusal;
 
+  /** A draft under the rules of this release. */
   Draft(CatalogState state, long index, Instant time, boolean audited, Labels labels) {
+    this(state, index, time, audited, Format.CURRENT, labels);
+  }
+
+  Draft(
+      CatalogState state,
+      long index,
+      Instant time,
+      boolean audited,
+      int entryFormat,
+      Labels labels) {
     Instant earliest = state.stampedAt().plus(1, ChronoUnit.MICROS);
     this.before = state;
     this.index = index;
     this.stamp = time.isAfter(earliest) ? time.truncatedTo(ChronoUnit.MICROS) : earliest;
     this.audited = audited;
+    this.entryFormat = entryFormat;
     this.labels = labels;
     recorder = new Recorder(state.audit());
     clusterId = state.clusterId();
@@ -112,6 +128,7 @@ final class Draft {
             index,
             stamp,
             audited,
+            entryFormat,
             made == null || made.label() == null
                 ? earlier
                 : label ->

@@ -15,16 +15,23 @@ import java.time.Instant;
  *     and others have it in a snapshot.
  * @param term 0 in the log. A replica sets it in the first entry of a term that changes the state,
  *     and nodes get that entry so.
+ * @param format the format whose rules it runs under, so that a changed rule leaves old entries as
+ *     they were; 0 for one of format 1 or 2
  */
-public record Entry(Instant time, Request request, @Since(2) boolean audited, @Since(2) long term) {
+public record Entry(
+    Instant time,
+    Request request,
+    @Since(2) boolean audited,
+    @Since(2) long term,
+    @Since(3) int format) {
   private static final Codec<Entry> CODEC = Codec.of(Entry.class);
 
   public Entry(Instant time, Request request) {
-    this(time, request, true, 0);
+    this(time, request, true, 0, Format.CURRENT);
   }
 
   public Entry beginning(long newTerm) {
-    return new Entry(time, request, audited, newTerm);
+    return new Entry(time, request, audited, newTerm, format);
   }
 
   /** For a member that has compared its clock with no other. The stamp stays about where it is. */

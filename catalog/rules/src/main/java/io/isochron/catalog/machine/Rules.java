@@ -16,7 +16,7 @@ public final class Rules {
     if (entry.request() instanceof Request.Barrier || entry.request() instanceof Request.Padding) {
       return Step.unchanged(state, new Outcome(state.index(), state.lastDelta(), null));
     }
-    Draft draft = new Draft(state, index, entry.time(), entry.audited(), labels);
+    Draft draft = new Draft(state, index, entry.time(), entry.audited(), entry.format(), labels);
     boolean recovery = entry.request() instanceof Request.Recover;
     if (entry.term() != 0 || recovery) {
       draft.beginStretch(entry.term(), recovery);

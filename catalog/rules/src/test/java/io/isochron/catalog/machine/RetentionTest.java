@@ -283,7 +283,8 @@ class RetentionTest {
     Request truncate =
         script.request("gateway-1", new Command.As("ada", new Command.RaiseFloor(table, 3)));
     Step step =
-        Rules.apply(script.state(), 1000, new Entry(script.clock, truncate, false, 0), Labels.NONE);
+        Rules.apply(
+            script.state(), 1000, new Entry(script.clock, truncate, false, 0, 0), Labels.NONE);
     assertThat(step.state().tables().get(table).floor()).isEqualTo(3);
     assertThat(step.events()).isEmpty();
     assertThat(step.state().audit()).isEqualTo(script.state().audit());
