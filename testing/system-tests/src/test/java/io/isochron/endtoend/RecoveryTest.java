@@ -69,8 +69,10 @@ class RecoveryTest extends OnRecoveredCluster {
 
   /** Every node stops, so nothing but the engines' disks shows what the lost entries did. */
   @Test
-  @Order(2) // By then catalog-1 is the only member, and so has every entry.
+  @Order(2) // By then catalog-1 is the only member.
   void theDeltasThatAreKeptCanBeReadThoughLostEntriesMovedTheirData() throws Exception {
+    // One of two members has every entry, and cannot elect itself while the other stays down.
+    cluster.add("catalog");
     String create = "CREATE TABLE %s (id INTEGER PRIMARY KEY, n INTEGER) WITH (engines = '%s')";
     first.run(
         create.formatted("moved", "row, column"),
