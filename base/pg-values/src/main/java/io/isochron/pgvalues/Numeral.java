@@ -66,7 +66,7 @@ record Numeral(int start, int digitsStart, int point, int digitsEnd, int end, lo
 
   static boolean mayBeRounded(byte[] source, int from, int to) {
     return to >= 4
-        && (short) Bytes.getInt(source, to - 4) == ('+' << Byte.SIZE | 'E')
+        && (short) (Bytes.getInt(source, to - 4) | 0x20) == ('+' << Byte.SIZE | 'e')
         && to - from > 4;
   }
 }

@@ -157,7 +157,7 @@ final class CsvRows implements Rows {
       case SMALLINT, INTEGER, BIGINT -> numbers.tidyWhole(value, field);
       case DECIMAL, DOUBLE -> numbers.tidy(value, field);
       case DATE, TIMESTAMP, TIMESTAMPTZ ->
-          Dates.tidy(value, field.type().kind(), dialect, () -> notation.orderFor(field));
+          Dates.tidy(value, field.type().kind(), dialect, () -> notation.orderFor(field, value));
       default -> value;
     };
   }

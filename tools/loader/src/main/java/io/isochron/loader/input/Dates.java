@@ -6,7 +6,10 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.loader.input.Dialect.DateOrder;
+import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -20,18 +23,28 @@ import org.jspecify.annotations.Nullable;
 final class Dates {
   private static final int MONTHS = 12;
   private static final int LONGEST = 100;
+
+  /** Spreadsheets and most databases put these years in the 1900s, and PostgreSQL in the 2000s. */
+  private static final Pattern DISPUTED_YEAR = Pattern.compile("[56]\\d");
+
+  private static final Pattern WEEKDAY =
+      Pattern.compile(
+          "(?i)(?:(?:mon|tues|wednes|thurs|fri|satur|sun)day|mon|tues?|wed|thu(?:rs?)?|fri|sat|sun)[\\s,]+");
   private static final Pattern SHORT_FIRST =
       Pattern.compile(
-          "(?:\\p{Alpha}{3,9}[\\s,]+)?(\\d\\d?)([-/. ]) ?(\\d\\d?|\\p{Alpha}{3,9})\\2 ?(\\d{4}|\\d\\d?)(?![\\d:])\\.?(.*)");
+          ("(?:" + WEEKDAY + ")?")
+              + "(\\d\\d?)([-/. ]) ?(\\d\\d?|\\p{Alpha}{3,9})\\2 ?(\\d{4}|\\d\\d?)(?![\\d:])(?:\\.(?!\\d))?(.*)");
+  private static final String MONTH = "(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*";
   private static final String GAP = "(?:[-/.]|[\\s,]+)";
 
-  /** The dates that go to COPY. Those in a named group lack their century. */
+  /** The dates that go to COPY. A named group is a year that lacks its century. */
   private static final Pattern DATE =
       Pattern.compile(
-          ("(?i)(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*[\\s,]+)?"
-                  + "(?:\\d{3,9}_(?:\\d\\d?|[a-z]+)_\\d\\d?|\\d{8}|(?:\\d\\d?_[a-z]+|[a-z]+_\\d\\d?)_\\d{3,9}"
-                  + "|(?<packed>\\d{6})|(?<dayFirst>\\d\\d?_[a-z]+_\\d\\d?)|(?<monthFirst>[a-z]+_\\d\\d?_\\d\\d?))(?![\\d:])")
-              .replace("_", GAP));
+          ("(?i)(?:" + WEEKDAY + ")?")
+              + ("(?:\\d{4}_(?:\\d\\d?|[a-z]+)_\\d\\d?|\\d{5,9}-\\d\\d-\\d\\d|\\d{8}|(?:\\d\\d?_[a-z]+|[a-z]+_\\d\\d?)_\\d{4}"
+                      + "|(?<packed>\\d\\d)\\d{4}|\\d\\d?_[a-z]+_(?<dayFirst>\\d\\d?)|[a-z]+_\\d\\d?_(?<monthFirst>\\d\\d?))(?![\\d:])")
+                  .replace("[a-z]+", MONTH)
+                  .replace("_", GAP));
 
   private static final Pattern DASH_BEFORE_TIME =
       Pattern.compile("^\\s+[-\u2013\u2014]\\s+(?=\\d\\d?:\\d\\d)");
@@ -63,7 +76,50 @@ final class Dates {
   private static final Pattern WESTERN_OFFSET =
       Pattern.compile("(?:0\\d|1[0-2])(?::?00)?|0[2349]:?30");
 
+  /**
+   * How a date that begins with its day or month is written. A program writes all its dates alike.
+   *
+   * @param form its separator, and whether it has a weekday, a time, seconds, and AM or PM
+   * @param padding two bits for each of the first two numbers: it has a leading zero, or lacks one
+   */
+  record Spelling(String form, int padding) {
+    /** Whether a union of paddings has some number both with a leading zero and without. */
+    static boolean isMixed(int padding) {
+      return (padding & padding >> 1 & 0b0101) != 0;
+    }
+  }
+
   private Dates() {}
+
+  /** All other dates have one spelling, which settles nothing. */
+  static Spelling spelling(String value) {
+    Matcher date =
+        SHORT_FIRST.matcher(
+            value.length() > LONGEST || isIso(value) ? "" : withoutOrnaments(value));
+    if (!date.matches() || !isNumber(date.group(3))) {
+      return new Spelling("", 0);
+    }
+    String time = Objects.toString(afterDate(withoutDash(date.group(5))).group("time"), "");
+    String form =
+        (date.start(1) > 0 ? "weekday " : "")
+            + date.group().substring(date.end(1), date.start(3))
+            + (time.isEmpty() ? "" : "time" + time.replaceAll("(?i)[^:m]", ""));
+    return new Spelling(form, padding(date.group(1)) | padding(date.group(3)) << 2);
+  }
+
+  private static int padding(String number) {
+    return number.length() == 1 ? 0b10 : number.startsWith("0") ? 0b01 : 0;
+  }
+
+  private static String withoutDash(String rest) {
+    return DASH_BEFORE_TIME.matcher(rest).replaceFirst(" ");
+  }
+
+  private static Matcher afterDate(String rest) {
+    Matcher parts = AFTER_DATE.matcher(rest);
+    invariant(parts.matches(), "every part after a date is optional");
+    return parts;
+  }
 
   /** The order, if the date can be read in only one. */
   static @Nullable DateOrder orderShown(String value) {
@@ -96,7 +152,12 @@ final class Dates {
     String text = withoutOrnaments(value);
     Matcher shortFirst = SHORT_FIRST.matcher(text);
     if (shortFirst.matches()) {
-      text = yearFirst(shortFirst, order(shortFirst, value, stated, settle)) + shortFirst.group(5);
+      DateOrder order = order(shortFirst, value, stated, settle);
+      requireOneCentury(shortFirst.group(order == DateOrder.YMD ? 1 : 4), dialect, value);
+      text =
+          text.substring(0, shortFirst.start(1))
+              + yearFirst(shortFirst, order)
+              + shortFirst.group(5);
     }
     Matcher date = DATE.matcher(text);
     if (!date.lookingAt()) {
@@ -107,7 +168,11 @@ final class Dates {
         || date.group("monthFirst") != null && stated == null) {
       throw ambiguous(value);
     }
-    String rest = DASH_BEFORE_TIME.matcher(text.substring(date.end())).replaceFirst(" ");
+    for (String year : List.of("packed", "dayFirst", "monthFirst")) {
+      requireOneCentury(date.group(year), dialect, value);
+    }
+    requireItsWeekday(date.group(), value);
+    String rest = withoutDash(text.substring(date.end()));
     if (mayBeSpan(ISO_DAY.matcher(value).lookingAt(), rest)) {
       throw timeOrZone(value);
     }
@@ -118,6 +183,26 @@ final class Dates {
     }
     requireRoomFor(date.group(), rest, kind, dialect, value);
     return date.group() + rest;
+  }
+
+  private static void requireOneCentury(@Nullable String year, Dialect dialect, String value) {
+    if (year != null && !dialect.asWritten() && DISPUTED_YEAR.matcher(year).matches()) {
+      throw SqlState.INVALID_DATETIME.error(
+          "\"%1$s\" may be in 19%2$s or 20%2$s; write the whole year, or give --as-written for 20%2$s"
+              .formatted(value, year));
+    }
+  }
+
+  /** COPY drops a weekday unread, though a wrong one shows that the date is not what it seems. */
+  private static void requireItsWeekday(String date, String value) {
+    if (WEEKDAY.matcher(date).lookingAt()) {
+      LocalDate day = LocalTimes.clock(date).toLocalDate();
+      if (!day.getDayOfWeek().name().regionMatches(true, 0, date, 0, 3)) {
+        throw SqlState.INVALID_DATETIME.error(
+            "\"%s\" is read as %s, which is another day of the week; correct the date or --date-order"
+                .formatted(value, day));
+      }
+    }
   }
 
   /** Whether what follows a date may be from one time to another, as 08:00-12:00 is. */
@@ -153,8 +238,7 @@ final class Dates {
   /** Refuses what follows a date if the column would drop it, or if it may be meant otherwise. */
   private static void requireRoomFor(
       String day, String rest, DataType.Kind kind, Dialect dialect, String value) {
-    Matcher parts = AFTER_DATE.matcher(rest);
-    invariant(parts.matches(), "every part after a date is optional");
+    Matcher parts = afterDate(rest);
     String time = parts.group("time");
     String zone = parts.group("zone");
     boolean shifts = !NO_OFFSET.matcher(zone).matches();

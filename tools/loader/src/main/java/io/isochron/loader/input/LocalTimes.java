@@ -24,6 +24,12 @@ final class LocalTimes {
   /** Each is also in use in China, Cuba, the Philippines, Arabia or Bangladesh. */
   private static final Set<String> SHARED_NAMES = Set.of("cst", "cdt", "pst", "ast", "bst");
 
+  /** People write these all the year round, for whatever their clocks show. */
+  private static final Set<String> WINTER_NAMES =
+      Set.of(
+          "nst", "ast", "est", "cst", "mst", "pst", "akst", "wet", "cet", "met", "mez", "eet",
+          "acst", "aest", "nzst");
+
   private static final ValueFormat CLOCK = ValueFormats.text(DataType.TIMESTAMP, ZoneOffset.UTC);
 
   private LocalTimes() {}
@@ -33,7 +39,11 @@ final class LocalTimes {
    * @param named the zone that the text ends in, or empty
    */
   static void requireOneInstant(String text, String named, ZoneId zone) {
-    if (SHARED_NAMES.contains(named.toLowerCase(Locale.ROOT))) {
+    String name = named.toLowerCase(Locale.ROOT);
+    if (WINTER_NAMES.contains(name)) {
+      requireWinterIn(zone, named, text);
+    }
+    if (SHARED_NAMES.contains(name)) {
       requireUsedIn(zone, named, text);
       return;
     }
@@ -61,6 +71,17 @@ final class LocalTimes {
     }
   }
 
+  private static void requireWinterIn(ZoneId zone, String named, String text) {
+    ZoneId usual = requireNonNull(TimeZones.inValue(named, ZoneOffset.UTC)).at(0);
+    Instant instant = clock(text).atZone(usual).toInstant();
+    ZoneRules rules = zone.getRules();
+    if (rules.getStandardOffset(instant).equals(usual) && rules.isDaylightSavings(instant)) {
+      throw SqlState.INVALID_DATETIME.error(
+          "\"%s\" names winter time while the clocks in %s showed summer time; write an offset, or give --as-written if it is %s"
+              .formatted(text, zone, usual));
+    }
+  }
+
   private static void requireUsedIn(ZoneId zone, String named, String text) {
     ZoneId usual = requireNonNull(TimeZones.inValue(named, ZoneOffset.UTC)).at(0);
     Instant instant = clock(text).atZone(usual).toInstant();
@@ -73,7 +94,7 @@ final class LocalTimes {
     }
   }
 
-  private static LocalDateTime clock(String text) {
+  static LocalDateTime clock(String text) {
     byte[] bytes = text.getBytes(UTF_8);
     LongVector micros = new LongVector(1);
     CLOCK.parse(bytes, 0, bytes.length, micros);

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a load writes its numbers and dates, where no option says. All its files have one decimal
  * mark and one order of day and month, so values that show different ones are refused. A value that
- * could be read either way is settled by its own column, never by another. Thread-safe.
+ * could be read either way is settled only by values of its own column that are spelt like it.
+ * Thread-safe.
  */
 final class Notation {
   /** Takes a value of a column that is not text. */
@@ -27,12 +28,19 @@ final class Notation {
   /** The first value that showed something. */
   private record Witness(Object shown, String value, String place) {}
 
-  /** What all the values of a column show. */
+  /** The values of a column that are spelt alike, and so seem to come from one source. */
+  private record Group(String column, String spelling) {}
+
+  /** What all the values of a group show. */
   private static final class Tally {
     long clear;
     long unclear;
     boolean hasClearPoint;
     boolean hasClearComma;
+    boolean hasUngrouped;
+
+    /** The union of {@link Dates.Spelling#padding}. */
+    int padding;
   }
 
   private static final String MARK_OPTION = "--decimal point or comma";
@@ -45,7 +53,7 @@ final class Notation {
   private final AtomicReference<@Nullable Witness> mark = new AtomicReference<>();
   private final AtomicReference<@Nullable Witness> order = new AtomicReference<>();
   private final Map<String, String> currencies = new ConcurrentHashMap<>();
-  private volatile @Nullable Map<String, Tally> tallies;
+  private volatile @Nullable Map<Group, Tally> tallies;
 
   /**
    * @param seesAll false where the load has further files, for other deltas
@@ -115,22 +123,22 @@ final class Notation {
   }
 
   /**
-   * The mark for digits such as 1,234 or 1.234, or null if nothing settles it.
+   * The mark for a number such as 1,234 or 1.234, or null if nothing settles it.
    *
    * @param usual false if the value itself gives reason to doubt that a point is the mark
    */
-  @Nullable DecimalMark markFor(Field column, String digits, boolean usual) {
-    Tally tally = tally(column);
+  @Nullable DecimalMark markFor(Field column, String value, boolean usual) {
+    Tally tally = tally(new Group(column.name(), Numbers.spelling(value)));
     Witness witness = mark.get();
     DecimalMark shown = witness == null ? null : (DecimalMark) witness.shown;
-    boolean hasPoint = digits.indexOf('.') >= 0;
+    boolean hasPoint = value.indexOf('.') >= 0;
     if (hasPoint && usual && pointIsUsual && shown != DecimalMark.COMMA) {
       return DecimalMark.POINT;
     }
     boolean inThousands = hasPoint == (shown == DecimalMark.COMMA);
     boolean settled =
         (hasPoint ? tally.hasClearPoint : tally.hasClearComma)
-            || tally.clear > tally.unclear
+            || tally.clear > tally.unclear && !tally.hasUngrouped
             || inThousands && TableColumns.isWhole(column);
     if (settled && shown == DecimalMark.COMMA) {
       notes.accept("the numbers show that the decimal mark is a comma");
@@ -139,8 +147,10 @@ final class Notation {
   }
 
   /** The order for a date such as 03/04/2027, or null if nothing settles it. */
-  @Nullable DateOrder orderFor(Field column) {
-    Witness witness = tally(column).clear > 0 ? order.get() : null;
+  @Nullable DateOrder orderFor(Field column, String value) {
+    Tally tally = tally(new Group(column.name(), Dates.spelling(value).form()));
+    Witness witness =
+        tally.clear > 0 && !Dates.Spelling.isMixed(tally.padding) ? order.get() : null;
     return witness == null ? null : (DateOrder) witness.shown;
   }
 
@@ -149,32 +159,46 @@ final class Notation {
     return currencies.computeIfAbsent(column.name(), _ -> sign);
   }
 
-  private Tally tally(Field column) {
-    Map<String, Tally> known = tallies;
-    Tally tally = (known == null ? survey() : known).get(column.name());
+  private Tally tally(Group group) {
+    Map<Group, Tally> known = tallies;
+    Tally tally = (known == null ? survey() : known).get(group);
     return tally == null ? new Tally() : tally;
   }
 
-  private synchronized Map<String, Tally> survey() {
-    Map<String, Tally> known = tallies;
+  private synchronized Map<Group, Tally> survey() {
+    Map<Group, Tally> known = tallies;
     if (known != null) {
       return known;
     }
-    Map<String, Tally> found = new HashMap<>();
+    Map<Group, Tally> found = new HashMap<>();
     everyCell.accept(
         (column, value, place) -> {
-          Tally tally = found.computeIfAbsent(column.name(), _ -> new Tally());
-          boolean point = value.indexOf('.') >= 0;
-          boolean comma = value.indexOf(',') >= 0;
-          if (witness(column, value, place)) {
-            tally.clear++;
-            tally.hasClearPoint |= point;
-            tally.hasClearComma |= comma;
-          } else if (point || comma) {
-            tally.unclear++;
+          boolean clear = witness(column, value, place);
+          if (TableColumns.isNumber(column)) {
+            Group group = new Group(column.name(), Numbers.spelling(value));
+            countNumber(found.computeIfAbsent(group, _ -> new Tally()), value, clear);
+          } else if (TableColumns.isMoment(column)) {
+            Dates.Spelling spelling = Dates.spelling(value);
+            Tally tally =
+                found.computeIfAbsent(new Group(column.name(), spelling.form()), _ -> new Tally());
+            tally.clear += clear ? 1 : 0;
+            tally.padding |= spelling.padding();
           }
         });
     tallies = found;
     return found;
+  }
+
+  private static void countNumber(Tally tally, String value, boolean clear) {
+    boolean point = value.indexOf('.') >= 0;
+    boolean comma = value.indexOf(',') >= 0;
+    tally.hasUngrouped |= Numbers.isUngrouped(value);
+    if (!clear) {
+      tally.unclear += point || comma ? 1 : 0;
+    } else if (comma || !Numbers.lacksCents(value)) {
+      tally.clear++;
+      tally.hasClearPoint |= point;
+      tally.hasClearComma |= comma;
+    }
   }
 }

@@ -27,7 +27,9 @@ final class Numbers {
   private static final Pattern NO_CENTS =
       Pattern.compile("(?<=\\d[.,])\\h?[-\u2010-\u2015\u2212]{1,2}(?=\\h?\\p{Sc}?\\)?$)");
 
-  private static final Pattern SHORTENED = Pattern.compile("-?\\d(?:[.,](\\d+))?E\\+(\\d\\d)");
+  private static final Pattern SHORTENED = Pattern.compile("-?\\d(?:[.,](\\d+))?[eE]\\+(\\d\\d)");
+  private static final Pattern UNGROUPED =
+      Pattern.compile("[^\\d.,]*(?:\\d{4}|\\d{1,3}['\u2019\\h]\\d)");
   private static final int LEAST_SHORTENED_EXPONENT = 11;
   private static final Pattern WITH_POINT = digits(',', '.');
   private static final Pattern WITH_COMMA = digits('.', ',');
@@ -40,10 +42,10 @@ final class Numbers {
     this.notation = notation;
   }
 
-  /** Groups are of three digits, or of two before the last as in India. */
+  /** Groups are of three digits, or between commas of two before the last, as in India. */
   private static Pattern digits(char grouping, char mark) {
     return Pattern.compile(
-        "(?<whole>\\d*|[1-9]\\d{0,2}(?<gap>[%c'\u2019\\h])(?:(?:\\d{3}\\k<gap>)*|(?:\\d\\d\\k<gap>)*)\\d{3})(?:[%c](?<fraction>\\d*))?"
+        "(?<whole>\\d*|[1-9]\\d{0,2}(?<gap>[%c'\u2019\\h])(?:(?:\\d{3}\\k<gap>)*|(?<=,)(?:\\d\\d,)*)\\d{3})(?:[%c](?<fraction>\\d*))?"
             .formatted(grouping, mark));
   }
 
@@ -84,9 +86,29 @@ final class Numbers {
     return point == comma ? null : point ? DecimalMark.POINT : DecimalMark.COMMA;
   }
 
+  /** Numbers with a currency sign and numbers without come from different sources. */
+  static String spelling(String value) {
+    for (int at = 0; at < value.length(); at++) {
+      if (Character.getType(value.charAt(at)) == Character.CURRENCY_SYMBOL) {
+        return "money";
+      }
+    }
+    return "";
+  }
+
+  /** Whether the mark may be mere ornament, as in 450.-, which is also written beside 1.250. */
+  static boolean lacksCents(String value) {
+    return value.length() <= LONGEST && NO_CENTS.matcher(value).find();
+  }
+
+  /** Whether a number of a thousand or more has neither points nor commas between its groups. */
+  static boolean isUngrouped(String value) {
+    return value.length() <= LONGEST && UNGROUPED.matcher(value).lookingAt();
+  }
+
   /** Refuses a long number that a spreadsheet has cut to its first digits, such as 3.40123E+17. */
   static void requireUnrounded(String value, Field column) {
-    if (!value.startsWith("E+", value.length() - 4)
+    if (!value.regionMatches(true, value.length() - 4, "E+", 0, 2)
         || column.type().kind() == DataType.Kind.DOUBLE) {
       return;
     }
@@ -117,10 +139,15 @@ final class Numbers {
   }
 
   String tidy(String value, Field column) {
-    Matcher around = isPlain(value) || value.length() > LONGEST ? null : around(value);
-    if (around == null
-        || !around.matches()
-        || (around.group(1) == null) != (around.group(9) == null)) {
+    if (isPlain(value) || value.length() > LONGEST) {
+      return value;
+    }
+    Matcher around = around(value);
+    if (!around.matches()) {
+      Signs.requireNone(value);
+      return value;
+    }
+    if ((around.group(1) == null) != (around.group(9) == null)) {
       return value;
     }
     List<String> signs = Stream.of(1, 2, 4, 8).map(around::group).filter(Objects::nonNull).toList();
@@ -170,7 +197,7 @@ final class Numbers {
     if (point == null || comma == null || point.equals(comma)) {
       return point == null ? comma : point;
     }
-    DecimalMark mark = notation.markFor(column, digits, currencyAllowsPoint(around, column));
+    DecimalMark mark = notation.markFor(column, value, currencyAllowsPoint(around, column));
     if (mark == null) {
       throw ambiguous(value);
     }
@@ -198,8 +225,12 @@ final class Numbers {
   }
 
   private void requireOneCurrency(@Nullable String sign, String value, Field column) {
-    String currency = sign == null ? null : notation.currency(column, sign);
-    if (sign != null && !sign.equals(currency)) {
+    if (sign == null) {
+      return;
+    }
+    Signs.requireWholeUnit(sign, value);
+    String currency = notation.currency(column, sign);
+    if (!sign.equals(currency)) {
       throw SqlState.INVALID_TEXT.error(
           "\"%s\" follows amounts in %s; give the currency a column of its own"
               .formatted(value, currency));

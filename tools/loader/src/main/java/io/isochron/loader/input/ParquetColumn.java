@@ -1,14 +1,19 @@
 package io.isochron.loader.input;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnSchema;
 import io.isochron.client.wire.WireConnection.Field;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.pgvalues.Utf8;
+import io.isochron.pgvalues.ValueFormats;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -20,8 +25,10 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.SignStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
+import java.time.temporal.Temporal;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +45,7 @@ final class ParquetColumn {
           .toFormatter(Locale.ROOT);
 
   private final ColumnSchema schema;
+  private final ParquetOrigin origin;
   private final Field field;
   private final DataType.Kind kind;
   private final Dialect dialect;
@@ -47,11 +55,13 @@ final class ParquetColumn {
 
   ParquetColumn(
       ColumnSchema schema,
+      ParquetOrigin origin,
       Field field,
       Dialect dialect,
       Notation notation,
       Supplier<String> place) {
     this.schema = schema;
+    this.origin = origin;
     this.field = field;
     this.dialect = dialect;
     kind = field.type().kind();
@@ -69,29 +79,84 @@ final class ParquetColumn {
     boolean isBytes =
         schema.type() == PhysicalType.BYTE_ARRAY
             && !(schema.logicalType() instanceof LogicalType.DecimalType);
-    return switch (isBytes ? row.getBinary(index) : row.getValue(index)) {
+    Object value = isBytes ? row.getBinary(index) : row.getValue(index);
+    if (value instanceof Temporal && !(value instanceof LocalTime)) {
+      require(isMoment());
+      requireFinite(row, index);
+    }
+    return switch (value) {
       case byte[] bytes -> ofBytes(bytes);
       case String text -> ofCell(text);
-      case UUID uuid ->
-          kind == DataType.Kind.BYTEA ? "\\x" + uuid.toString().replace("-", "") : uuid.toString();
-      case Number number -> isMoment() ? tidyMoment(ofNumber(number)) : ofNumber(number);
-      case LocalDate date -> moment(date, "");
-      case LocalDateTime time -> ofTime(time, "");
-      case Instant instant -> ofInstant(instant);
-      case Boolean truth -> truth.toString();
-      case LocalTime time -> DateTimeFormatter.ISO_LOCAL_TIME.format(time);
+      case UUID uuid when kind == DataType.Kind.BYTEA -> "\\x" + uuid.toString().replace("-", "");
+      case UUID uuid -> {
+        require(kind == DataType.Kind.UUID);
+        yield uuid.toString();
+      }
+      case Number number -> {
+        require(kind != DataType.Kind.BYTEA && kind != DataType.Kind.UUID);
+        yield isMoment() ? tidyMoment(ofNumber(number)) : ofNumber(number);
+      }
+      case LocalDate date -> ofDate(date);
+      case LocalDateTime time -> ofClockTime(time);
+      case Instant instant ->
+          schema.type() == PhysicalType.INT96 ? ofInt96(instant) : ofUtc(instant);
+      case Boolean truth -> {
+        require(kind == DataType.Kind.BOOLEAN);
+        yield truth.toString();
+      }
+      case LocalTime time -> {
+        require(false);
+        yield DateTimeFormatter.ISO_LOCAL_TIME.format(time);
+      }
       default ->
           throw SqlState.NOT_SUPPORTED.error(
               "no column can hold Parquet's " + schema.logicalType());
     };
   }
 
+  /** Text takes a value of any type, as it does in a cast. */
+  private void require(boolean columnFits) {
+    if (!columnFits && !TableColumns.isText(field)) {
+      throw mismatch();
+    }
+  }
+
+  private IsochronException mismatch() {
+    return SqlState.TYPE_MISMATCH.error(
+        "Parquet's %s has no reading as %s; convert it where the file is written, or change the column's type"
+            .formatted(
+                Objects.requireNonNullElse(schema.logicalType(), schema.type()), field.type()));
+  }
+
+  /** DuckDB writes infinity, and pandas a missing time, as a number at the end of the range. */
+  private void requireFinite(RowReader row, int index) {
+    boolean atEnd =
+        switch (schema.type()) {
+          case INT32 -> Math.abs((long) row.getInt(index)) >= Integer.MAX_VALUE;
+          case INT64 ->
+              row.getLong(index) == Long.MAX_VALUE || row.getLong(index) <= -Long.MAX_VALUE;
+          default -> false;
+        };
+    if (atEnd) {
+      throw SqlState.DATETIME_OUT_OF_RANGE.error(
+          "this value stands for infinity or for no time at all; write NULL or a real date");
+    }
+  }
+
   /** Bytes are taken as they are only if the file does not call them text. */
   private @Nullable String ofBytes(byte[] bytes) {
-    if (schema.logicalType() == null && kind == DataType.Kind.BYTEA) {
+    LogicalType type = schema.logicalType();
+    boolean isText =
+        type instanceof LogicalType.StringType
+            || type instanceof LogicalType.EnumType
+            || type instanceof LogicalType.JsonType;
+    if (!isText && kind == DataType.Kind.BYTEA) {
       return "\\x" + HexFormat.of().formatHex(bytes);
     }
-    if (schema.logicalType() == null && kind == DataType.Kind.UUID && bytes.length == 16) {
+    if (!isText && type != null) {
+      throw mismatch();
+    }
+    if (!isText && kind == DataType.Kind.UUID && bytes.length == 16) {
       return HexFormat.of().formatHex(bytes);
     }
     return ofCell(decode(bytes));
@@ -138,11 +203,8 @@ final class ParquetColumn {
       case Byte number when unsigned -> String.valueOf(Byte.toUnsignedInt(number));
       case Short number when unsigned -> String.valueOf(Short.toUnsignedInt(number));
       case Float number when toDouble -> String.valueOf(number.doubleValue());
-      case Float number when isExactlyWhole(number, 0x1p24) -> String.valueOf(number.longValue());
-      case Double number when !toDouble && isExactlyWhole(number, 0x1p53) ->
-          String.valueOf(number.longValue());
-      case Float number when keepsDigits() && isPast(number, 0x1p24) -> throw rounded(number);
-      case Double number when keepsDigits() && isPast(number, 0x1p53) -> throw rounded(number);
+      case Float number -> ofFloating(number, 0x1p24, DataType.REAL);
+      case Double number when !toDouble -> ofFloating(number, 0x1p53, DataType.DOUBLE);
       case BigDecimal number ->
           (TableColumns.isWhole(field) || isMoment() ? number.stripTrailingZeros() : number)
               .toPlainString();
@@ -150,12 +212,24 @@ final class ParquetColumn {
     };
   }
 
-  private boolean keepsDigits() {
-    return !dialect.asWritten() && (kind == DataType.Kind.DECIMAL || TableColumns.isText(field));
-  }
-
-  private static boolean isPast(double number, double limit) {
-    return Double.isFinite(number) && Math.abs(number) >= limit;
+  /** From {@code limit} on, a number may be what another was rounded to. */
+  private String ofFloating(Number value, double limit, DataType type) {
+    double number = value.doubleValue();
+    boolean exact = Math.abs(number) < limit;
+    if (!exact && Double.isFinite(number) && !dialect.asWritten()) {
+      throw rounded(value);
+    }
+    if (TableColumns.isText(field)) {
+      LongVector bits = new LongVector(1);
+      bits.append(Double.doubleToLongBits(number));
+      ByteSink out = new ByteSink();
+      ValueFormats.text(type, ZoneOffset.UTC).write(bits, 0, out);
+      return new String(out.array(), 0, out.size(), US_ASCII);
+    }
+    if (!Double.isFinite(number) || number != Math.rint(number)) {
+      return value.toString();
+    }
+    return exact ? String.valueOf((long) number) : new BigDecimal(value.toString()).toPlainString();
   }
 
   private static IsochronException rounded(Number number) {
@@ -164,17 +238,50 @@ final class ParquetColumn {
             .formatted(number, Lookalikes.WAY_OUT));
   }
 
-  /** From {@code limit} on, a number may be what another was rounded to. */
-  private static boolean isExactlyWhole(double number, double limit) {
-    return Math.abs(number) < limit && number == Math.rint(number);
+  private String ofDate(LocalDate date) {
+    if (!dialect.asWritten()) {
+      origin.requireOneCalendar(date);
+    }
+    return moment(date, "");
   }
 
-  /** A column that keeps no zone gets what the clocks showed in the load's. */
+  private String ofClockTime(LocalDateTime time) {
+    if (!dialect.asWritten()) {
+      origin.requireOneCalendarForClock(time.toLocalDate());
+    }
+    return ofTime(time, "");
+  }
+
+  private String ofUtc(Instant instant) {
+    if (!dialect.asWritten()) {
+      origin.requireOneCalendar(instant, false);
+    }
+    return ofInstant(instant);
+  }
+
+  private String ofInt96(Instant instant) {
+    if (origin.int96IsClockTime()) {
+      return ofTime(LocalDateTime.ofInstant(instant, ZoneOffset.UTC), "");
+    }
+    if (!dialect.asWritten()) {
+      origin.requireOneCalendar(instant, true);
+      origin.requireOneZone(instant, dialect.zone(), kind == DataType.Kind.TIMESTAMPTZ);
+    }
+    return ofInstant(instant);
+  }
+
+  /**
+   * A column that keeps no zone gets what the clocks showed in the load's; text, their offset too.
+   */
   private String ofInstant(Instant instant) {
-    if (kind != DataType.Kind.TIMESTAMP && kind != DataType.Kind.DATE) {
+    if (kind == DataType.Kind.TIMESTAMPTZ) {
       return ofTime(LocalDateTime.ofInstant(instant, ZoneOffset.UTC), "+00");
     }
     LocalDateTime shown = LocalDateTime.ofInstant(instant, dialect.zone());
+    if (TableColumns.isText(field)) {
+      String offset = dialect.zone().getRules().getOffset(instant).getId();
+      return ofTime(shown, offset.equals("Z") ? "+00" : offset.replaceFirst(":00$", ""));
+    }
     if (dialect.zone().getRules().getValidOffsets(shown).size() > 1) {
       throw SqlState.INVALID_DATETIME.error(
           "the clocks in %s showed %s twice, and only a TIMESTAMPTZ can tell which is meant; make the column one"
@@ -195,9 +302,7 @@ final class ParquetColumn {
   }
 
   private boolean isMoment() {
-    return kind == DataType.Kind.DATE
-        || kind == DataType.Kind.TIMESTAMP
-        || kind == DataType.Kind.TIMESTAMPTZ;
+    return TableColumns.isMoment(field);
   }
 
   private String tidyMoment(String text) {

@@ -45,6 +45,7 @@ final class ParquetRows implements Rows {
     this.progress = progress;
     values = new String[TableColumns.names(fields).size()];
     file = open(source);
+    ParquetOrigin origin = new ParquetOrigin(file.getFileMetaData());
     List<String> names = new ArrayList<>();
     for (int i = 0; i < fields.size(); i++) {
       Field field = fields.get(i);
@@ -52,7 +53,7 @@ final class ParquetRows implements Rows {
         ColumnSchema stored = file.getFileSchema().getColumns().get(i);
         columns.add(
             new ParquetColumn(
-                stored, field, dialect, notation, () -> source.at(place(), field.name())));
+                stored, origin, field, dialect, notation, () -> source.at(place(), field.name())));
         names.add(stored.name());
       }
     }

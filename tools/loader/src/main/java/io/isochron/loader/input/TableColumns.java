@@ -88,6 +88,13 @@ public record TableColumns(String table, List<Field> fields) {
         || field.type().kind() == DataType.Kind.DOUBLE;
   }
 
+  static boolean isMoment(Field field) {
+    return switch (field.type().kind()) {
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> true;
+      default -> false;
+    };
+  }
+
   static boolean isText(Field field) {
     return field.type().kind() == DataType.Kind.TEXT
         || field.type().kind() == DataType.Kind.VARCHAR;

@@ -85,7 +85,12 @@ class CellReadingsTest {
       id,sent   !     ! 1^25/01/2027 08:00-05           ! 1^2027-01-25 13:00:00+00
       id,sent   !     ! 1^25/01/2027 08:00 GMT-10:00    ! 1^2027-01-25 18:00:00+00
       id,rate   !     ! 1^\u20ac 1.250~2^\u20ac 0.50    ! 1^1.25~2^0.50
-      id,rate   !     ! 1^\u20ac 1.250~2^0,50~3^0,75    ! 1^1250.00~2^0.50~3^0.75
+      id,rate   !     ! 1^\u20ac1.250~2^\u20ac0,50~3^\u20ac0,75 ! 1^1250.00~2^0.50~3^0.75
+      id,rate   !     ! 1^\u20b912,34,567.50            ! 1^1234567.50
+      id,day    !     ! 1^04.03.2027~2^28.11.2027~3^2027-01-05 ! 1^2027-03-04~2^2027-11-28~3^2027-01-05
+      id,day    !     ! 1^4/03/2027~2^28/01/2027        ! 1^2027-03-04~2^2027-01-28
+      id,seen   !     ! 1^3/4/2027 9:05 AM~2^3/28/2027 10:05 PM ! 1^2027-03-04 09:05:00~2^2027-03-28 22:05:00
+      id,day    ! DMY ! 1^03.04.49~2^03.04.70           ! 1^2049-04-03~2^1970-04-03
       id,rate   !     ! 1,\u00a31.250                   ! 1^1.25
       id,day    ! DMY ! 1^Sat,03/04/2027                ! 1^2027-04-03
       id,day    ! DMY ! 1^Sat,  03/04/2027              ! 1^2027-04-03
@@ -155,6 +160,37 @@ class CellReadingsTest {
       day,name,id !   ! 2027-01-25,OSL,1~,Subtotal,1~2027-01-26,TRD,4 ! looks like a total
       code,id   !     ! \uFEFFOSL,1~\uFEFFBGO,2~TRD,3   ! line 2: this begins with a byte-order mark
       code,id   !     ! "OSL";1~\uFEFF"BGO";2           ! byte-order mark
+      id,rate   !     ! 1,75\u00a2                      ! may change its amount
+      id,rate   !     ! 1,\uffe020                      ! may change its amount
+      id,whole  !     ! 1,5\u20a5                       ! may change its amount
+      id,rate   !     ! 1,(50 \u20b0)                   ! may change its amount
+      id,rate   !     ! 1,75p                           ! may change its amount
+      id,rate   !     ! 1,$1.5k                         ! may change its amount
+      id,rate   !     ! 1,12.50 CR                      ! may change its amount
+      id,rate   !     ! 1,3\u2030                       ! may change its amount
+      id,whole  !     ! 1^1.10.100                      ! invalid input
+      id,rate   !     ! 1^\u20ac 1.250~2^0,50~3^0,75    ! --decimal
+      id,rate   !     ! 1^1.275~2^0,5~3^1500,25         ! --decimal
+      id,rate   !     ! 1^1,275~2^0.5~3^1 500.25        ! --decimal
+      id,rate   !     ! 1^1.250 \u20ac~2^450.- \u20ac   ! --decimal
+      id,code   !     ! 1,3.40123e+17                   ! lost its last digits
+      id,day    !     ! 1^04.03.2027~2^11-28-2027       ! --date-order
+      id,day    !     ! 1^04/03/2027~2^28.11.2027       ! --date-order
+      id,day    !     ! 1^04. 03. 2027~2^11.28.2027     ! --date-order
+      id,day    !     ! 1^04/03/2027~2^1/28/2027        ! --date-order
+      id,day    !     ! 1^04/03/2027~2^4/3/2027~3^11/28/2027 ! --date-order
+      id,day    !     ! 1^04/03/2027~2^Sun 11/28/2027   ! --date-order
+      id,seen   !     ! 1^04/03/2027~2^11/28/2027 10:05 ! --date-order
+      id,seen   !     ! 1^04/03/2027 17:05~2^11/28/2027 5:05 PM ! --date-order
+      id,day    ! DMY ! 1^03.04.65                      ! 1965 or 2065
+      id,day    ! YMD ! 1^500403                        ! 1950 or 2050
+      id,day    ! MDY ! 1^Apr 3, 69                     ! 1969 or 2069
+      id,day    ! MDY ! 1^Sat 03/04/2027                ! another day of the week
+      id,day    !     ! 1^Tuesday, January 25, 2027     ! another day of the week
+      id,day    !     ! 1^before 25/01/2027             ! is not a date
+      id,day    !     ! 1^25-Jan-202                    ! is not a date
+      id,day    !     ! 1^116/01/25                     ! is not a date
+      id,day    ! DMY ! 1^1.4.2027.5                    ! line 1
       id,blob   !     ! 1,N/A                           ! --null 'N/A'
       """)
   void aCellWithTwoReadingsIsRefused(
@@ -195,6 +231,8 @@ class CellReadingsTest {
       Europe/Oslo, sent, 28/03/2027 2:30 AM,     never,              2027-03-28 01:30:00+00
       UTC,         sent, 2027-10-31 02:30 Europe/Oslo, twice,        2027-10-31 01:30:00+00
       UTC,         sent, 2027-01-25 10:30 CST,   more than one zone, 2027-01-25 16:30:00+00
+      Europe/Oslo, sent, 2027-07-25 10:30 CET,   summer time,        2027-07-25 09:30:00+00
+      America/Los_Angeles, sent, 2027-07-25 10:30 PST, summer time,  2027-07-25 18:30:00+00
       Asia/Riyadh, sent, 2027-01-25 10:30 AST,   more than one zone, 2027-01-25 14:30:00+00
       America/Havana, sent, 2027-07-25 10:30 CDT, America/Havana,
       America/Havana, sent, 2027-01-25 10:30 CDT, America/Havana,

@@ -90,7 +90,9 @@ class CsvTest {
             .replace("2027-03-04", "04/03/2027")
             .replace("2027-12-25", "25/12/2027")
             .replace("04/03/2027 17:05:00", "4 Mar 2027 5:05 PM"),
-        CLEAN.replace("2027-03-04,", "3/4/2027,").replace("2027-12-25", "12/25/2027 12:00 AM"),
+        CLEAN
+            .replace("2027-03-04,", "3/4/2027 12:00 AM,")
+            .replace("2027-12-25", "12/25/2027 12:00 AM"),
         CLEAN.replace("2027-03-04,", "\"March 4th, 2027\",").replace("2027-12-25", "20271225"));
   }
 
@@ -129,7 +131,7 @@ class CsvTest {
       3,1                              | line 3, column due       | ends after 2 of 5
       3,1,,,"open                      | line 3, column 5         | quotes do not pair
       3,1,,,"a"b                       | line 3, column 5         | quotes do not pair
-      3,12%,,,x                        | line 3, column net_price | invalid input syntax
+      3,12%,,,x                        | line 3, column net_price | may change its amount
       3,1,2027-02-30,,x                | line 3, column due       | out of range
       """)
   void whatCannotBeReadForSureIsRefusedWithItsPlace(String row, String place, String advice) {

@@ -3,12 +3,15 @@ package io.isochron.loader.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.hardwood.OutputFile;
 import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RepetitionType;
+import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.writer.ParquetFileWriter;
 import dev.hardwood.writer.WriterConfig;
@@ -18,11 +21,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +44,114 @@ class ParquetTest {
   @TempDir Path folder;
   private ZoneId zone = ZoneOffset.UTC;
   private Dialect.DecimalMark mark;
+  private Map<String, String> footer = Map.of();
+
+  @ParameterizedTest
+  @CsvSource({
+    "12345678.9, 12345678.9, 1.2345679e+07",
+    "0.0001, 0.0001, 0.0001",
+    "0.00001, 1e-05, 1e-05",
+    "1234567, 1234567, 1.234567e+06",
+    "-0.0, -0, -0",
+    "-Infinity, -Infinity, -Infinity"
+  })
+  void aFloatInTextIsSpeltAsByACast(double value, String asDouble, String asReal)
+      throws IOException {
+    assertThat(read(null, value, DataType.TEXT)).isEqualTo(asDouble);
+    assertThat(read(null, (float) value, DataType.TEXT)).isEqualTo(asReal);
+  }
+
+  @Test
+  void anInstantInTextIsSpeltInTheZoneOfTheLoad() throws IOException {
+    long noon = micros("2027-01-25T12:00:00Z") + 500_000;
+    assertThat(read(INSTANTS, noon, DataType.TEXT)).isEqualTo("2027-01-25 12:00:00.5+00");
+    zone = ZoneId.of("Europe/Oslo");
+    assertThat(read(INSTANTS, noon, DataType.TEXT)).isEqualTo("2027-01-25 13:00:00.5+01");
+    zone = ZoneId.of("Asia/Kolkata");
+    assertThat(read(INSTANTS, noon, DataType.TEXT)).isEqualTo("2027-01-25 17:30:00.5+05:30");
+  }
+
+  @Test
+  void aValueIsNeverStoredAsTheBytesOfItsSpelling() throws IOException {
+    LogicalType time = LogicalType.time(false, LogicalType.TimeUnit.MICROS);
+    for (LogicalType type : Arrays.asList(null, time, INSTANTS, LogicalType.decimal(9, 2))) {
+      assertThatThrownBy(() -> read(type, 12L, DataType.BYTEA))
+          .hasMessageContaining("has no reading as bytea");
+    }
+    byte[] document = {5, 0, 0, 0, 0};
+    assertThat(read(LogicalType.bson(), document, DataType.BYTEA)).isEqualTo("\\x0500000000");
+    assertThatThrownBy(() -> read(LogicalType.bson(), document, DataType.TEXT))
+        .hasMessageContaining("has no reading as text");
+  }
+
+  @Test
+  void aStandInForInfinityIsNoDate() {
+    assertThatThrownBy(() -> read(LogicalType.date(), Integer.MAX_VALUE, DataType.TEXT))
+        .hasMessageContaining("infinity");
+    assertThatThrownBy(() -> read(NANOS, Long.MIN_VALUE, DataType.TEXT))
+        .hasMessageContaining("infinity");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "org.apache.spark.legacyDateTime, '', true",
+    "org.apache.spark.version, 2.4.8, true",
+    "org.apache.spark.version, 3.5.1, false",
+    "writer.date.proleptic, false, true",
+    "writer.time.zone, Europe/Oslo, true",
+    "writer.date.proleptic, true, false"
+  })
+  void anOldDayInALegacyCalendarIsRefused(String key, String value, boolean legacy)
+      throws IOException {
+    footer = Map.of(key, value);
+    int lastJulian = (int) LocalDate.of(1582, 10, 14).toEpochDay();
+    long lastLocal = micros("1899-12-31T23:59:59Z");
+    assertThat(read(LogicalType.date(), lastJulian + 1, DataType.DATE)).isEqualTo("1582-10-15");
+    assertThat(read(INSTANTS, lastLocal + 1_000_000, DataType.TIMESTAMP))
+        .isEqualTo("1900-01-01 00:00:00");
+    for (DataType type : List.of(DataType.TIMESTAMP, DataType.TEXT)) {
+      if (legacy) {
+        assertThatThrownBy(() -> read(LogicalType.date(), lastJulian, type))
+            .hasMessageContaining("legacy calendar");
+        assertThatThrownBy(() -> read(INSTANTS, lastLocal, type))
+            .hasMessageContaining("legacy calendar");
+      } else {
+        assertThat(read(LogicalType.date(), lastJulian, type)).isEqualTo("1582-10-14");
+        assertThat(read(INSTANTS, lastLocal, type)).startsWith("1899-12-31 23:59:59");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "org.apache.spark.version, 3.5.1, 1500, Europe/Oslo, false,",
+    "org.apache.spark.version, 3.0.3, 1850, UTC, true, legacy calendar",
+    "org.apache.spark.legacyINT96, '', 1500, UTC, true, legacy calendar",
+    "writer.time.zone, Europe/Oslo, 2027, Europe/Berlin, false,",
+    "writer.time.zone, Europe/Oslo, 2027, UTC, true,",
+    "writer.time.zone, Europe/Oslo, 2027, UTC, false, --time-zone Europe/Oslo",
+    "pandas, {}, 1500, UTC, false,",
+    "pandas, {}, 2027, Europe/Oslo, true, --time-zone UTC"
+  })
+  void anInt96IsLoadedOnlyIfItsWriterLeavesOneReading(
+      String key, String value, int year, ZoneId loads, boolean keepsInstant, String refusal) {
+    List<SchemaElement> schema = List.of(SchemaElement.root("t", 0));
+    ParquetOrigin origin =
+        new ParquetOrigin(
+            new FileMetaData(1, schema, 0, List.of(), Map.of(key, value), "", List.of()));
+    Instant instant = Instant.parse(year + "-01-25T12:00:00Z");
+    Throwable thrown =
+        catchThrowable(
+            () -> {
+              origin.requireOneCalendar(instant, true);
+              origin.requireOneZone(instant, loads, keepsInstant);
+            });
+    if (refusal == null) {
+      assertThat(thrown).isNull();
+    } else {
+      assertThat(thrown).hasMessageContaining(refusal);
+    }
+  }
 
   @Test
   void nanosecondsAreRefusedAndNotRounded() throws IOException {
@@ -162,18 +275,25 @@ class ParquetTest {
     } else {
       schema.addColumn(
           "c",
-          value instanceof Long
-              ? PhysicalType.INT64
-              : value instanceof Double ? PhysicalType.DOUBLE : PhysicalType.BYTE_ARRAY,
+          switch (value) {
+            case Integer _ -> PhysicalType.INT32;
+            case Long _ -> PhysicalType.INT64;
+            case Float _ -> PhysicalType.FLOAT;
+            case Double _ -> PhysicalType.DOUBLE;
+            default -> PhysicalType.BYTE_ARRAY;
+          },
           RepetitionType.OPTIONAL,
           logical);
     }
     boolean[] nulls = {false};
     try (ParquetFileWriter file = ParquetFileWriter.create(OutputFile.of(path), schema.build())) {
+      file.keyValueMetadata(footer);
       file.columnWriter()
           .writeBatch(
               batch -> {
                 switch (value) {
+                  case Integer number -> batch.ints(0, new int[] {number}, nulls);
+                  case Float number -> batch.floats(0, new float[] {number}, nulls);
                   case Long number -> batch.longs(0, new long[] {number}, nulls);
                   case Double number -> batch.doubles(0, new double[] {number}, nulls);
                   case byte[] bytes when fixed -> batch.fixed(0, new byte[][] {bytes}, nulls);
