@@ -57,6 +57,11 @@ public final class MemoryLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean isOnDiskOf(String member, long entry) {
+    return voters.current().contains(member);
+  }
+
+  @Override
   public boolean isLeader() {
     return true;
   }

@@ -28,17 +28,23 @@ public final class Placement {
   public static final int FEWEST_MACHINES = 2;
 
   private final Map<String, Node> nodes;
+  private final FailureDomains domains;
   private final Set<String> excluded;
   private final Set<String> shunned;
   private final Map<String, List<Node>> usable;
 
-  /** A leaving or excluded node gets no copy. */
-  public Placement(Map<String, Node> nodes, Set<String> excluded) {
-    this(nodes, excluded, Set.of());
+  /** A leaving node gets no copy. */
+  public Placement(Map<String, Node> nodes, FailureDomains domains) {
+    this(nodes, domains, Set.of(), Set.of());
   }
 
-  /** A shunned node keeps its copies, and gets another only if that keeps a shard further apart. */
-  public Placement(Map<String, Node> nodes, Set<String> excluded, Set<String> shunned) {
+  /**
+   * @param excluded get no copy either
+   * @param shunned keep their copies, and get another only if that keeps a shard further apart
+   */
+  public Placement(
+      Map<String, Node> nodes, FailureDomains domains, Set<String> excluded, Set<String> shunned) {
+    this.domains = domains;
     this.nodes = nodes;
     this.shunned = shunned;
     this.excluded = excluded;
@@ -71,12 +77,12 @@ public final class Placement {
   }
 
   /**
-   * A holder for each of the table's copies, then any that it takes to reach three machines.
-   * Present holders stay where they can, in their order. New ones follow, and are added to the
-   * loads.
+   * A holder for each of the table's copies, then any that it takes to reach three machines and two
+   * zones. Present holders stay where they can, in their order. New ones follow, and are added to
+   * the loads.
    *
    * <p>A node that is not usable keeps its copy only if its engine would otherwise have none, or
-   * the shard would be on fewer than two machines.
+   * the shard would be in one failure domain.
    *
    * @param copies an engine's name for each copy that it should have
    */
@@ -85,6 +91,7 @@ public final class Placement {
     choice.fillEngines(table, loads);
     choice.keepSpares();
     choice.addMachines(table, loads);
+    choice.addDomain(table, loads);
     choice.keepLastResorts();
     List<String> names = choice.chosen.stream().map(Node::name).toList();
     List<String> order = Stream.concat(present.stream(), names.stream()).distinct().toList();
@@ -162,7 +169,9 @@ public final class Placement {
           chosen.add(node);
         }
       }
-      keepUpTo(WANTED_MACHINES, latestFirst.stream().filter(Placement.this::isUsable).toList());
+      List<Node> spares = latestFirst.stream().filter(Placement.this::isUsable).toList();
+      keepUpTo(WANTED_MACHINES, spares);
+      keepSecondDomain(spares);
     }
 
     void addMachines(int table, Loads loads) {
@@ -172,8 +181,27 @@ public final class Placement {
       }
     }
 
+    void addDomain(int table, Loads loads) {
+      if (!domains.keepSafe(chosen)) {
+        Stream<Node> candidates = engines.stream().flatMap(engine -> usable(engine).stream());
+        best(candidates.filter(this::isInSecondDomain), table, loads).ifPresent(chosen::add);
+      }
+    }
+
     void keepLastResorts() {
       keepUpTo(FEWEST_MACHINES, latestFirst);
+      keepSecondDomain(latestFirst);
+    }
+
+    private void keepSecondDomain(List<Node> holders) {
+      if (!domains.keepSafe(chosen)) {
+        holders.stream().filter(this::isInSecondDomain).findFirst().ifPresent(chosen::add);
+      }
+    }
+
+    private boolean isInSecondDomain(Node node) {
+      return node.durable()
+          && chosen.stream().anyMatch(it -> it.durable() && domains.areApart(it, node));
     }
 
     private void keepUpTo(int machines, List<Node> holders) {

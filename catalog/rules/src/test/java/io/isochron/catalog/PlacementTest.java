@@ -31,7 +31,7 @@ class PlacementTest {
 
   private static List<String> wanted(
       Map<String, Node> nodes, List<String> copies, List<String> present, Set<String> excluded) {
-    return new Placement(nodes, excluded)
+    return new Placement(nodes, FailureDomains.ZONES, excluded, Set.of())
         .wanted(1, copies, present, new Loads(Loads.Weights.EQUAL));
   }
 
@@ -43,7 +43,7 @@ class PlacementTest {
         Map<String, Integer> copies = new TreeMap<>();
         Loads loads = new Loads(Loads.Weights.EQUAL);
         for (int shard = 0; shard < Shards.COUNT; shard++) {
-          new Placement(nodes, Set.of())
+          new Placement(nodes, FailureDomains.ZONES)
               .wanted(1, ENGINES.subList(0, engines), List.of(), loads)
               .forEach(name -> copies.merge(name, 1, Integer::sum));
         }

@@ -1,7 +1,7 @@
 package io.isochron.supervisor;
 
 import io.isochron.catalog.Command;
-import io.isochron.catalog.Placement;
+import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
@@ -24,15 +24,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which stages may go: those that every copy has checkpointed past. When stages outgrow
  * their budget, absent copies and at last slow ones are passed over, and catch up from a peer's
- * changes. So are absent copies for a stage whose sealer is leaving. Two machines must have the
- * data either way.
+ * changes. So are absent copies for a stage whose sealer is leaving. Copies in two {@link
+ * FailureDomains} must have the data either way.
  */
 final class Releases {
   /** Whom a release waits for. */
   private enum Patience {
     EVERY_COPY,
     LIVE_COPIES,
-    TWO_MACHINES
+    TWO_DOMAINS
   }
 
   /** A full backlog holds writes back at once, so a slow copy may keep it full only this long. */
@@ -53,6 +53,7 @@ final class Releases {
 
   List<Command> due(CatalogState state) {
     Patience patience = patience(state);
+    FailureDomains domains = FailureDomains.of(state);
     List<String> leaving =
         state.nodes().values().stream().filter(Node::leaving).map(Node::name).toList();
     List<Command.Release> releases = new ArrayList<>();
@@ -66,6 +67,7 @@ final class Releases {
                 ? 0
                 : safeDelta(
                     state,
+                    domains,
                     new CopyId(table.id(), number),
                     shard,
                     patienceWith(shard, patience, leaving));
@@ -93,14 +95,15 @@ final class Releases {
         : usual;
   }
 
-  private long safeDelta(CatalogState state, CopyId id, Shard shard, Patience patience) {
-    Map<String, Long> byMachine = new HashMap<>();
+  private long safeDelta(
+      CatalogState state, FailureDomains domains, CopyId id, Shard shard, Patience patience) {
+    Map<String, Long> byDomain = new HashMap<>();
     long slowest = Long.MAX_VALUE;
     for (Node holder : Peers.holders(state, id)) {
       HealthCalls.CopyReport copy = watch.serving(holder, id);
       long durable = copy == null ? 0 : copy.durable();
       if (holder.durable()) {
-        byMachine.merge(holder.machine(), durable, Math::max);
+        byDomain.merge(domains.of(holder), durable, Math::max);
       }
       // One that is already catching up from a peer's changes can fetch these too.
       boolean catchingUp = durable > 0 && durable < shard.released();
@@ -109,13 +112,13 @@ final class Releases {
         slowest = Math.min(slowest, durable);
       }
     }
-    long onTwoMachines =
-        byMachine.values().stream()
+    long inTwoDomains =
+        byDomain.values().stream()
             .sorted(Comparator.reverseOrder())
-            .skip(Placement.FEWEST_MACHINES - 1)
+            .skip(FailureDomains.NEEDED - 1)
             .findFirst()
             .orElse(0L);
-    return Math.min(Math.max(slowest, state.lastRecovery()), onTwoMachines);
+    return Math.min(Math.max(slowest, state.lastRecovery()), inTwoDomains);
   }
 
   private Patience patience(CatalogState state) {
@@ -135,7 +138,7 @@ final class Releases {
     long waited = scheduler.nanoTime() - crowdedSince;
     return waited >= settings.crowdingGrace().toNanos()
             || waited >= BACKLOG_GRACE.toNanos() && state.backlog().isCrowded()
-        ? Patience.TWO_MACHINES
+        ? Patience.TWO_DOMAINS
         : Patience.LIVE_COPIES;
   }
 }

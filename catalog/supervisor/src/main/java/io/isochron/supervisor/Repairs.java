@@ -1,8 +1,8 @@
 package io.isochron.supervisor;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.Placement;
-import io.isochron.catalog.Separation;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
@@ -62,7 +62,8 @@ final class Repairs {
     if (!premises.equals(nothingDueUnder)) {
       Map<CopyId, Handover> earlier = handovers;
       handovers = new HashMap<>();
-      Placement placement = new Placement(state.nodes(), premises.lost, down(state));
+      Placement placement =
+          new Placement(state.nodes(), FailureDomains.of(state), premises.lost, down(state));
       Plan plan =
           new Plan(
               state.tables().values(),
@@ -126,8 +127,12 @@ final class Repairs {
         return false;
       }
     }
+    FailureDomains domains = FailureDomains.of(state);
+    if (!domains.keepSafe(ready) && domains.keepSafe(Peers.holders(state, id))) {
+      return false;
+    }
     return ready.size() == staying.size()
-        || Separation.allMachines(ready) >= Placement.FEWEST_MACHINES
+        || domains.keepSafe(ready)
             && Peers.holders(state, id).stream()
                 .filter(node -> !staying.contains(node))
                 .allMatch(node -> isReplaced(node, table, ready));

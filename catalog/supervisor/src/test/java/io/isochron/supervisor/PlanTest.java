@@ -3,6 +3,7 @@ package io.isochron.supervisor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.Loads;
 import io.isochron.catalog.Placement;
 import io.isochron.catalog.Separation;
@@ -19,7 +20,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -60,7 +60,7 @@ class PlanTest {
     void create(List<String> copies, long bytes) {
       int id = tables.size() + 1;
       Loads loads = loads(Loads.Weights.EQUAL);
-      Placement placement = new Placement(nodes, Set.of());
+      Placement placement = new Placement(nodes, FailureDomains.MACHINES);
       List<Shard> shards =
           Stream.generate(
                   () -> new Shard(placement.wanted(id, copies, List.of(), loads), 0, List.of()))
@@ -84,7 +84,7 @@ class PlanTest {
     }
 
     Stream<List<Node>> holders(Table table) {
-      Placement placement = new Placement(nodes, Set.of());
+      Placement placement = new Placement(nodes, FailureDomains.MACHINES);
       return table.shards().stream().map(shard -> placement.nodes(shard.holders()));
     }
 
@@ -101,7 +101,7 @@ class PlanTest {
         Plan plan =
             new Plan(
                 tables.values(),
-                new Placement(nodes, Set.of()),
+                new Placement(nodes, FailureDomains.MACHINES),
                 this::weight,
                 pace,
                 (_, _, _) -> true);

@@ -1,6 +1,7 @@
 package io.isochron.simulation;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.Placement;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
@@ -11,7 +12,6 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
@@ -73,7 +73,7 @@ final class Grower {
 
   /** Whether no node is leaving, and no shard has a holder to spare. */
   static boolean hasFinished(CatalogState state) {
-    Placement placement = new Placement(state.nodes(), Set.of());
+    Placement placement = new Placement(state.nodes(), FailureDomains.of(state));
     for (Table table : state.tables().values()) {
       for (Shard shard : table.shards()) {
         if (placement.kept(table.copies(), shard.holders()).size() < shard.holders().size()) {

@@ -233,6 +233,11 @@ final class IdealLog {
     }
 
     @Override
+    public boolean isOnDiskOf(String member, long index) {
+      return seats.get(member).held >= index;
+    }
+
+    @Override
     public boolean isLeader() {
       return leads && appliedTerm == seat.term;
     }

@@ -56,6 +56,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -111,18 +112,27 @@ final class Scene {
 
   private final Network wire;
   private final SimWorld world;
+  private final UnaryOperator<String> zones;
   private final Archiver archiver;
   private final Map<String, SimNode> nodes = new TreeMap<>();
 
   /** Runs a test as the gateway of a cluster with two nodes for each engine. */
   static void play(List<String> engines, Consumer<Scene> test) {
-    SimWorld world = new SimWorld(1);
-    world.run(
-        Duration.ofHours(1), clock -> test.accept(new Scene(world, (SimProcess) clock, engines)));
+    play(engines, _ -> "", test);
   }
 
-  private Scene(SimWorld world, SimProcess gateway, List<String> engines) {
+  /** The same, with a zone for each node's name. */
+  static void play(List<String> engines, UnaryOperator<String> zones, Consumer<Scene> test) {
+    SimWorld world = new SimWorld(1);
+    world.run(
+        Duration.ofHours(1),
+        clock -> test.accept(new Scene(world, (SimProcess) clock, engines, zones)));
+  }
+
+  private Scene(
+      SimWorld world, SimProcess gateway, List<String> engines, UnaryOperator<String> zones) {
     this.world = world;
+    this.zones = zones;
     clock = gateway;
     network = new SimNetwork(world);
     List<Node> members =
@@ -137,6 +147,7 @@ final class Scene {
     }
     nodes.values().forEach(node -> members.add(node.member));
 
+    members.replaceAll(node -> node.inZone(zones.apply(node.name())));
     SimProcess leader = world.newProcess("catalog");
     Network leaderEnd = network.attach(leader, "catalog");
     leader.start(
@@ -174,11 +185,16 @@ final class Scene {
     return nodes.get(name);
   }
 
+  List<String> engineNodes() {
+    return List.copyOf(nodes.keySet());
+  }
+
   /** Adds an engine node, and starts it. */
   void add(String engine, int number) {
     SimNode node = new SimNode(engine, number, number);
     nodes.put(node.name(), node);
-    catalog.submit(new Command.AddNode(node.member), clock.deadline(WAIT));
+    catalog.submit(
+        new Command.AddNode(node.member.inZone(zones.apply(node.name()))), clock.deadline(WAIT));
     start(node.name(), Setup.USUAL);
     await(() -> catalog.state().nodes().get(node.name()).up());
   }

@@ -309,6 +309,11 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
         : stored.inTermAtLeast(division.getInfo().getCurrentTerm());
   }
 
+  @Override
+  public boolean isOnDiskOf(String member, long index) {
+    return (member.equals(name()) ? synced() : rpc.matchIndex(member)) >= index;
+  }
+
   /** At a leader, the last entry that is on each other voter's disk. */
   Map<String, Long> followers() {
     Map<String, Long> held = new TreeMap<>();

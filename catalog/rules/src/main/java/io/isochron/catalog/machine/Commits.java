@@ -1,7 +1,7 @@
 package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Command;
-import io.isochron.catalog.Placement;
+import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Node;
@@ -30,12 +30,13 @@ final class Commits {
       return;
     }
 
+    FailureDomains domains = draft.domains();
     PendingChanges changes = new PendingChanges(draft);
     Map<List<Boot>, List<String>> names = new HashMap<>();
     for (Command.Seal seal : commit.seals()) {
       Staged part = seal.staged();
       List<String> sealers =
-          names.computeIfAbsent(seal.sealers(), _ -> sealersOnTwoMachines(draft, seal));
+          names.computeIfAbsent(seal.sealers(), _ -> sealersInTwoDomains(draft, domains, seal));
       changes.add(
           part.table(),
           part.shard(),
@@ -73,17 +74,21 @@ final class Commits {
   }
 
   /** A sealer that has restarted since may have come back with an old or an empty disk. */
-  private static List<String> sealersOnTwoMachines(Draft draft, Command.Seal seal) {
+  private static List<String> sealersInTwoDomains(
+      Draft draft, FailureDomains domains, Command.Seal seal) {
     List<Node> sealers =
         seal.sealers().stream()
             .distinct()
             .filter(draft.before::isCurrent)
             .map(boot -> draft.node(boot.node()))
             .toList();
-    if (Nodes.machines(sealers) < Placement.FEWEST_MACHINES) {
+    if (!domains.areSpread(sealers)) {
       throw SqlState.UNAVAILABLE.error(
-          "shard %d of table \"%s\" is not on the disks of two machines, because a node that sealed it has restarted or left; seal it again"
-              .formatted(seal.staged().shard(), draft.table(seal.staged().table()).name()));
+          "shard %d of table \"%s\" is not on the disks of two %s, because a node that sealed it has restarted or left; seal it again"
+              .formatted(
+                  seal.staged().shard(),
+                  draft.table(seal.staged().table()).name(),
+                  domains.plural(draft.nodes.values())));
     }
     return sealers.stream().map(Node::name).toList();
   }

@@ -1,5 +1,7 @@
 package io.isochron.catalog.machine;
 
+import io.isochron.catalog.FailureDomains;
+import io.isochron.catalog.LogZones;
 import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.Backlog;
 import io.isochron.catalog.state.CatalogState;
@@ -221,6 +223,11 @@ final class Draft {
             new Lineage.Stretch(term, index, stamp, before.index(), before.lastDelta(), recovery));
   }
 
+  /** What this entry must keep data apart by. Before format 3, zones counted for nothing there. */
+  FailureDomains domains() {
+    return entryFormat >= 3 ? FailureDomains.of(state()) : FailureDomains.MACHINES;
+  }
+
   /** The number that this entry's delta gets, if it makes one. */
   long nextDelta() {
     return before.lastDelta() + 1;
@@ -233,6 +240,10 @@ final class Draft {
       List<String> changed,
       long rows,
       @Nullable String fingerprint) {
+    if (entryFormat >= 3 && !LogZones.of(before).canCommit()) {
+      throw SqlState.UNAVAILABLE.error(
+          "a commit needs disks in two zones, but the catalog's members that are up are all in one, and nothing was saved; see sys.nodes");
+    }
     recorder.committed(write, user);
     delta =
         new DeltaRecord(nextDelta(), stamp, write, label, user, changed, rows, fingerprint, null);

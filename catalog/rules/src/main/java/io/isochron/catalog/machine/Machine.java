@@ -91,6 +91,9 @@ public final class Machine {
     }
 
     Step step = Rules.apply(state, index, entry, labels);
+    if (!step.deltas().isEmpty()) {
+      step = new Step(step.state(), step.outcome().asCommit(), step.deltas(), step.events());
+    }
     PSortedMap<Long, Outcome> answers =
         Draft.persistent(run.answers()).plus(submit.sequence(), step.outcome());
     long settled = Math.max(run.settled(), submit.settled());

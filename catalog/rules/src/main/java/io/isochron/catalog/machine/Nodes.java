@@ -180,8 +180,4 @@ final class Nodes {
               .formatted(node.name()));
     }
   }
-
-  static long machines(List<Node> nodes) {
-    return nodes.stream().map(Node::machine).distinct().count();
-  }
 }

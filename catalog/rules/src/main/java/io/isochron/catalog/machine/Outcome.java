@@ -2,6 +2,7 @@ package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Accepted;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.core.bytes.Since;
 import io.isochron.core.error.Failure;
 import io.isochron.core.error.IsochronException;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +12,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index that of the state which the request made, or which refused it
  * @param delta the last delta of that state
+ * @param committed whether a submitted command made a delta
  */
-public record Outcome(long index, long delta, @Nullable Failure refusal) {
+public record Outcome(
+    long index, long delta, @Nullable Failure refusal, @Since(3) boolean committed) {
+  public Outcome(long index, long delta, @Nullable Failure refusal) {
+    this(index, delta, refusal, false);
+  }
+
+  Outcome asCommit() {
+    return new Outcome(index, delta, refusal, true);
+  }
+
   static Outcome refused(CatalogState state, IsochronException refusal) {
     return new Outcome(state.index(), state.lastDelta(), Failure.of(refusal));
   }

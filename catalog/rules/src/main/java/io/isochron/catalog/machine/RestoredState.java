@@ -1,7 +1,6 @@
 package io.isochron.catalog.machine;
 
-import io.isochron.catalog.Placement;
-import io.isochron.catalog.Separation;
+import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.state.Backlog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Lineage;
@@ -86,7 +85,9 @@ public final class RestoredState {
       }
     }
     List<Node> usable = engines.stream().filter(node -> copies.contains(node.role())).toList();
-    return Separation.allMachines(usable) >= Placement.FEWEST_MACHINES
+    FailureDomains domains =
+        FailureDomains.ZONES.keepSafe(engines) ? FailureDomains.ZONES : FailureDomains.MACHINES;
+    return domains.keepSafe(usable)
         ? List.copyOf(copies)
         : engines.stream().map(Node::role).distinct().toList();
   }

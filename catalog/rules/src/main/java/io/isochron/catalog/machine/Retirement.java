@@ -8,7 +8,6 @@ import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.SqlState;
 import java.util.Collections;
-import java.util.Set;
 
 /**
  * Lets a node begin to leave only if the cluster can do without it, and without all those that are
@@ -23,8 +22,8 @@ final class Retirement {
       return;
     }
     Node node = draft.node(retire.name());
-    Placement before = new Placement(draft.before.nodes(), Set.of());
-    Placement after = new Placement(draft.nodes, Set.of());
+    Placement before = new Placement(draft.before.nodes(), draft.domains());
+    Placement after = new Placement(draft.nodes, draft.domains());
     int staying = after.usable(node.role()).size();
     if (node.role().equals(Node.GATEWAY) && staying == 0) {
       throw SqlState.INVALID_PARAMETER.error(

@@ -1,6 +1,7 @@
 package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.LogZones;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Manifest;
@@ -31,6 +32,10 @@ final class SmallCommits {
 
   private static void save(
       Draft draft, OpenWrite write, List<Command.Rows> rows, @Nullable String fingerprint) {
+    if (draft.entryFormat >= 3 && !LogZones.mayCarryRows(draft.before)) {
+      throw SqlState.UNAVAILABLE.error(
+          "the catalog's members are all in one zone, so a commit cannot carry its rows, and nothing was saved; try again");
+    }
     PendingChanges changes = new PendingChanges(draft);
     for (Command.Rows part : rows) {
       Manifest manifest = new Manifest(1, part.changes(), part.packed().length, 0);

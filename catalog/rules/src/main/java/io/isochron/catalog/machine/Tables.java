@@ -1,6 +1,7 @@
 package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.Loads;
 import io.isochron.catalog.Placement;
 import io.isochron.catalog.Separation;
@@ -13,7 +14,6 @@ import io.isochron.core.error.SqlState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.pcollections.TreePVector;
@@ -95,7 +95,8 @@ final class Tables {
    * The shards with the holders that they lack. Sizes are not known here, so copies are counted.
    */
   static List<Shard> place(Draft draft, int table, List<String> engines, List<Shard> shards) {
-    Placement placement = new Placement(draft.nodes, Set.of());
+    FailureDomains domains = draft.domains();
+    Placement placement = new Placement(draft.nodes, domains);
     Loads loads = new Loads(Loads.Weights.EQUAL);
     for (Table other : draft.tables.values()) {
       for (Shard shard : other.shards()) {
@@ -110,6 +111,11 @@ final class Tables {
             "a table needs durable copies on two machines, which the engines %s do not have; add a node, or name more engines"
                 .formatted(engines));
       }
+      if (!domains.keepSafe(placement.nodes(wanted))) {
+        throw SqlState.UNAVAILABLE.error(
+            "a table needs durable copies in two zones, which the engines %s do not have; add a node in another zone, or name more engines"
+                .formatted(engines));
+      }
       List<String> holders =
           Stream.concat(shard.holders().stream(), wanted.stream()).distinct().toList();
       placed.add(new Shard(holders, shard.released(), shard.pending()));
@@ -119,7 +125,7 @@ final class Tables {
 
   /** Refuses if a leaving node has a copy that could go nowhere else. */
   static void requireOtherHolders(Draft draft, String leaving) {
-    Placement placement = new Placement(draft.nodes, Set.of());
+    Placement placement = new Placement(draft.nodes, draft.domains());
     Loads loads = new Loads(Loads.Weights.EQUAL);
     for (Table table : draft.tables.values()) {
       for (Shard shard : table.shards()) {

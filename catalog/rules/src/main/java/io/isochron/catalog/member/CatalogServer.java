@@ -1,5 +1,6 @@
 package io.isochron.catalog.member;
 
+import io.isochron.catalog.LogZones;
 import io.isochron.catalog.client.Detours;
 import io.isochron.catalog.feed.Source;
 import io.isochron.catalog.history.History;
@@ -18,6 +19,8 @@ import io.isochron.catalog.wire.CatalogMethods.Query;
 import io.isochron.catalog.wire.Standing;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Backoff;
+import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Network;
 import java.time.Duration;
@@ -34,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogServer {
   /** More than two members' readings of the agreed time can differ by. */
   private static final Duration MOST_AHEAD = Duration.ofSeconds(3);
+
+  private static final Duration SECOND_ZONE_WAIT = Duration.ofMillis(800);
 
   private final String name;
   private final Replica replica;
@@ -86,7 +91,31 @@ public final class CatalogServer {
       throw SqlState.NOT_PERMITTED.error(
           "only the catalog's members may log " + proposal.request().getClass().getSimpleName());
     }
-    return log.append(new Entry(clock.instant(), proposal.request()));
+    return log.append(new Entry(clock.instant(), proposal.request())).thenCompose(this::onceSafe);
+  }
+
+  /** Holds a commit's answer back until its entry is on disks in two zones. */
+  private CompletableFuture<Outcome> onceSafe(Outcome outcome) {
+    if (!outcome.committed() || isInEnoughZones(outcome.index())) {
+      return CompletableFuture.completedFuture(outcome);
+    }
+    return scheduler.spawn(
+        () -> {
+          Deadline deadline = scheduler.deadline(SECOND_ZONE_WAIT);
+          Backoff pauses = new Backoff(Duration.ofNanos(100_000), Duration.ofMillis(10));
+          while (!isInEnoughZones(outcome.index())) {
+            if (deadline.hasPassed()) {
+              // The sender asks again, and in the end says that the outcome is unknown.
+              throw SqlState.NODE_UNREACHABLE.error("no member in a second zone has the commit");
+            }
+            scheduler.sleep(pauses.next());
+          }
+          return outcome;
+        });
+  }
+
+  private boolean isInEnoughZones(long index) {
+    return LogZones.of(replica.state()).areEnough(member -> log.isOnDiskOf(member.name(), index));
   }
 
   /** Followers hear of a commit later than the leader does, so they leave the feed to it. */

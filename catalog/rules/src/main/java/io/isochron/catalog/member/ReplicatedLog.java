@@ -15,6 +15,9 @@ public interface ReplicatedLog {
    */
   CompletableFuture<Outcome> append(Entry entry);
 
+  /** At a leader, whether a member is known to have a committed entry on disk. Does not block. */
+  boolean isOnDiskOf(String member, long index);
+
   /** Whether this member believes that it leads. A hint, on which no promise rests. */
   boolean isLeader();
 

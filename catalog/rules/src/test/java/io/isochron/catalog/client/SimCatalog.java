@@ -85,6 +85,11 @@ final class SimCatalog {
     }
 
     @Override
+    public boolean isOnDiskOf(String member, long index) {
+      return true;
+    }
+
+    @Override
     public boolean isLeader() {
       return believesItLeads;
     }

@@ -14,6 +14,7 @@ import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.bytes.Codec;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.Failure;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
@@ -35,6 +36,10 @@ final class Script {
   final List<DeltaRecord> deltas = new ArrayList<>();
   final List<EventRecord> events = new ArrayList<>();
   Instant clock = Instant.parse("2027-01-05T12:00:00Z");
+
+  /** That of the entries which it logs from now on. */
+  int format = Format.CURRENT;
+
   private final Labels labels =
       label -> deltas.stream().filter(delta -> label.equals(delta.label())).findFirst();
   private Machine machine = new Machine(labels);
@@ -43,10 +48,13 @@ final class Script {
   private long sequence;
 
   Script() {
-    List<Node> nodes =
+    this(
         Stream.of("gateway-1", "gateway-2", "row-1", "column-1", "memory-1")
             .map(Script::node)
-            .toList();
+            .toList());
+  }
+
+  Script(List<Node> nodes) {
     log(new Request.Bootstrap(new UUID(1, 2), nodes)).accepted();
     nodes.forEach(node -> start(node.name()));
   }
@@ -64,7 +72,7 @@ final class Script {
   }
 
   Outcome log(Request request) {
-    Entry entry = Entry.decode(new Entry(clock, request).encode());
+    Entry entry = Entry.decode(new Entry(clock, request, true, 0, format).encode());
     Step step = machine.apply(++index, entry);
     deltas.addAll(step.deltas());
     events.addAll(step.events());

@@ -3,6 +3,7 @@ package io.isochron.coordinator.write;
 import static java.util.Objects.requireNonNullElseGet;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.LogZones;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Shards;
@@ -79,6 +80,7 @@ final class InlineRows {
         size <= mostBytes / 8
                 && size * state.nodes().size() <= BROADCAST_BYTES
                 && size * state.stages().size() <= SHARED_BYTES
+                && LogZones.mayCarryRows(state)
             ? pack(state)
             : null;
     return chunks == null

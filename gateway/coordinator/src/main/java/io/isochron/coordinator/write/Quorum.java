@@ -3,6 +3,7 @@ package io.isochron.coordinator.write;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
@@ -24,11 +25,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets some shards onto two machines each. It asks every holder, waits for no one in particular,
- * and brings in stand-ins while fewer than three machines look likely to answer.
+ * Gets each of some shards onto disks in two {@link FailureDomains}. It asks every holder, waits
+ * for no one in particular, and brings in stand-ins while those that look likely to answer are on
+ * fewer than three machines, or all in one zone.
  */
 abstract class Quorum {
 
@@ -80,6 +83,7 @@ abstract class Quorum {
     for (boolean first = true; ; first = false) {
       CatalogState state = peers.catalog().state();
       Write.requireOpen(state, write);
+      FailureDomains domains = FailureDomains.of(state);
       Map<String, List<CopyId>> requests = new TreeMap<>();
       synchronized (this) {
         confirmed.values().forEach(boots -> boots.values().removeIf(boot -> hasEnded(state, boot)));
@@ -90,10 +94,10 @@ abstract class Quorum {
         }
         if (!first && deadline.hasPassed() && !isCountingOnAnyone()) {
           throw SqlState.UNAVAILABLE.error(
-              "too few nodes could store the write within max_wait, and nothing was saved "
-                  + refusals);
+              "too few nodes could store the write within max_wait, and nothing was saved; it needs disks in two %s %s"
+                  .formatted(domains.plural(state.nodes().values()), refusals));
         }
-        confirmed.keySet().forEach(shard -> plan(state, shard, requests));
+        confirmed.keySet().forEach(shard -> plan(state, domains, shard, requests));
       }
       requests.forEach((name, shards) -> ask(requireNonNull(state.nodes().get(name)), shards));
       answered.await(() -> isReached(peers.catalog().state()), peers.scheduler().deadline(PAUSE));
@@ -132,26 +136,50 @@ abstract class Quorum {
     answered.raise();
   }
 
-  private void plan(CatalogState state, CopyId shard, Map<String, List<CopyId>> requests) {
-    if (isSafe(state, shard)) {
+  private void plan(
+      CatalogState state,
+      FailureDomains domains,
+      CopyId shard,
+      Map<String, List<CopyId>> requests) {
+    if (isSafe(state, domains, shard)) {
       return;
     }
-    Set<String> likely = new HashSet<>();
+    List<Node> likely = new ArrayList<>();
     for (Node holder : Peers.holders(state, shard)) {
       enlist(holder, shard, likely, requests);
     }
-    if (likely.size() >= WANTED) {
+    BooleanSupplier inTwoDomains = () -> domains.areSpread(likely);
+    BooleanSupplier onEnoughMachines =
+        () -> likely.stream().map(Node::machine).distinct().count() >= WANTED;
+    if (inTwoDomains.getAsBoolean() && onEnoughMachines.getAsBoolean()) {
       return;
     }
-    // If it is this gateway that is slow, nobody looks likely, and each further copy slows it more.
-    int undecided = 0;
-    for (Node standIn : peers.upFirst(Peers.standIns(state, shard))) {
-      if (likely.size() >= WANTED || undecided == WANTED) {
-        break;
+    List<Node> standIns = peers.upFirst(Peers.standIns(state, shard));
+    Set<Node> undecided = new HashSet<>();
+    enlistUntil(inTwoDomains, domains, standIns, shard, likely, undecided, requests);
+    enlistUntil(
+        onEnoughMachines, FailureDomains.MACHINES, standIns, shard, likely, undecided, requests);
+  }
+
+  /** Enlists stand-ins, each in a domain where no node looks likely yet. */
+  private void enlistUntil(
+      BooleanSupplier enough,
+      FailureDomains domains,
+      List<Node> standIns,
+      CopyId shard,
+      List<Node> likely,
+      Set<Node> undecided,
+      Map<String, List<CopyId>> requests) {
+    for (Node standIn : standIns) {
+      // If it is this gateway that is slow, nobody looks likely, and each further copy slows it.
+      if (enough.getAsBoolean() || undecided.size() >= WANTED) {
+        return;
       }
-      if (!standIn.leaving() && !likely.contains(standIn.machine())) {
+      if (!standIn.leaving() && likely.stream().allMatch(it -> domains.areApart(it, standIn))) {
         enlist(standIn, shard, likely, requests);
-        undecided += isUndecided(standIn, shard) ? 1 : 0;
+        if (isUndecided(standIn, shard)) {
+          undecided.add(standIn);
+        }
       }
     }
   }
@@ -163,10 +191,10 @@ abstract class Quorum {
   }
 
   private void enlist(
-      Node node, CopyId shard, Set<String> likely, Map<String, List<CopyId>> requests) {
+      Node node, CopyId shard, List<Node> likely, Map<String, List<CopyId>> requests) {
     String name = node.name();
     if (requireNonNull(confirmed.get(shard)).containsKey(name)) {
-      likely.add(node.machine());
+      likely.add(node);
       return;
     }
     Set<String> asked = requireNonNull(awaited.get(shard));
@@ -177,7 +205,7 @@ abstract class Quorum {
       countedOnUntil.putIfAbsent(name, peers.scheduler().deadline(PATIENCE));
     }
     if (asked.contains(name) && peers.seemsUp(node) && isCountedOn(name)) {
-      likely.add(node.machine());
+      likely.add(node);
     }
   }
 
@@ -193,19 +221,20 @@ abstract class Quorum {
   }
 
   private synchronized boolean isReached(CatalogState state) {
-    return confirmed.keySet().stream().allMatch(shard -> isSafe(state, shard));
+    FailureDomains domains = FailureDomains.of(state);
+    return confirmed.keySet().stream().allMatch(shard -> isSafe(state, domains, shard));
   }
 
-  /** Whether two machines have confirmed a shard. */
-  private boolean isSafe(CatalogState state, CopyId shard) {
-    String first = null;
+  /** Whether nodes in two domains have confirmed a shard. */
+  private boolean isSafe(CatalogState state, FailureDomains domains, CopyId shard) {
+    Node first = null;
     for (Boot boot : requireNonNull(confirmed.get(shard)).values()) {
       if (!hasEnded(state, boot)) {
-        String machine = requireNonNull(state.nodes().get(boot.node())).machine();
-        if (first != null && !first.equals(machine)) {
+        Node node = requireNonNull(state.nodes().get(boot.node()));
+        if (first != null && domains.areApart(first, node)) {
           return true;
         }
-        first = machine;
+        first = node;
       }
     }
     return false;

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Finds, for each shard that a write changes, two machines that have all of it on disk. */
+/** Finds, for each shard that a write changes, two machines or zones that have it all on disk. */
 final class Sealing extends Quorum {
   private static final Duration TIMEOUT = StageCalls.SEAL_PATIENCE.multipliedBy(4);
 

@@ -3,6 +3,7 @@ package io.isochron.coordinator.write;
 import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
+import io.isochron.catalog.LogZones;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
@@ -239,7 +240,8 @@ public final class Writes {
 
   /**
    * Commits changes to some tables, and returns the delta. It waits while the catalog would refuse
-   * them for its backlog, and makes the command anew if a sealer has restarted since it sealed.
+   * them for its backlog or for want of a second zone, and makes the command anew if a sealer has
+   * restarted since it sealed.
    */
   long commit(Collection<Integer> tables, Function<Deadline, Command> command, Duration maxWait) {
     return commit(tables, command, it -> run(it, maxWait), maxWait);
@@ -252,9 +254,12 @@ public final class Writes {
       Duration maxWait) {
     Catalog catalog = peers.catalog();
     Deadline deadline = peers.scheduler().deadline(maxWait);
-    BooleanSupplier hasRoom = () -> tables.stream().allMatch(catalog.state().backlog()::admits);
+    BooleanSupplier isWelcome =
+        () ->
+            tables.stream().allMatch(catalog.state().backlog()::admits)
+                && LogZones.of(catalog.state()).canCommit();
     while (true) {
-      catalog.changed().await(hasRoom, deadline);
+      catalog.changed().await(isWelcome, deadline);
       Command commit = command.apply(deadline);
       try {
         long delta = sender.apply(commit).delta();

@@ -1,6 +1,7 @@
 package io.isochron.host.stage;
 
 import io.isochron.catalog.Catalog;
+import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Staged;
@@ -97,15 +98,17 @@ public final class StageServer {
     return Done.DONE;
   }
 
-  /** Whether fewer than two other machines come before this one among a shard's live holders. */
+  /** Whether this node is a shard's first live holder in one of its first two failure domains. */
   private boolean isLikelySealer(CopyId shard) {
-    Set<String> machines = new HashSet<>();
-    for (Node holder : Peers.holders(catalog.state(), shard)) {
+    CatalogState state = catalog.state();
+    FailureDomains domains = FailureDomains.of(state);
+    Set<String> earlier = new HashSet<>();
+    for (Node holder : Peers.holders(state, shard)) {
       if (holder.name().equals(catalog.boot().node())) {
-        return machines.size() < 2;
+        return earlier.size() < FailureDomains.NEEDED && !earlier.contains(domains.of(holder));
       }
       if (holder.up() && holder.durable()) {
-        machines.add(holder.machine());
+        earlier.add(domains.of(holder));
       }
     }
     return true; // It stands in.
