@@ -53,6 +53,24 @@ class IndexesTest extends GatewayTest {
   }
 
   @Test
+  void onlyASecondaryIndexCanBeDroppedAsOne() throws SQLException {
+    one.refuses(SqlState.DEPENDED_ON, "DROP INDEX IF EXISTS #_p_pkey");
+    one.refuses(SqlState.DEPENDED_ON, "DROP INDEX #_p_pkey");
+    one.refuses(SqlState.WRONG_OBJECT_TYPE, "DROP INDEX IF EXISTS #_p");
+    one.refuses(SqlState.DUPLICATE_TABLE, "CREATE INDEX #_p_pkey ON #_p (state)");
+  }
+
+  @Test
+  void anIndexThatGoesWithItsColumnLeavesAnEvent() throws SQLException {
+    one.run("CREATE INDEX #_gone ON #_p (state, weight); CREATE INDEX #_kept ON #_p (state)");
+    one.run("ALTER TABLE #_p DROP COLUMN weight");
+    assertThat(
+            one.run(
+                "SELECT object FROM sys.events WHERE kind = 'drop_index' AND detail = 'on #_p'"))
+        .isEqualTo(table + "_gone");
+  }
+
+  @Test
   void aLookupByIndexDoesNotWaitOutASilentNode() throws SQLException {
     one.run("CREATE INDEX ON #_p (tracking)");
     two.run("SET statement_timeout = " + RangeCalls.APPLY_PATIENCE.toMillis());

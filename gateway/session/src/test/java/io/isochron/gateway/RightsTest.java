@@ -11,11 +11,14 @@ import static io.isochron.core.error.SqlState.UNIQUE_VIOLATION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.isochron.core.error.SqlState;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -108,8 +111,63 @@ final class RightsTest extends WithUsers {
   }
 
   @Test
+  void eachKindOfChangeNeedsItsOwnRight() throws SQLException {
+    Map<String, Set<String>> needs =
+        Map.of(
+            "INSERT INTO # VALUES (3, 'c', 30)",
+            Set.of("INSERT"),
+            "INSERT INTO # VALUES (1, 'c', 30) ON CONFLICT DO NOTHING",
+            Set.of("INSERT"),
+            "INSERT INTO # VALUES (1, 'c', 30) ON CONFLICT (id) DO UPDATE SET n = 0",
+            Set.of("INSERT", "UPDATE"),
+            "UPSERT INTO # VALUES (1, 'c', 30)",
+            Set.of("INSERT", "UPDATE"),
+            "UPDATE # SET n = 0 WHERE id = 1",
+            Set.of("UPDATE"),
+            "DELETE FROM # WHERE id = 1",
+            Set.of("DELETE"),
+            "TRUNCATE #",
+            Set.of("TRUNCATE"),
+            "RESTORE TABLE # TO DELTA " + loaded,
+            Set.of("INSERT", "UPDATE", "DELETE"));
+    for (var change : needs.entrySet()) {
+      for (String lacking : List.of("INSERT", "UPDATE", "DELETE", "TRUNCATE")) {
+        one.run("RESTORE TABLE # TO DELTA " + loaded);
+        one.run("GRANT ALL ON # TO #_ann");
+        one.run("REVOKE " + lacking + " ON # FROM #_ann");
+        if (change.getValue().contains(lacking)) {
+          assertThat(ann.refuses(NOT_PERMITTED, change.getKey()).getMessage()).contains(lacking);
+          assertThat(one.rows()).isEqualTo("1,a,10;2,b,20");
+        } else {
+          ann.run(change.getKey());
+        }
+      }
+    }
+  }
+
+  @Test
+  void aCopyByAUserWhoMayOnlyInsertReplacesAndDeletesNothing() throws Exception {
+    one.run("GRANT INSERT ON # TO #_ann");
+    Sql.refused(SqlState.UNIQUE_VIOLATION, () -> ann.copy("id, name", "4,d\n1,x\n"));
+    Sql.refused(NOT_PERMITTED, () -> ann.copy("id, sys_op", "1,1\n"));
+    ann.copy("id, name", "4,d\n");
+    assertThat(one.rows()).isEqualTo("1,a,10;2,b,20;4,d,7");
+    assertThat(ann.run("SELECT privilege FROM sys.grants WHERE user_name = '#_ann'"))
+        .isEqualTo("INSERT");
+  }
+
+  @Test
+  void aDeleteCannotCommitOnceOnlyThatRightIsRevoked() throws SQLException {
+    one.run("GRANT WRITE ON # TO #_ann");
+    ann.run("BEGIN; DELETE FROM #");
+    one.run("REVOKE DELETE ON # FROM #_ann");
+    ann.refuses(ROLLED_BACK, "COMMIT");
+    assertThat(one.rows()).isEqualTo("1,a,10;2,b,20");
+  }
+
+  @Test
   void aChangeThatDependsOnValuesNeedsSelectToo() throws Exception {
-    assertThat(one.warning("GRANT INSERT ON # TO #_ann, #_bob")).contains("one right");
+    one.run("GRANT WRITE ON # TO #_ann, #_bob");
     List<String> showing =
         List.of(
             "UPDATE # SET n = 1 WHERE id = 1",

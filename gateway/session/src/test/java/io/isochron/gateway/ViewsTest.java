@@ -12,7 +12,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A view shows the rows that its writer meant, and no others. */
 class ViewsTest extends WithUsers {
@@ -171,25 +170,22 @@ class ViewsTest extends WithUsers {
   }
 
   @Test
-  void aReaderCannotMoveTheTimesInAViewOfFormat1() throws SQLException {
+  void aViewOfFormat1IsRefusedWhereItsAnswerDependsOnTheZoneThatItDidNotStore()
+      throws SQLException {
     String query =
         "SELECT id FROM # WHERE TIMESTAMPTZ '2027-01-05 12:00+00' + n * INTERVAL '1 hour' < '2027-01-06 00:00%s'";
     shareAsInFormat1("#_bare", query.formatted(""));
     shareAsInFormat1("#_offset", query.formatted("+00"));
-    ann.run("SET TimeZone = 'UTC'");
+    for (Sql reader : List.of(ann, one)) {
+      for (String zone : List.of("UTC", "Pacific/Honolulu")) {
+        reader.run("SET TimeZone = '" + zone + "'");
+        reader.refuses(SqlState.INVALID_DATETIME, "TABLE #_bare");
+        assertThat(reader.run("TABLE #_offset")).isEqualTo("1");
+      }
+    }
+    one.run("SET TimeZone = 'UTC'");
+    one.run("CREATE OR REPLACE VIEW #_bare AS " + query.formatted(""));
     assertThat(ann.run("TABLE #_bare")).isEqualTo("1");
-    ann.run("SET TimeZone = 'Pacific/Honolulu'");
-    ann.refuses(SqlState.NOT_PERMITTED, "TABLE #_bare");
-    assertThat(ann.run("TABLE #_offset")).isEqualTo("1");
-  }
-
-  @Test
-  @ExpectedToFail(value = "format 1 did not store the zone", withExceptions = AssertionError.class)
-  void aTimeInAViewOfFormat1IsInItsWritersZone() throws SQLException {
-    one.run("SET TimeZone = 'Europe/Oslo'");
-    shareAsInFormat1("#_v", "SELECT TIMESTAMPTZ '2027-01-05 12:00' AS noon");
-    ann.run("SET TimeZone = 'UTC'");
-    assertThat(ann.run("TABLE #_v")).isEqualTo("2027-01-05 11:00:00+00");
   }
 
   @Test

@@ -135,3 +135,25 @@ insert into loads (id, kg) values (1, 50), (1, 50), (1, 60) on conflict (id) do 
 insert into loads (id, kg) values (3, 1), (3, 1) on conflict (id) do update set kg = excluded.kg where false
 insert into loads (id, kg) values (4, 0) on conflict do nothing returning 1000 / kg
 select * from loads
+
+-- An implied cast is a group's key, as the written one is.
+CREATE TABLE weighed (id INT PRIMARY KEY, kg INT, port VARCHAR(9), due DATE)
+INSERT INTO weighed VALUES (1, 10, 'ham', '2027-01-05'), (2, 10, 'ham', '2027-01-05')
+SELECT kg, kg::numeric, kg * 1.5, kg > 2.5, coalesce(kg, 0.5) + 0.0 FROM weighed GROUP BY GROUPING SETS ((kg), (kg::numeric))
+SELECT kg * 1.5, sqrt(kg) FROM weighed GROUP BY kg::numeric, kg::float8
+SELECT kg, kg * 1.5::float8, kg * 1.5 FROM weighed GROUP BY GROUPING SETS ((kg), (kg::float8))
+SELECT kg, kg + 5000000000, kg < 5000000000, kg % 5000000000, coalesce(kg, 5000000000) FROM weighed GROUP BY GROUPING SETS ((kg), (kg::bigint))
+SELECT kg, kg * 1.5 FROM weighed GROUP BY GROUPING SETS ((kg), (kg::numeric(5,1)))
+SELECT kg, kg::numeric * 1.5, grouping(kg::numeric * 1.5) FROM weighed GROUP BY GROUPING SETS ((kg), (kg * 1.5))
+SELECT kg, kg * 1.5 + 1 FROM weighed GROUP BY GROUPING SETS ((kg), (kg::numeric), (kg * 1.5 + 1))
+SELECT port, upper(port), port = 'ham', port || 'x', port LIKE 'h%' FROM weighed GROUP BY GROUPING SETS ((port), (port::text))
+SELECT due, due + INTERVAL '1 hour', due < TIMESTAMP '2028-01-01', due - TIMESTAMP '2027-01-01' FROM weighed GROUP BY GROUPING SETS ((due), (due::timestamp))
+SELECT count(*) FROM weighed GROUP BY ROLLUP (kg, kg::numeric) HAVING kg * 1.5 > 0
+
+-- The names of indexes fit, and an interval can be printed.
+CREATE TABLE customs_declaration_lines_of_the_ports_of_entry_and_the_zönes (id INT PRIMARY KEY, consignee_référence_of_the_importer TEXT, b TEXT)
+CREATE INDEX ON customs_declaration_lines_of_the_ports_of_entry_and_the_zönes (consignee_référence_of_the_importer, b)
+CREATE INDEX ON customs_declaration_lines_of_the_ports_of_entry_and_the_zönes (consignee_référence_of_the_importer, b)
+CREATE INDEX ON customs_declaration_lines_of_the_ports_of_entry_and_the_zönes (b)
+SELECT indexname::text FROM pg_indexes WHERE tablename LIKE 'customs_declaration%'
+SELECT to_char(span, 'YYYY MM DD HH24:MI:SS.MS US FMHH24 FMDD') FROM (VALUES (INTERVAL '8 hours 15 minutes'), ('14 months 3 days 100:02:03.0045'), ('-14 months -3 days -05:02:03.0045')) v (span)

@@ -102,7 +102,18 @@ final class Deeds {
                         "drop_view",
                         view.name(),
                         rights.sees(Securable.view(view.id())) ? view.query() : ""));
-    return Stream.concat(asked, droppedViews).toList();
+    return Stream.of(asked, droppedViews, droppedWithColumn(as, draft)).flatMap(it -> it).toList();
+  }
+
+  /** Entries of earlier formats made no such event, and must not renumber the later ones. */
+  private static Stream<Deed> droppedWithColumn(Command.As as, Draft draft) {
+    if (!(as.command() instanceof Command.ChangeColumns change) || draft.entryFormat < 3) {
+      return Stream.empty();
+    }
+    Table table = draft.table(change.table());
+    return requireNonNull(draft.before.tables().get(table.id())).indexes().stream()
+        .filter(index -> !table.indexes().contains(index))
+        .map(index -> Deed.of("drop_index", index.name(), "on " + table.name()));
   }
 
   static Deed truncation(Table table) {

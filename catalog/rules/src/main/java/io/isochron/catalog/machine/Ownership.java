@@ -93,14 +93,19 @@ final class Ownership {
 
   private static List<Right> changed(List<Right> held, Command.Grant grant, Securable thing) {
     Set<Right> rights = EnumSet.noneOf(Right.class);
-    rights.addAll(held);
-    if (grant.revoke()) {
-      grant.rights().forEach(rights::remove);
-    } else {
-      rights.addAll(grant.rights());
+    held.forEach(right -> rights.addAll(right.parts()));
+    for (Right right : grant.rights()) {
+      if (grant.revoke()) {
+        rights.removeAll(right.parts());
+      } else {
+        rights.addAll(right.parts());
+      }
     }
     if (thing.kind() == Securable.Kind.VIEW) {
-      rights.remove(Right.WRITE);
+      rights.removeAll(Right.CHANGES);
+    } else if (rights.containsAll(Right.CHANGES)) {
+      rights.removeAll(Right.CHANGES);
+      rights.add(Right.WRITE);
     }
     return List.copyOf(rights);
   }

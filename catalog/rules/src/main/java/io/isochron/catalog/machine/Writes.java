@@ -116,6 +116,8 @@ final class Writes {
     open(draft, sender, late.open());
     for (int id : late.open().claim().tables()) {
       Table table = draft.table(id);
+      // The gateway checked which changes are allowed on a state that may have been out of date.
+      draft.before.rights(late.open().user()).require(Right.WRITE, table);
       if (hasChanged(table, late.since(), ~late.unread())) {
         throw SqlState.TABLE_BUSY
             .error(
@@ -163,7 +165,7 @@ final class Writes {
         claim.tables().stream()
             .filter(id -> draft.tables.containsKey(id) || !write.newTables().contains(id))
             .toList();
-    tables.forEach(id -> rights.require(Right.WRITE, draft.table(id)));
+    tables.forEach(id -> rights.requireAnyChange(draft.table(id).id()));
     String label = write.label();
     if (claim.label() != null && !claim.label().equals(label)) {
       label = claim.label();
@@ -340,14 +342,20 @@ final class Writes {
     }
   }
 
-  /** Rolls back the writes whose user is gone, or may no longer write one of their tables. */
+  /**
+   * Rolls back the writes whose user is gone, or has lost a right to change one of their tables.
+   */
   static void endUnpermitted(Draft draft) {
     CatalogState state = draft.state();
     for (OpenWrite write : state.writes().values()) {
       Rights rights = state.rights(write.user());
+      Rights before = draft.before.rights(write.user());
       if (!rights.controls(write.user(), write.openedAt())
           || !write.tables().stream()
-              .allMatch(id -> rights.has(Right.WRITE, Securable.table(id)))) {
+              .allMatch(
+                  id ->
+                      !rights.changes(id).isEmpty()
+                          && rights.changes(id).containsAll(before.changes(id)))) {
         end(draft, write);
       }
     }

@@ -15,7 +15,8 @@ public record Grants(String owner, Map<String, List<Right>> given) {
   }
 
   boolean allow(String user, Right right) {
-    return owner.equals(user) || gives(user, right) || gives(User.PUBLIC, right);
+    return owner.equals(user)
+        || right.parts().stream().allMatch(it -> gives(user, it) || gives(User.PUBLIC, it));
   }
 
   boolean allowAnything(String user) {
@@ -24,6 +25,6 @@ public record Grants(String owner, Map<String, List<Right>> given) {
 
   private boolean gives(String grantee, Right right) {
     List<Right> rights = given.getOrDefault(grantee, List.of());
-    return rights.contains(right) || rights.contains(Right.OWNER);
+    return rights.stream().anyMatch(it -> it == Right.OWNER || it.parts().contains(right));
   }
 }

@@ -1,13 +1,27 @@
 package io.isochron.catalog.state;
 
+import java.util.List;
+
 /** What a user may be allowed to do with something. */
 public enum Right {
   /** To read a table or a view, at any delta. */
   SELECT,
-  /** To add, change and delete a table's rows. */
+  /** All of the {@link #CHANGES}. */
   WRITE,
   /** To do anything with a table or a view, and to give and take rights on it. */
   OWNER,
   /** To create tables and views in the schema. */
-  CREATE
+  CREATE,
+  INSERT,
+  UPDATE,
+  DELETE,
+  TRUNCATE;
+
+  /** The ways to change a table's rows. */
+  public static final List<Right> CHANGES = List.of(INSERT, UPDATE, DELETE, TRUNCATE);
+
+  /** The rights that this one consists of. */
+  public List<Right> parts() {
+    return this == WRITE ? CHANGES : List.of(this);
+  }
 }

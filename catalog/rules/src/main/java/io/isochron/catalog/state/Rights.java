@@ -46,6 +46,18 @@ public final class Rights {
     require(right, Securable.table(table.id()));
   }
 
+  /** The ways in which the user may change a table's rows. */
+  public List<Right> changes(int table) {
+    return Right.CHANGES.stream().filter(it -> has(it, Securable.table(table))).toList();
+  }
+
+  /** Refuses unless the user may change a table in some way, and so may take it for a write. */
+  public void requireAnyChange(int table) {
+    if (!superuser && changes(table).isEmpty()) {
+      require(Right.WRITE, Securable.table(table));
+    }
+  }
+
   /** Refuses an action, such as "create users", unless this is a superuser. */
   public void requireSuperuser(String action) {
     if (!superuser) {
@@ -108,8 +120,7 @@ public final class Rights {
 
   /** Whether there is any table that the user may write. */
   public boolean writesAnything() {
-    return superuser
-        || state.tables().keySet().stream().anyMatch(id -> has(Right.WRITE, Securable.table(id)));
+    return superuser || state.tables().keySet().stream().anyMatch(id -> !changes(id).isEmpty());
   }
 
   private boolean seesAll(List<Integer> tables) {

@@ -19,6 +19,7 @@ import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.KeyCodec;
 import io.isochron.core.schema.Schema;
 import io.isochron.pgvalues.ValueFormats;
+import io.isochron.sql.statement.IndexNames;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
@@ -256,10 +257,10 @@ public final class ChangeLayout implements WholeRows {
   /** The error for an INSERT of a key that exists. */
   IsochronException duplicate(byte[] key, ZoneId zone) {
     return SqlState.UNIQUE_VIOLATION
-        .error("duplicate key value violates unique constraint \"" + table + "_pkey\"")
+        .error("duplicate key value violates unique constraint \"" + IndexNames.ofKey(table) + '"')
         .with(IsochronException.Field.DETAIL, "Key " + describe(key, zone) + " already exists.")
         .with(IsochronException.Field.TABLE, table)
-        .with(IsochronException.Field.CONSTRAINT, table + "_pkey");
+        .with(IsochronException.Field.CONSTRAINT, IndexNames.ofKey(table));
   }
 
   /** Refuses a key or a row that is too large, blaming a row on its largest value. */

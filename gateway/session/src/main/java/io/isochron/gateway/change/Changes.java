@@ -155,12 +155,15 @@ public final class Changes {
                   return snapshot.resolve(name);
                 }
                 if (name.written()) {
-                  session.rights(known).require(Right.WRITE, table);
+                  session.rights(known).requireAnyChange(table.id());
                 } else {
                   snapshot.requireReadable(table);
                 }
                 return new Tables.Stored(table.id(), table.name(), table.schema());
               });
+      for (Right right : needs(statement, (Planned.Change) plan.planned())) {
+        session.rights(known).require(right, table);
+      }
       // Its own changes are laid over a table's current rows, but have no place in its history.
       plan.planned()
           .resolved()
@@ -210,6 +213,18 @@ public final class Changes {
     } finally {
       writer.fail();
     }
+  }
+
+  private static List<Right> needs(Statement.Change statement, Planned.Change planned) {
+    return switch (statement.verb()) {
+      case INSERT ->
+          planned.conflict() == Planned.Conflict.UPDATE
+              ? List.of(Right.INSERT, Right.UPDATE)
+              : List.of(Right.INSERT);
+      case UPSERT -> List.of(Right.INSERT, Right.UPDATE);
+      case UPDATE -> List.of(Right.UPDATE);
+      case DELETE -> List.of(statement.truncates() ? Right.TRUNCATE : Right.DELETE);
+    };
   }
 
   private static boolean mayReadSysFrom(Statement.Change statement, CompiledPlan plan) {

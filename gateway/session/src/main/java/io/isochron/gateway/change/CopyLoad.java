@@ -2,6 +2,10 @@ package io.isochron.gateway.change;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Rights;
+import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.write.ShardedBatch;
 import io.isochron.coordinator.write.Writes;
@@ -84,6 +88,9 @@ public final class CopyLoad {
   /** The position of {@code sys_op} among the columns, or -1. */
   private final int opColumn;
 
+  /** For a user without UPDATE, a key that has a row is an error, as it is in PostgreSQL. */
+  private final boolean onlyInserts;
+
   private final Deque<CompletableFuture<Done>> inFlight = new ArrayDeque<>();
   private CompletableFuture<Done> newest = completedFuture(Done.DONE);
 
@@ -91,7 +98,11 @@ public final class CopyLoad {
   private final AtomicLong turns = new AtomicLong();
 
   private CopyLoad(
-      SessionState session, TableWriter writer, Statement.CopyIn statement, CopyOptions options) {
+      SessionState session,
+      TableWriter writer,
+      Statement.CopyIn statement,
+      CopyOptions options,
+      Rights rights) {
     List<String> given = statement.columns();
     this.session = session;
     this.writer = writer;
@@ -102,6 +113,12 @@ public final class CopyLoad {
         given.isEmpty() ? table.schema().columns().stream().map(Column::name).toList() : given;
     width = names.size();
     opColumn = names.indexOf(OP_COLUMN);
+    rights.require(Right.INSERT, table);
+    if (opColumn >= 0) {
+      rights.require(Right.UPDATE, table);
+      rights.require(Right.DELETE, table);
+    }
+    onlyInserts = !rights.has(Right.UPDATE, Securable.table(table.id()));
     List<Column> columns = columns(table, names);
     layout = new ChangeLayout(table, columns);
     List<DataType> types = new ArrayList<>(columns.stream().map(Column::type).toList());
@@ -129,10 +146,10 @@ public final class CopyLoad {
   public static Result start(SessionState session, Statement.CopyIn statement) {
     Transaction.requireWritable(session.settings());
     CopyOptions options = CopyOptions.of(statement.options());
-    TableWriter writer =
-        new TableWriter(session, statement.table(), Changes.take(session, statement.table()));
+    CatalogState locked = Changes.take(session, statement.table());
+    TableWriter writer = new TableWriter(session, statement.table(), locked);
     try {
-      CopyLoad load = new CopyLoad(session, writer, statement, options);
+      CopyLoad load = new CopyLoad(session, writer, statement, options, session.rights(locked));
       return new Result.CopyIn(options.isBinary(), load.width, writer.order(), load::load);
     } catch (IsochronException e) {
       writer.fail();
@@ -288,6 +305,9 @@ public final class CopyLoad {
             ? LongVector.filled(ColumnIds.UPSERT, rows.rows())
             : ops((LongVector) columns.remove(opColumn), rows);
     Batch changes = layout.arrange(columns.toArray(Vector[]::new), ops, rows::locate);
+    if (onlyInserts) {
+      return () -> writer.insert(changes, layout);
+    }
     if (layout.isPartial()) {
       return () -> writer.upsert(changes, layout, rows::locate);
     }

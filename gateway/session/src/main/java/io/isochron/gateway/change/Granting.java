@@ -7,7 +7,6 @@ import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
-import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.session.SessionState;
@@ -16,21 +15,14 @@ import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.Statement.Granted;
 import io.isochron.sql.statement.Statement.Privilege;
 import io.isochron.sql.statement.TableName;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** GRANT, REVOKE and OWNER TO, which take no delta. They block. */
 public final class Granting {
-  /** What PostgreSQL keeps apart. One COPY can do them all here, so they are one right. */
-  private static final Set<Privilege> CHANGES =
-      Set.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE);
-
   private Granting() {}
 
   public static Result grant(SessionState session, Statement.Grant statement) {
@@ -44,7 +36,7 @@ public final class Granting {
     Definitions.submit(
         session,
         new Command.Grant(statement.revoke(), rights, things, users, names(state, things)));
-    return new Result.Completed(tag, warning(statement.privileges()));
+    return new Result.Completed(tag);
   }
 
   public static Result setOwner(SessionState session, Statement.SetOwner statement) {
@@ -81,23 +73,17 @@ public final class Granting {
       case USAGE -> Stream.empty();
       case CREATE -> Stream.of(Right.CREATE);
       case SELECT -> Stream.of(Right.SELECT);
-      case WRITE, INSERT, UPDATE, DELETE, TRUNCATE -> Stream.of(Right.WRITE);
+      case WRITE -> Stream.of(Right.WRITE);
+      case INSERT -> Stream.of(Right.INSERT);
+      case UPDATE -> Stream.of(Right.UPDATE);
+      case DELETE -> Stream.of(Right.DELETE);
+      case TRUNCATE -> Stream.of(Right.TRUNCATE);
       case OWNER -> Stream.of(Right.OWNER);
       case ALL ->
           statement.revoke()
-              ? Stream.of(Right.values())
+              ? Stream.of(Right.SELECT, Right.WRITE, Right.OWNER, Right.CREATE)
               : onSchema ? Stream.of(Right.CREATE) : Stream.of(Right.SELECT, Right.WRITE);
     };
-  }
-
-  private static @Nullable IsochronException warning(List<Privilege> named) {
-    boolean partly =
-        (!Collections.disjoint(named, CHANGES) || named.contains(Privilege.TRUNCATE))
-            && !named.containsAll(CHANGES);
-    return partly
-        ? SqlState.WARNING.error(
-            "INSERT, UPDATE, DELETE and TRUNCATE are one right, WRITE; naming one means them all")
-        : null;
   }
 
   /** A revoke also reaches the dropped tables of a name, since their old deltas stay readable. */

@@ -11,9 +11,11 @@ import io.isochron.core.run.Backoff;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgwire.Result;
+import io.isochron.sql.statement.IndexNames;
 import io.isochron.sql.statement.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** CREATE INDEX and DROP INDEX, which take no delta and hold up no write. They block. */
 public final class IndexDefinitions {
@@ -28,6 +30,9 @@ public final class IndexDefinitions {
         ReadRules.table(state, ReadRules.storedName(statement.table()), state.lastDelta());
     String name = statement.name() != null ? statement.name() : freeName(state, table, statement);
     try {
+      if (keyedBy(state, name).isPresent()) {
+        throw SqlState.DUPLICATE_TABLE.error("relation \"%s\" already exists".formatted(name));
+      }
       Command.CreateIndex create = new Command.CreateIndex(table.id(), name, statement.columns());
       Definitions.submit(session, create);
     } catch (IsochronException e) {
@@ -56,12 +61,36 @@ public final class IndexDefinitions {
 
   /** As PostgreSQL names an index. */
   private static String freeName(CatalogState state, Table table, Statement.CreateIndex index) {
-    String stem = table.name() + "_" + String.join("_", index.columns()) + "_idx";
-    String name = stem;
+    String columns = String.join("_", index.columns());
+    String name = IndexNames.of(table.name(), columns, "idx");
     for (int number = 1; state.hasRelation(name); number++) {
-      name = stem + number;
+      name = IndexNames.of(table.name(), columns, "idx" + number);
     }
     return name;
+  }
+
+  /** Whether it names an index that can be dropped. Refuses any other thing of that name. */
+  private static boolean isIndex(CatalogState state, String name) {
+    if (state.findIndexed(name).isPresent()) {
+      return true;
+    }
+    if (state.hasRelation(name)) {
+      throw SqlState.WRONG_OBJECT_TYPE.error("\"%s\" is not an index".formatted(name));
+    }
+    Optional<Table> keyed = keyedBy(state, name);
+    if (keyed.isPresent()) {
+      throw SqlState.DEPENDED_ON.error(
+          "cannot drop index %s because the primary key of table %s requires it"
+              .formatted(name, keyed.get().name()));
+    }
+    return false;
+  }
+
+  /** The table whose primary key's index has this name. */
+  private static Optional<Table> keyedBy(CatalogState state, String name) {
+    return state.tables().values().stream()
+        .filter(table -> table.droppedAt() == 0 && IndexNames.ofKey(table.name()).equals(name))
+        .findFirst();
   }
 
   public static Result drop(SessionState session, Statement.DropIndexes statement) {
@@ -78,7 +107,7 @@ public final class IndexDefinitions {
     List<String> names =
         statement.names().stream()
             .map(ReadRules::storedName)
-            .filter(name -> !statement.ifExists() || state.findIndexed(name).isPresent())
+            .filter(name -> isIndex(state, name) || !statement.ifExists())
             .toList();
     if (!names.isEmpty()) {
       Definitions.submit(session, new Command.DropIndexes(names));

@@ -1,6 +1,8 @@
 package io.isochron.gateway.change;
 
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.write.AutocommitWrite;
 import io.isochron.core.error.IsochronException;
@@ -150,11 +152,12 @@ public final class LoneChange {
         && session.cluster().writes().isInTouch();
   }
 
-  /** Returns null if a longer write holds the table. */
+  /** Returns null if a longer write holds the table, or the user has only some of WRITE. */
   private @Nullable Result runUnlocked(boolean guessing) {
     CatalogState known = guessing ? session.cluster().catalog().state() : session.fresh();
     Table table = ReadRules.latest(known, statement.table());
-    if (session.cluster().writes().queues().isHeldForLong(table.id())) {
+    if (session.cluster().writes().queues().isHeldForLong(table.id())
+        || !known.rights(session.user()).has(Right.WRITE, Securable.table(table.id()))) {
       return null;
     }
     write = session.transaction().beginUnlocked(table, known, session.settings());

@@ -138,7 +138,9 @@ public final class Undo {
   private Table stillLiving(String name, long delta) {
     Table table = ReadRules.table(state, name, delta);
     snapshot.requireReadable(table);
-    session.rights(state).require(Right.WRITE, table);
+    for (Right right : List.of(Right.INSERT, Right.UPDATE, Right.DELETE)) {
+      session.rights(state).require(right, table);
+    }
     if (table.droppedAt() != 0) {
       throw SqlState.UNDEFINED_TABLE.error(
           "the table \"%s\" of delta %d was dropped by delta %d; copy its rows into a new one"

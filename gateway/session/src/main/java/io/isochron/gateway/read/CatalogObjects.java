@@ -12,6 +12,7 @@ import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
+import io.isochron.sql.statement.IndexNames;
 import io.isochron.sql.statement.TableName;
 import java.util.HashMap;
 import java.util.List;
@@ -133,7 +134,7 @@ final class CatalogObjects {
             columns,
             places(table, table.schema().keyIds()),
             null));
-    addIndex(oid + 1, table.name() + "_pkey", table, table.schema().keyIds(), owner);
+    addIndex(oid + 1, IndexNames.ofKey(table.name()), table, table.schema().keyIds(), owner);
     for (int nth = 0; nth < table.indexes().size(); nth++) {
       Index index = table.indexes().get(nth);
       long own = FIRST_INDEX + (long) Index.MOST_A_TABLE * table.id() + nth;

@@ -313,8 +313,12 @@ public final class Snapshot implements Tables {
     if (!checksRights || parameters == null && rights.sees(thing)) {
       return; // Preparing shows only columns, which is how a writer learns them.
     }
-    rights.require(reference.written() ? Right.WRITE : Right.SELECT, thing);
-    if (!reference.written()) {
+    if (reference.written() && thing.kind() == Securable.Kind.TABLE) {
+      rights.requireAnyChange(thing.id());
+    } else if (reference.written()) {
+      rights.require(Right.WRITE, thing);
+    } else {
+      rights.require(Right.SELECT, thing);
       note(new Read(rights.user(), thing, view == null ? null : view.name()));
     }
   }

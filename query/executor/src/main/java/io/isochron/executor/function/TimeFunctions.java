@@ -68,6 +68,7 @@ final class TimeFunctions {
       table.add("to_char", List.of(kind, TEXT), TEXT, TimeFunctions::print);
       fields(table, kind, TimeFunctions::fieldOfTimestamp);
     }
+    table.add("to_char", List.of(INTERVAL, TEXT), TEXT, TimeFunctions::print);
     table.add("date_trunc", List.of(TEXT, TIMESTAMPTZ, TEXT), TIMESTAMPTZ, TimeFunctions::truncate);
     table.add(
         "extract",
@@ -191,7 +192,11 @@ final class TimeFunctions {
           if (in.bytes(1).length(row) == 0) {
             out.appendNull();
           } else {
-            String text = templates.apply(row).print(Moments.toLocal(in.integer(0, row), zone));
+            TimeTemplate template = templates.apply(row);
+            String text =
+                in.types().getFirst().kind() == INTERVAL
+                    ? template.print(in.span(0, row))
+                    : template.print(Moments.toLocal(in.integer(0, row), zone));
             ((BytesVector) out).append(text.getBytes(UTF_8));
           }
         });

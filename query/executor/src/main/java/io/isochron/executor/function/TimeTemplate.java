@@ -3,6 +3,7 @@ package io.isochron.executor.function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Interval;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.IsoFields;
@@ -15,7 +16,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** A {@code to_char} template for timestamps. A pattern that is not supported is refused. */
+/**
+ * A {@code to_char} template for timestamps and intervals. A pattern that is not supported is
+ * refused.
+ */
 final class TimeTemplate {
   private static final Pattern PART =
       Pattern.compile(
@@ -25,7 +29,10 @@ final class TimeTemplate {
               + "|ss(?!ss)|am|pm|iw|id(?!dd)|q|d)|([^A-Za-z\"\\\\]|T(?![HhMmZz]))");
   private static final int NAME_WIDTH = "September".length();
 
-  private final List<Function<LocalDateTime, String>> parts = new ArrayList<>();
+  /** A pattern, or with {@code plain} a text that is printed as it is. */
+  private record Part(String text, boolean plain, boolean padded) {}
+
+  private final List<Part> parts = new ArrayList<>();
 
   TimeTemplate(String template) {
     Matcher part = PART.matcher(template);
@@ -38,13 +45,48 @@ final class TimeTemplate {
       String pattern = part.group(3);
       boolean padded = part.group(2) == null;
       String plain = Objects.requireNonNullElse(part.group(1), part.group());
-      parts.add(pattern == null ? _ -> plain : time -> print(pattern, padded, time));
+      parts.add(new Part(pattern == null ? plain : pattern, pattern == null, padded));
     }
   }
 
   String print(long local) {
     LocalDateTime time = LocalDateTime.of(1970, 1, 1, 0, 0).plus(local, ChronoUnit.MICROS);
-    return parts.stream().map(part -> part.apply(time)).collect(Collectors.joining());
+    return join(part -> print(part.text, part.padded, time));
+  }
+
+  String print(Interval span) {
+    return join(part -> print(part.text, part.padded, span));
+  }
+
+  private String join(Function<Part, String> printer) {
+    return parts.stream()
+        .map(part -> part.plain ? part.text : printer.apply(part))
+        .collect(Collectors.joining());
+  }
+
+  /** Each field carries its own sign, and hours are not carried into days. */
+  private static String print(String pattern, boolean padded, Interval span) {
+    long seconds = span.micros() / 1_000_000;
+    long hours = seconds / 3600;
+    long fraction = span.micros() % 1_000_000;
+    return switch (pattern.toUpperCase(Locale.ROOT)) {
+      case "YYYY" -> signed(span.months() / 12, padded ? 4 : 1);
+      case "MM" -> signed(span.months() % 12, padded ? 2 : 1);
+      case "DD" -> signed(span.days(), padded && span.days() >= 0 ? 2 : 1);
+      case "HH24" -> signed(hours, padded ? 2 : 1);
+      case "MI" -> signed(seconds / 60 % 60, padded ? 2 : 1);
+      case "SS" -> signed(seconds % 60, padded ? 2 : 1);
+      case "MS" -> signed(fraction / 1000, fraction <= -1000 ? 2 : 3);
+      case "US" -> signed(fraction, fraction < 0 ? 5 : 6);
+      default ->
+          throw SqlState.NOT_SUPPORTED.error(
+              "the to_char pattern %s is not supported for an interval; use YYYY, MM, DD, HH24, MI, SS, MS or US"
+                  .formatted(pattern));
+    };
+  }
+
+  private static String signed(long value, int width) {
+    return (value < 0 ? "-" : "") + number(Math.abs(value), width);
   }
 
   private static String print(String pattern, boolean padded, LocalDateTime time) {
@@ -79,8 +121,8 @@ final class TimeTemplate {
     return year > 0 ? year : 1 - year;
   }
 
-  private static String number(int value, int width) {
-    String digits = Integer.toString(value);
+  private static String number(long value, int width) {
+    String digits = Long.toString(value);
     return "0".repeat(Math.max(0, width - digits.length())) + digits;
   }
 

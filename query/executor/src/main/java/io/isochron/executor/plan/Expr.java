@@ -104,7 +104,8 @@ public sealed interface Expr {
    * @param text a {@link Literal} or a {@link Parameter}, of type TEXT. Once a type is decided, a
    *     literal is cast to it, and a parameter is replaced by one of that type.
    * @param zone the id of the time zone in which a literal was written, if that is known
-   * @param zoneInDoubt that zone is only its reader's, who must not get to choose the instant
+   * @param zoneInDoubt the writer's zone was not stored, so only a literal with an offset has a
+   *     meaning
    */
   record Untyped(Expr text, @Nullable String zone, boolean zoneInDoubt) implements Expr {
     public Untyped(Expr text) {

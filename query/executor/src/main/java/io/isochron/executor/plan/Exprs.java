@@ -61,12 +61,13 @@ public final class Exprs {
         && text != null
         && zone != null
         && (type.isArray() ? type.element() : type).kind() == Kind.TIMESTAMPTZ) {
-      Expr.Literal instant = instant(text, type, ZoneId.of(zone));
-      if (inDoubt && !instant.equals(instant(text, type, ZoneOffset.UTC))) {
-        throw SqlState.NOT_PERMITTED.error(
-            "a view that an earlier release made has a time without an offset, and does not know its zone; read it with TimeZone set to UTC, or have its owner run CREATE OR REPLACE VIEW");
+      if (inDoubt
+          && !instant(text, type, ZoneOffset.UTC)
+              .equals(instant(text, type, ZoneOffset.ofHours(1)))) {
+        throw SqlState.INVALID_DATETIME.error(
+            "a view of format 1 has a time without an offset, and did not store the zone that it was meant in; its owner can run CREATE OR REPLACE VIEW in that zone");
       }
-      return instant;
+      return instant(text, type, ZoneId.of(zone));
     }
     if (operand instanceof Expr.Untyped(Expr text, _, _)) {
       Expr typed =

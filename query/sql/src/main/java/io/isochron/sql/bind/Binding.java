@@ -112,7 +112,7 @@ public final class Binding {
     ZoneId outerZone = zone;
     boolean outerDoubt = zoneInDoubt;
     view = inner.name();
-    zoneInDoubt = inner.zone() == null && inner.barrier();
+    zoneInDoubt = inner.zone() == null;
     zone = requireNonNullElse(inner.zone(), zone);
     try {
       return binder.get();

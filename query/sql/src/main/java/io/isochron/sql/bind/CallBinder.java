@@ -102,8 +102,9 @@ final class CallBinder {
       return new ArrayBinder(binder).element(name, arguments);
     }
     if (name.equals("grouping")) {
-      return grouping()
-          .flags(new ExprBinder(binder.queries, binder.scope, "GROUPING").bindAll(arguments));
+      List<Expr> keys = new ExprBinder(binder.queries, binder.scope, "GROUPING").bindAll(arguments);
+      requireOwnColumns(Nodes.uses(keys), "GROUPING");
+      return grouping().flags(keys);
     }
     if (distinct || filter != null) {
       throw SqlState.WRONG_OBJECT_TYPE.error(
@@ -134,11 +135,15 @@ final class CallBinder {
     binder.queries.binding.parameters().learn(call.values());
     BitSet used = Nodes.uses(call.values());
     used.or(Nodes.uses(List.of(call.filter())));
+    requireOwnColumns(used, "an aggregate");
+    return grouping().add(call);
+  }
+
+  private void requireOwnColumns(BitSet used, String what) {
     if (!used.isEmpty() && !used.intersects(binder.scope.ownColumns())) {
       throw SqlState.NOT_SUPPORTED.error(
-          "an aggregate of an enclosing query's columns alone is not supported");
+          what + " of an enclosing query's columns alone is not supported");
     }
-    return grouping().add(call);
   }
 
   private Grouping grouping() {

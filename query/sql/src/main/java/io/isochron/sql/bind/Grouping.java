@@ -1,5 +1,7 @@
 package io.isochron.sql.bind;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
@@ -21,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The keys and the aggregates of one SELECT, gathered while its expressions are bound. */
 final class Grouping {
@@ -31,6 +34,9 @@ final class Grouping {
 
   /** The keys that are not plain columns, by the columns that hold them. */
   private final Map<Expr.Input, Expr> computed = new HashMap<>();
+
+  /** The first key of each {@link KeyShape}, which stands for the others. */
+  private final Map<Expr, Expr> byShape = new HashMap<>();
 
   private final Map<AggregateCall, Expr.Input> calls = new LinkedHashMap<>();
 
@@ -44,11 +50,11 @@ final class Grouping {
   private final Map<List<Expr>, Expr.Input> flags = new LinkedHashMap<>();
 
   Grouping(Workspace workspace, FromBinder.From from, List<List<Expr>> sets) {
-    this.sets = sets;
+    this.sets = sets.stream().map(set -> set.stream().map(this::firstOfShape).toList()).toList();
     this.workspace = workspace;
     this.from = from;
     inputColumns = Nodes.columns(from.node());
-    for (Expr key : sets.stream().flatMap(List::stream).toList()) {
+    for (Expr key : this.sets.stream().flatMap(List::stream).toList()) {
       if (sets.size() > 1 && !Nodes.uses(List.of(key)).intersects(inputColumns)) {
         throw SqlState.NOT_SUPPORTED.error("a constant among grouping sets is not supported");
       }
@@ -58,6 +64,10 @@ final class Grouping {
         computed.put(keys.computeIfAbsent(key, it -> workspace.newColumn(it.type())), key);
       }
     }
+  }
+
+  private Expr firstOfShape(Expr key) {
+    return byShape.computeIfAbsent(KeyShape.of(key), _ -> key);
   }
 
   /** Whether some key is more than a column, so that the shape of expressions matters. */
@@ -70,8 +80,21 @@ final class Grouping {
     if (!computesKeys() || Nodes.uses(List.of(expr)).isEmpty()) {
       return expr;
     }
-    Expr.Input key = keys.get(spelledOut(expr));
-    return key == null ? expr : key;
+    Expr whole = spelledOut(expr);
+    Expr key = column(KeyShape.of(whole), expr);
+    return key != null
+        ? key
+        : ExprTrees.mapOperands(
+            expr,
+            operand ->
+                requireNonNullElse(
+                    column(KeyShape.ofOperand(whole, spelledOut(operand)), operand), operand));
+  }
+
+  /** The column of the key that has a shape, in the type of the expression that it replaces. */
+  private @Nullable Expr column(Expr shape, Expr replaced) {
+    Expr.Input key = keys.get(byShape.get(shape));
+    return key == null ? null : Exprs.coerce(key, replaced.type());
   }
 
   /** An expression as it would have been bound if no part of it had been taken for a key. */
@@ -90,7 +113,9 @@ final class Grouping {
   }
 
   /** The column that will have a bit for each of these keys, set where a row's set lacks it. */
-  Expr flags(List<Expr> arguments) {
+  Expr flags(List<Expr> given) {
+    List<Expr> arguments =
+        given.stream().map(it -> byShape.getOrDefault(KeyShape.of(it), it)).toList();
     if (arguments.isEmpty()
         || arguments.size() >= Integer.SIZE
         || !sets.isEmpty() && !keys.keySet().containsAll(arguments)) {

@@ -15,6 +15,7 @@ import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.logical.Definition;
 import io.isochron.sql.logical.Node;
 import io.isochron.sql.logical.Relation;
+import io.isochron.sql.statement.IndexNames;
 import io.isochron.sql.syntax.Syntax;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +34,7 @@ final class OnConflict {
     tokens.expect("on", "conflict");
     if (tokens.accept("on", "constraint")) {
       String name = tokens.name();
-      if (!name.equals(table.name() + "_pkey")) {
+      if (!name.equals(IndexNames.ofKey(table.name()))) {
         throw SqlState.UNDEFINED_OBJECT.error(
             "constraint \"%s\" for table \"%s\" does not exist".formatted(name, table.name()));
       }

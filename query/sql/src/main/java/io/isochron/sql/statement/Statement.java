@@ -22,14 +22,19 @@ public sealed interface Statement {
     DELETE
   }
 
-  record Change(Verb verb, TableName table, Source source) implements Plannable {}
+  /** A statement that changes rows. One that {@code truncates} is the DELETE of a TRUNCATE. */
+  record Change(Verb verb, TableName table, Source source, boolean truncates) implements Plannable {
+    public Change(Verb verb, TableName table, Source source) {
+      this(verb, table, source, false);
+    }
+  }
 
   record Explain(Plannable statement, boolean analyze) implements Statement {}
 
   record Truncate(List<TableName> tables) implements Statement {
     /** The DELETE that empties one of the tables. */
     public static Change delete(TableName table) {
-      return new Change(Verb.DELETE, table, new Source("DELETE FROM " + table.quoted(), 0));
+      return new Change(Verb.DELETE, table, new Source("DELETE FROM " + table.quoted(), 0), true);
     }
   }
 
@@ -76,7 +81,7 @@ public sealed interface Statement {
 
   record DropView(List<TableName> views, boolean ifExists, boolean cascade) implements Statement {}
 
-  record LockTables(List<TableName> tables) implements Statement {}
+  record LockTables(List<TableName> tables, boolean nowait) implements Statement {}
 
   /** CHECK TABLE, at the session's delta if none is named. */
   record CheckTable(TableName table, @Nullable Operand delta) implements Statement {}

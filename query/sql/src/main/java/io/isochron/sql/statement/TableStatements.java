@@ -140,7 +140,7 @@ public final class TableStatements {
     return tokens.integer();
   }
 
-  /** Every mode takes the table for the write, and none waits. */
+  /** Every mode takes the table for the write. */
   private Statement lock() {
     tokens.accept("table");
     List<TableName> tables = tables();
@@ -151,8 +151,7 @@ public final class TableStatements {
         }
       } while (!tokens.accept("mode"));
     }
-    tokens.accept("nowait");
-    return new Statement.LockTables(tables);
+    return new Statement.LockTables(tables, tokens.accept("nowait"));
   }
 
   private Statement create() {

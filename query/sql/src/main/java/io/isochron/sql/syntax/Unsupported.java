@@ -41,6 +41,7 @@ final class Unsupported {
               next.is("(") && (last.endsWith("like") || last.startsWith("operator")),
               upper(word) + " after anything but a comparison");
 
+      case "current" -> when(last.equals("where") && next.is("of"), "WHERE CURRENT OF");
       case "similar" -> "SIMILAR TO";
       case "into" -> "SELECT INTO";
 
