@@ -1,0 +1,366 @@
+package io.isochron.catalog.raft;
+
+import io.isochron.catalog.history.History;
+import io.isochron.catalog.member.Replica;
+import io.isochron.catalog.raft.MemberMethods.SegmentOf;
+import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.core.disk.Disk;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
+import io.isochron.rpc.Network;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes a member from its {@link Gate} to a run of Raft and back, and owns its folder. Thread-safe.
+ */
+final class MemberLifecycle implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MemberLifecycle.class);
+  private static final Duration BETWEEN_ATTEMPTS = Duration.ofMillis(50);
+
+  private static final String FIRST_LOOK = "its first look at the other members";
+
+  /** A disk with room for the gate and none for the log must not keep the others electing. */
+  private static final Duration AFTER_BAD_DISK = Duration.ofSeconds(2);
+
+  private sealed interface Phase {}
+
+  /**
+   * Raft is off, and the disk holds {@code stored}.
+   *
+   * @param resumable what it may start with unaided, since it only ran out of room, and this
+   *     process knows that it has forgotten nothing
+   */
+  private record Waiting(
+      RaftFolder.Contents stored, MemberStatus.@Nullable Log log, @Nullable RaftImage resumable)
+      implements Phase {
+    static Waiting with(RaftFolder.Contents stored) {
+      return new Waiting(stored, stored.image() == null ? null : stored.image().describe(), null);
+    }
+
+    Waiting resuming(@Nullable RaftImage image) {
+      return new Waiting(stored, log, image);
+    }
+  }
+
+  private record Running(RatisLog log) implements Phase {}
+
+  /**
+   * Between the other two, or closed. It says nothing of itself, as what it said might be stale.
+   */
+  private record Silent() implements Phase {}
+
+  private final MemberSettings settings;
+  private final Network network;
+  private final Scheduler scheduler;
+  private final Peers peers;
+  private final RaftFolder folder;
+  private final Consumer<RatisLog> onRun;
+  private final CompletableFuture<UUID> clusterId = new CompletableFuture<>();
+
+  /** Held to change the phase or the disk. */
+  private final ReentrantLock lock = new ReentrantLock();
+
+  /** Those of its configuration, and those that others have introduced. */
+  private final Map<String, String> listed;
+
+  private volatile Phase phase;
+  private volatile String waitingFor = FIRST_LOOK;
+
+  /** It is about to replace its log, so no other member may pass a gate on the word of the old. */
+  private volatile boolean recovering;
+
+  /**
+   * Reads the folder.
+   *
+   * @param onRun is given each run of Raft, before the member says that it runs
+   */
+  MemberLifecycle(
+      MemberSettings settings, Peers peers, RaftFolder folder, Consumer<RatisLog> onRun) {
+    this.settings = settings;
+    this.peers = peers;
+    this.folder = folder;
+    this.onRun = onRun;
+    network = peers.network();
+    scheduler = peers.scheduler();
+    listed = new ConcurrentSkipListMap<>(settings.listed());
+    phase = Waiting.with(folder.read());
+  }
+
+  /** Passes the gate in the background. */
+  void start() {
+    scheduler.start(this::waitAtGate);
+  }
+
+  String name() {
+    return settings.name();
+  }
+
+  CompletableFuture<UUID> clusterId() {
+    return clusterId.copy();
+  }
+
+  /** Empty unless Raft runs. */
+  Optional<RatisLog> log() {
+    return phase instanceof Running(RatisLog log) ? Optional.of(log) : Optional.empty();
+  }
+
+  Optional<String> unfitness() {
+    return switch (phase) {
+      case Waiting _ -> Optional.of("it waits for " + waitingFor);
+      case Silent _ -> Optional.of("it is starting or stopping Raft");
+      case Running(RatisLog log) ->
+          log.takesPart()
+              ? Optional.empty()
+              : Optional.of("it hears from no leader, or is behind the leader's log");
+    };
+  }
+
+  Voters voters() {
+    return phase instanceof Waiting waiting && waiting.log() != null
+        ? waiting.log().voters()
+        : running().voters();
+  }
+
+  MemberStatus status() {
+    if (recovering) {
+      throw notRunning();
+    }
+    return switch (phase) {
+      case Running(RatisLog log) -> log.status();
+      case Waiting waiting -> status(waiting);
+      case Silent _ -> throw notRunning();
+    };
+  }
+
+  private MemberStatus status(Waiting waiting) {
+    return new MemberStatus(
+        settings.name(),
+        waiting.stored().clusterId(),
+        waiting.stored().term(),
+        waiting.log(),
+        false,
+        waitingFor,
+        new TreeMap<>(listed));
+  }
+
+  void meet(CatalogMethods.Introduction introduction) {
+    if (phase instanceof Waiting waiting
+        && introduction.clusterId().equals(waiting.stored().clusterId())) {
+      introduction.members().forEach(listed::putIfAbsent);
+    }
+  }
+
+  RatisLog running() {
+    if (phase instanceof Running(RatisLog log)) {
+      return log;
+    }
+    throw notRunning();
+  }
+
+  private IsochronException notRunning() {
+    return SqlState.NODE_UNREACHABLE.error(settings.name() + " is not running Raft");
+  }
+
+  private void waitAtGate() {
+    Gate gate = new Gate(settings.name(), peers);
+    while (phase instanceof Waiting waiting) {
+      try {
+        RaftImage image = pass(gate, waiting);
+        exclusively(() -> run(waiting, image));
+      } catch (IsochronException e) {
+        if (isFinal(e)) {
+          throw e;
+        }
+        if (!e.getMessage().equals(waitingFor)) {
+          waitingFor = e.getMessage();
+          LOG.info("{} waits for: {}", settings.name(), waitingFor);
+        }
+        scheduler.sleep(BETWEEN_ATTEMPTS);
+      }
+    }
+  }
+
+  /** The gate comes first, because a leader's state has no long log and so needs less room. */
+  private RaftImage pass(Gate gate, Waiting waiting) {
+    try {
+      return gate.pass(status(waiting), waiting.stored().image());
+    } catch (IsochronException e) {
+      if (waiting.resumable() == null || isFinal(e)) {
+        throw e;
+      }
+      LOG.debug("{} need not wait for: {}", settings.name(), e.getMessage());
+      return waiting.resumable();
+    }
+  }
+
+  private static boolean isFinal(IsochronException refusal) {
+    return refusal.state() == SqlState.BAD_CONFIGURATION
+        || refusal.state() == SqlState.NOT_SUPPORTED;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Any change of phase voids the attempt.
+  private void run(Waiting attempted, RaftImage image) {
+    if (phase != attempted) {
+      return;
+    }
+    Replica replica = restore(image);
+    folder.replace(image);
+    phase = new Silent();
+    RatisLog log;
+    try {
+      log =
+          new RatisLog(
+              settings,
+              folder.storage(),
+              image.snapshot(),
+              replica,
+              (file, from) -> fetchSegment(image, file, from),
+              network,
+              scheduler,
+              cause -> scheduler.start(() -> backToGate(cause)));
+    } catch (IsochronException noRoom) {
+      phase = Waiting.with(folder.read()).resuming(image); // Raft has heard and said nothing.
+      throw noRoom;
+    }
+    onRun.accept(log);
+    phase = new Running(log);
+    LOG.info(
+        "{} starts Raft in term {} at entry {}, with voters {}",
+        settings.name(),
+        image.term(),
+        image.last().index(),
+        log.voters().all().keySet());
+    clusterId.complete(image.clusterId());
+  }
+
+  /** The gate keeps what is intact, fetches the rest, and waits for room, as at any start. */
+  private void backToGate(Throwable cause) {
+    LOG.error(
+        "{} stops Raft, and goes back to its gate: {}", settings.name(), cause.getMessage(), cause);
+    exclusively(
+        () -> {
+          if (phase instanceof Running(RatisLog log) && log.isStopped()) {
+            stopRaft(log, AFTER_BAD_DISK, RatisLog.isLackOfSpace(cause));
+          }
+        });
+  }
+
+  private void stopRaft(RatisLog log, Duration rest, boolean mayResume) {
+    phase = new Silent();
+    log.close();
+    waitingFor = FIRST_LOOK;
+    RaftFolder.Contents stored = folder.read();
+    phase = Waiting.with(stored).resuming(mayResume ? log.ifComplete(stored.image()) : null);
+    scheduler.start(
+        () -> {
+          scheduler.sleep(rest);
+          waitAtGate();
+        });
+  }
+
+  Replica newReplica(UUID cluster) {
+    return new Replica(folder.history(cluster), scheduler, settings.segmentDeltas());
+  }
+
+  /** A replica at an image's snapshot, with every file of its history verified and on this disk. */
+  Replica restore(RaftImage image) {
+    Replica replica = newReplica(image.clusterId());
+    replica.restore(image.snapshot().replica(), (file, from) -> fetchSegment(image, file, from));
+    return replica;
+  }
+
+  private byte[] fetchSegment(RaftImage image, History.File file, int from) {
+    Voters voters =
+        phase instanceof Running(RatisLog log) ? log.voters() : image.describe().voters();
+    Set<String> addresses = new TreeSet<>(listed.values());
+    addresses.addAll(voters.all().values());
+    return peers.segment(addresses, settings.name(), new SegmentOf(image.clusterId(), file, from));
+  }
+
+  byte[] segment(SegmentOf wanted) {
+    if (!wanted.clusterId().equals(status().clusterId())) {
+      throw SqlState.UNAVAILABLE.error(
+          settings.name() + " holds nothing of cluster " + wanted.clusterId());
+    }
+    return phase instanceof Running(RatisLog log)
+        ? log.replica().contents(wanted.file(), wanted.from())
+        : History.read(folder.history(wanted.clusterId()), wanted.file(), wanted.from());
+  }
+
+  RaftImage image() {
+    return phase instanceof Waiting waiting && waiting.stored().image() != null
+        ? waiting.stored().image()
+        : running().image();
+  }
+
+  /** Under the lock, leaves this member as if it had been restarted. */
+  void sendToGate() {
+    if (phase instanceof Running(RatisLog log)) {
+      stopRaft(log, Duration.ZERO, false);
+    } else if (phase instanceof Waiting waiting) {
+      phase = waiting.resuming(null);
+    }
+  }
+
+  /** Under the lock, does work during which this member says nothing of its log. */
+  void silently(Runnable work) {
+    recovering = true;
+    try {
+      work.run();
+    } finally {
+      recovering = false;
+    }
+  }
+
+  Disk history(UUID cluster) {
+    return folder.history(cluster);
+  }
+
+  /** Under the lock and at the gate, replaces the folder. */
+  void store(RaftImage seed) {
+    folder.replace(seed);
+    phase = Waiting.with(RaftFolder.Contents.of(seed));
+  }
+
+  void exclusively(Runnable work) {
+    var _ = exclusively(Futures.asSupplier(work));
+  }
+
+  <T> T exclusively(Supplier<T> work) {
+    lock.lock();
+    try {
+      return work.get();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Stops Raft. Nothing is lost if a member is killed instead. */
+  @Override
+  public void close() {
+    exclusively(
+        () -> {
+          Phase last = phase;
+          phase = new Silent();
+          if (last instanceof Running(RatisLog log)) {
+            log.close();
+          }
+        });
+  }
+}

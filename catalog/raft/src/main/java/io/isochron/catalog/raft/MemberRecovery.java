@@ -1,0 +1,136 @@
+package io.isochron.catalog.raft;
+
+import io.isochron.catalog.raft.MemberMethods.Force;
+import io.isochron.catalog.raft.MemberMethods.Preview;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A member's part in {@code cluster recover}. */
+final class MemberRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(MemberRecovery.class);
+
+  private final MemberLifecycle member;
+  private final Peers peers;
+  private final Scheduler scheduler;
+
+  MemberRecovery(MemberLifecycle member, Peers peers) {
+    this.member = member;
+    this.peers = peers;
+    scheduler = peers.scheduler();
+  }
+
+  Preview preview() {
+    return member.exclusively(
+        () -> {
+          RaftImage image = member.image();
+          Salvage salvage = salvage(image);
+          CatalogState state = salvage.replica().state();
+          return new Preview(
+              image.last(),
+              state.index(),
+              state.lastDelta(),
+              List.copyOf(state.nodes().values()),
+              salvage.helper(),
+              salvage.guide() == null ? null : salvage.guide().node(),
+              salvage.seenLater(),
+              salvage.tablesAtRisk(),
+              salvage.unheardSealers(),
+              salvage.unheardNotes());
+        });
+  }
+
+  private Salvage salvage(RaftImage image) {
+    return Salvage.of(member.name(), image, () -> member.restore(image), peers);
+  }
+
+  /**
+   * Leaves this member as if it had been restarted. Without a leader it then needs the member that
+   * is recovered from, so it cannot go on with a log that the recovered one outranks.
+   */
+  void standAside(Force force) {
+    member.exclusively(
+        () -> {
+          requireNotAhead(force);
+          member.sendToGate();
+          requireNotAhead(force);
+        });
+  }
+
+  private void requireNotAhead(Force force) {
+    MemberStatus now = member.status();
+    if (now.leads()
+        || (now.clusterId() != null && !force.clusterId().equals(now.clusterId()))
+        || (now.log() != null && force.expected().isBefore(now.log().last()))) {
+      throw movedOn();
+    }
+  }
+
+  void force(Force force) {
+    member.exclusively(
+        () -> {
+          requireUnchanged(force);
+          if (member.log().isPresent()) {
+            member.sendToGate();
+            requireUnchanged(force);
+          }
+          Salvage kept = salvage(member.image());
+          if (kept.replica().state().index() != force.keptIndex()
+              || force.guided() != (kept.guide() != null)) {
+            throw movedOn();
+          }
+          member.silently(
+              () -> {
+                enlistOthers(force);
+                LOG.warn(
+                    "Recovering the catalog from the log of {}, with voters {}",
+                    member.name(),
+                    force.voters().keySet());
+                member.store(InitialRaftStates.recovered(kept, force, scheduler.random()));
+              });
+        });
+  }
+
+  private void enlistOthers(Force force) {
+    force.voters().entrySet().stream()
+        .filter(voter -> !voter.getKey().equals(member.name()))
+        .map(voter -> scheduler.spawn(() -> enlist(voter.getKey(), voter.getValue(), force)))
+        .toList()
+        .forEach(Futures::join);
+  }
+
+  private Done enlist(String name, String address, Force force) {
+    try {
+      return peers.enlist(address, force);
+    } catch (IsochronException e) {
+      if (e.state() != SqlState.NODE_UNREACHABLE) {
+        throw e;
+      }
+      throw SqlState.UNAVAILABLE.error(
+          "nothing was recovered, as %s has no answer from %s; mend that link, or stop %s and plan again"
+              .formatted(member.name(), name, name),
+          e);
+    }
+  }
+
+  private void requireUnchanged(Force force) {
+    MemberStatus now = member.status();
+    if (now.leads()
+        || now.log() == null
+        || !now.log().last().equals(force.expected())
+        || !force.clusterId().equals(now.clusterId())) {
+      throw movedOn();
+    }
+  }
+
+  private static IsochronException movedOn() {
+    return SqlState.ROLLED_BACK.error(
+        "the catalog has moved on since the recovery was planned; look at it again");
+  }
+}
