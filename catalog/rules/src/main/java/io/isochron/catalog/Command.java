@@ -137,6 +137,23 @@ public sealed interface Command {
   record Extend(long write, Claim claim) implements Command {}
 
   /**
+   * Takes an open write back to a savepoint. Only the gateway that opened it may.
+   *
+   * @param tables those that it keeps; a shared write keeps all
+   * @param deeds how many of those from {@link Describe} it keeps
+   * @param streams those to forget, whether open or closed
+   * @param withdrawn what takes their chunks out of the write's sums
+   */
+  record Rewind(
+      long write,
+      List<Integer> tables,
+      @Nullable String label,
+      int deeds,
+      List<Long> streams,
+      List<Staged> withdrawn)
+      implements Command {}
+
+  /**
    * Opens a stream of a shared write, locking tables for it. Its id is this entry's index.
    *
    * @param readDelta as in a {@link Claim}, for the transaction that sends the stream

@@ -117,7 +117,7 @@ final class Dispatch {
       case Statement.DropTag drop -> define(last, () -> Tags.drop(session, drop));
       case Statement.Restore restore -> changing(() -> Undo.restore(session, restore));
       case Statement.Revert revert -> changing(() -> Undo.revert(session, revert));
-      case Statement.Savepoint set -> done(control.savepoint(set));
+      case Statement.Savepoint set -> blocking(() -> control.savepoint(set));
       case Statement.Release release -> done(control.release(release));
       case Statement.RollbackTo back -> blocking(() -> control.rollBackTo(back));
       case Statement.Declare declare ->

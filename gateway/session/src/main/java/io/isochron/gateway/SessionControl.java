@@ -1,5 +1,6 @@
 package io.isochron.gateway;
 
+import io.isochron.core.error.IsochronException;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.error.SqlState;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 record SessionControl(SessionState session) {
   Result begin(Statement.Begin begin) {
-    setReadOnly(Setting.READ_ONLY, begin.readOnly());
+    setModes(begin.modes(), Setting.ISOLATION, Setting.READ_ONLY);
     if (session.transaction().isExplicit()) {
       return new Result.Completed(
           "BEGIN", SqlState.ACTIVE_TRANSACTION.error("there is already a transaction in progress"));
@@ -45,11 +46,20 @@ record SessionControl(SessionState session) {
             transaction.isExplicit()
                 ? null
                 : SqlState.NO_ACTIVE_TRANSACTION.error("there is no transaction in progress"));
-    return session.endTransaction(commit).thenApply(_ -> new Result.Ended(result));
+    IsochronException lost = commit ? transaction.lostWork() : null;
+    return session
+        .endTransaction(commit)
+        .thenApply(
+            _ -> {
+              if (lost != null) {
+                throw lost;
+              }
+              return new Result.Ended(result);
+            });
   }
 
   Result savepoint(Statement.Savepoint set) {
-    session.transaction().savepoints().set(set.name(), session.settingScopes());
+    session.transaction().savepoints().set(set.name());
     return new Result.Completed("SAVEPOINT");
   }
 
@@ -59,7 +69,7 @@ record SessionControl(SessionState session) {
   }
 
   Result rollBackTo(Statement.RollbackTo back) {
-    session.transaction().savepoints().rollBackTo(back.name(), session.settingScopes());
+    session.transaction().savepoints().rollBackTo(back.name());
     return new Result.WentBack(new Result.Completed("ROLLBACK"));
   }
 
@@ -89,13 +99,20 @@ record SessionControl(SessionState session) {
   }
 
   Result setTransaction(Statement.SetTransaction set, boolean inBlock) {
-    setReadOnly(set.forSession() ? Setting.DEFAULT_READ_ONLY : Setting.READ_ONLY, set.readOnly());
+    if (set.forSession()) {
+      setModes(set.modes(), Setting.DEFAULT_ISOLATION, Setting.DEFAULT_READ_ONLY);
+    } else {
+      setModes(set.modes(), Setting.ISOLATION, Setting.READ_ONLY);
+    }
     return setDone("SET TRANSACTION", inBlock || set.forSession());
   }
 
-  private void setReadOnly(Setting setting, @Nullable Boolean readOnly) {
-    if (readOnly != null) {
-      session.settingScopes().set(setting, readOnly.toString(), false);
+  private void setModes(Statement.Modes modes, Setting isolation, Setting readOnly) {
+    if (modes.isolation() != null) {
+      session.settingScopes().set(isolation, modes.isolation(), false);
+    }
+    if (modes.readOnly() != null) {
+      session.settingScopes().set(readOnly, modes.readOnly().toString(), false);
     }
   }
 

@@ -42,7 +42,7 @@ class CursorsAndSavepointsTest extends GatewayTest {
   @Test
   void goingBackToASavepointUndoesTheWriteTheSettingsAndTheFailure() throws SQLException {
     one.run("BEGIN; SET LOCAL engine = 'row'; SAVEPOINT s; SET engine = 'column'; DELETE FROM #");
-    one.refuses(SqlState.NOT_SUPPORTED, "SAVEPOINT later");
+    one.refuses(SqlState.DIVISION_BY_ZERO, "SAVEPOINT later; SELECT 1 / 0");
     one.run("ROLLBACK TO SAVEPOINT s");
     assertThat(one.run("SHOW engine")).isEqualTo("row");
     assertThat(one.rows()).isEqualTo("1,a,10;2,b,20");

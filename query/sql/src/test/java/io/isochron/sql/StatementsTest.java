@@ -40,7 +40,7 @@ final class StatementsTest {
   void onlyASemicolonOutsideQuotesAndCommentsEndsAStatement() {
     assertThat(Statements.parse(";begin; select ';' /* ; */, \";\" -- ;\n;; END"))
         .containsExactly(
-            new Statement.Begin(null),
+            new Statement.Begin(new Statement.Modes(null, null)),
             new Statement.Query(new Source("select ';' /* ; */, \";\" -- ;\n", 8)),
             new Statement.Commit());
     assertThat(Statements.parse(" -- nothing")).isEmpty();

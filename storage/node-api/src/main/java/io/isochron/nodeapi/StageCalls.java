@@ -67,7 +67,8 @@ public final class StageCalls {
 
   public record Sealed(Boot sealer, List<CopyId> shards) {}
 
-  public record Fetch(long write, CopyId shard, Set<StagedChunk.Place> held) {}
+  /** Asks for chunks that count towards a manifest. */
+  public record Fetch(long write, CopyId shard, Manifest wanted, Set<StagedChunk.Place> held) {}
 
   private StageCalls() {}
 }

@@ -20,7 +20,7 @@ final class Commits {
   static void commit(Draft draft, Boot sender, Command.Commit commit) {
     OpenWrite write = end(draft, sender, commit.write());
 
-    List<Staged> staged = Writes.sum(write.staged(), commit.own());
+    List<Staged> staged = Staged.withChunks(Writes.sum(write.staged(), commit.own()));
     if (!write.streams().isEmpty()) {
       rollBack(draft, write, "one of its streams was still running");
       return;

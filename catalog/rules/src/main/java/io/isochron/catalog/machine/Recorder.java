@@ -70,6 +70,14 @@ final class Recorder {
     ofWrites = Draft.persistent(ofWrites).plus(write, TreePVector.from(earlier).plus(deed));
   }
 
+  /** Forgets all but the first so many of the deeds that wait for a write's commit. */
+  void keepAtCommit(long write, int count) {
+    List<Deed> deeds = ofWrites.getOrDefault(write, List.of());
+    if (deeds.size() > count) {
+      ofWrites = Draft.persistent(ofWrites).plus(write, List.copyOf(deeds.subList(0, count)));
+    }
+  }
+
   void committed(long write, String user) {
     ofWrites.getOrDefault(write, List.of()).forEach(deed -> add(user, deed));
   }

@@ -84,6 +84,7 @@ public final class Rules {
       case Command.Open open -> Writes.open(draft, sender, open);
       case Command.OpenLate late -> Writes.openLate(draft, sender, late);
       case Command.Extend extend -> Writes.extend(draft, extend);
+      case Command.Rewind rewind -> Rewinds.rewind(draft, sender, rewind);
       case Command.OpenStream open -> Writes.openStream(draft, sender, open);
       case Command.CloseStream close -> Writes.closeStream(draft, sender, close);
       case Command.Commit commit -> Commits.commit(draft, sender, commit);

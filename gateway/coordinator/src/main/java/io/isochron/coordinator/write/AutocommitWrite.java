@@ -51,7 +51,7 @@ public final class AutocommitWrite {
     return new StatementStream(this::rollBack) {
       @Override
       public void add(int table, ShardedBatch changes) {
-        if (opened != null || !inline.offer(table, changes)) {
+        if (opened != null || !inline.offer(new StreamBatch(0, table, changes))) {
           open().add(table, changes);
         }
       }
@@ -84,9 +84,10 @@ public final class AutocommitWrite {
   private Write open(@Nullable String label) {
     requireRunning();
     neededLock = true;
-    opened = writes.open(asOpen(label), maxWait);
-    inline.spill(opened::add);
-    return opened;
+    Write write = writes.open(asOpen(label), maxWait);
+    opened = write;
+    inline.spill(batch -> write.add(batch.table(), batch.changes()));
+    return write;
   }
 
   /** Whether it has taken the table, and so has seen the catalog's latest state. */

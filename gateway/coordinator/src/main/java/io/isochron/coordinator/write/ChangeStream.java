@@ -43,6 +43,9 @@ public interface ChangeStream {
   /** Ends a statement that succeeded. */
   void finish();
 
-  /** Ends a statement that failed, and with it the whole write. Does nothing after an end. */
+  /**
+   * Ends a statement that failed, and with it the whole write, unless that has a savepoint to go
+   * back to. Does nothing after an end.
+   */
   void fail();
 }

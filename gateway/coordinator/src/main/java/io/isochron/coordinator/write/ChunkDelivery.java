@@ -13,15 +13,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** One flush of one stream: a chunk for each of some shards, kept until two machines have it. */
+/** One flush: chunks for some shards, kept until two machines have them. */
 final class ChunkDelivery extends Quorum {
   private final SendBudget couriers;
-  private final Map<CopyId, StagedChunk> chunks = new HashMap<>();
+  private final Map<CopyId, List<StagedChunk>> chunks = new HashMap<>();
 
   ChunkDelivery(Peers peers, SendBudget couriers, long write, List<StagedChunk> chunks) {
     super(peers, write, chunks.stream().map(StagedChunk::shard).toList());
     this.couriers = couriers;
-    chunks.forEach(chunk -> this.chunks.put(chunk.shard(), chunk));
+    chunks.forEach(chunk -> this.chunks.computeIfAbsent(chunk.shard(), _ -> new ArrayList<>()).add(chunk));
   }
 
   void deliver(Duration maxWait) {
@@ -44,10 +44,12 @@ final class ChunkDelivery extends Quorum {
     long bytes = 0;
     long ahead = 0;
     for (CopyId shard : shards) {
-      message.add(requireNonNull(chunks.get(shard)));
-      bytes += message.getLast().packed().length;
+      for (StagedChunk chunk : requireNonNull(chunks.get(shard))) {
+        message.add(chunk);
+        bytes += chunk.packed().length;
+      }
       if (bytes >= StageCalls.MESSAGE_BYTES || shard.equals(shards.getLast())) {
-        List<CopyId> sent = message.stream().map(StagedChunk::shard).toList();
+        List<CopyId> sent = message.stream().map(StagedChunk::shard).distinct().toList();
         expect(
             node,
             sent,

@@ -1,5 +1,8 @@
 package io.isochron.coordinator.write;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNullElseGet;
 
 import io.isochron.catalog.Command;
@@ -35,11 +38,9 @@ final class InlineRows {
   /** Roughly what a packed column takes beyond its values. */
   private static final int COLUMN_BYTES = 10;
 
-  private record Held(int table, ShardedBatch changes) {}
-
   private final long mostBytes;
   private final BufferPool<Packer> packers;
-  private final List<Held> held = new ArrayList<>();
+  private final Deque<StreamBatch> held = new ArrayDeque<>();
   private long rows;
   private long bytes;
   private int columns;
@@ -51,15 +52,25 @@ final class InlineRows {
   }
 
   /** Keeps some changes if they fit, as long as nothing has been staged. */
-  boolean offer(int table, ShardedBatch changes) {
-    rows += changes.rows();
-    bytes += changes.byteSize();
-    columns = Math.max(columns, changes.columns());
-    boolean fits = !spilled && bytes <= mostBytes;
+  boolean offer(StreamBatch batch) {
+    ShardedBatch changes = batch.changes();
+    boolean fits = !spilled && bytes + changes.byteSize() <= mostBytes;
     if (fits && changes.rows() > 0) {
-      held.add(new Held(table, changes));
+      held.add(batch);
+      rows += changes.rows();
+      bytes += changes.byteSize();
+      columns = Math.max(columns, changes.columns());
     }
     return fits;
+  }
+
+  /** Forgets the changes of a stream and of all later ones. */
+  void discardFrom(long stream) {
+    while (!held.isEmpty() && held.getLast().stream() >= stream) {
+      ShardedBatch changes = held.removeLast().changes();
+      rows -= changes.rows();
+      bytes -= changes.byteSize();
+    }
   }
 
   boolean hasSpilled() {
@@ -67,10 +78,11 @@ final class InlineRows {
   }
 
   /** Hands over what it holds, in order, and takes nothing from then on. */
-  void spill(BiConsumer<Integer, ShardedBatch> stage) {
+  void spill(Consumer<StreamBatch> stage) {
     spilled = true;
-    held.forEach(it -> stage.accept(it.table, it.changes));
-    held.clear();
+    while (!held.isEmpty()) {
+      stage.accept(held.removeFirst());
+    }
   }
 
   /** What it holds, for a commit to carry; or null if that is too much. */
@@ -99,7 +111,7 @@ final class InlineRows {
       return null;
     }
     List<StagedChunk> packed = new ArrayList<>();
-    for (int id : held.stream().mapToInt(Held::table).distinct().sorted().toArray()) {
+    for (int id : held.stream().mapToInt(StreamBatch::table).distinct().sorted().toArray()) {
       Table table = state.tables().get(id);
       if (table == null) {
         return null;
@@ -111,7 +123,7 @@ final class InlineRows {
 
   private void pack(Table table, List<StagedChunk> packed) {
     List<ShardedBatch> batches =
-        held.stream().filter(it -> it.table == table.id()).map(Held::changes).toList();
+        held.stream().filter(it -> it.table() == table.id()).map(StreamBatch::changes).toList();
     Packer packer = requireNonNullElseGet(packers.take(), Packer::new);
     int[] ids = Packer.ids(table);
     for (int shard : ShardedBatch.shardsOf(batches)) {

@@ -1,5 +1,8 @@
 package io.isochron.coordinator.write;
 
+import io.isochron.catalog.state.Manifest;
+import io.isochron.engine.CopyId;
+import java.util.Set;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.OpenWrite;
@@ -28,6 +31,10 @@ final class JoinedStream implements ChangeStream {
   private Map<Long, Patch> patches = Map.of();
   private @Nullable PatchStream patching;
   private boolean ended;
+  private boolean isUndoable;
+
+  /** What the catalog has added to the write's sums for it. */
+  private List<Staged> closedWith = List.of();
 
   JoinedStream(Writes writes, long write, long id, Duration maxWait) {
     this.writes = writes;
@@ -75,21 +82,42 @@ final class JoinedStream implements ChangeStream {
   void finish(List<Staged> staged, Map<Long, Patch> partial) {
     try {
       writes.run(new Command.CloseStream(write, id, staged, partial), maxWait);
+      closedWith = staged;
       end();
     } finally {
+      isUndoable = false; // The catalog may or may not have counted its chunks.
       fail();
     }
   }
 
+  /** A failure is to leave it open, so that the write cannot commit until it is withdrawn. */
+  void makeUndoable() {
+    isUndoable = true;
+  }
+
+  /** Returns what takes it out of the write's sums. It must then be told to {@link #end}. */
+  List<Staged> withdraw() {
+    Set<CopyId> touched = stager.discardFrom(Long.MIN_VALUE);
+    if (patching != null) {
+      touched.addAll(patching.discard());
+    }
+    Manifest discarding = Manifest.discarding(List.of(new Manifest.StreamRange(id, id)));
+    return Write.sum(
+        touched.stream().map(it -> new Staged(it.table(), it.shard(), discarding)).toList(),
+        closedWith.stream()
+            .map(it -> new Staged(it.table(), it.shard(), it.manifest().negated()))
+            .toList());
+  }
+
   @Override
   public void fail() {
-    if (!ended) {
+    if (!ended && !isUndoable) {
       end();
       writes.leases().abort(write);
     }
   }
 
-  private void end() {
+  void end() {
     ended = true;
     stager.close();
     if (patching != null) {

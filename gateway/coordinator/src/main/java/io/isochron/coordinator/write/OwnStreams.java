@@ -1,33 +1,43 @@
 package io.isochron.coordinator.write;
 
+import io.isochron.catalog.state.Manifest;
+import io.isochron.catalog.state.Manifest.StreamRange;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Staged;
+import io.isochron.core.error.SqlState;
+import io.isochron.engine.CopyId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
- * What a write's own connection stages while nobody has joined it. The catalog knows nothing of
+ * What a write's own connection stages while nobody has joined it. A new stream begins at each
+ * savepoint, and around each statement that names only some columns. The catalog knows nothing of
  * these streams, so their ids are negative, and they come before any that it opens. One thread at a
  * time.
  */
 final class OwnStreams {
-
   private static final long FIRST = Integer.MIN_VALUE;
+
+  /** Every node keeps a shard's ranges with its change, and the commit carries them all. */
+  private static final int MOST_DISCARDED_RANGES = 1000;
 
   private final Writes writes;
   private final long write;
   private final Duration maxWait;
-  private final Map<Long, Patch> patches = new TreeMap<>();
-  private long stream = FIRST;
-  private Stager stager;
-  private @Nullable PatchStream patching;
+  private final Stager stager;
+  private final NavigableMap<Long, Patch> patches = new TreeMap<>();
+  private final NavigableMap<Long, PatchStream> patchStreams = new TreeMap<>();
 
-  /** What the streams before the present ones staged. */
-  private List<Staged> earlier = List.of();
+  /** For each shard, the streams that were rolled back after they had sent chunks to it. */
+  private final Map<CopyId, List<StreamRange>> discarded = new TreeMap<>();
+
+  private long stream = FIRST;
 
   OwnStreams(Writes writes, long write, Duration maxWait) {
     this.writes = writes;
@@ -36,8 +46,13 @@ final class OwnStreams {
     stager = writes.stager(write, stream, 0, true, maxWait);
   }
 
-  void add(int table, ShardedBatch changes) {
-    stager.add(table, changes);
+  /** The stream that changes now belong to. */
+  long current() {
+    return stream;
+  }
+
+  void add(StreamBatch batch) {
+    stager.add(batch);
   }
 
   /** A stream after all that has been added, and before all that will be. */
@@ -45,11 +60,17 @@ final class OwnStreams {
     if (patches.size() == Patch.MOST_IN_A_WRITE) {
       throw Patch.tooMany();
     }
-    earlier = drain();
-    close();
-    patches.put(++stream, patch);
-    patching = new PatchStream(writes, write, stream, patch.table(), maxWait);
-    stager = writes.stager(write, ++stream, 0, true, maxWait);
+    stager.flush();
+    if (!patchStreams.isEmpty()) {
+      PatchStream previous = patchStreams.lastEntry().getValue();
+      var _ = previous.drain();
+      previous.close();
+    }
+    long id = next();
+    PatchStream patching = new PatchStream(writes, write, id, patch.table(), maxWait);
+    patches.put(id, patch);
+    patchStreams.put(id, patching);
+    var _ = next();
     return patching;
   }
 
@@ -57,16 +78,54 @@ final class OwnStreams {
     return Collections.unmodifiableMap(patches);
   }
 
-  /** As {@link Stager#drain}, for all the streams. */
+  /** Begins a stream from which on changes can be discarded, and returns it. */
+  long addSavepoint() {
+    stager.addSavepoint(next());
+    return stream;
+  }
+
+  void removeSavepointsFrom(long first) {
+    stager.removeSavepointsFrom(first);
+  }
+
+  /** Forgets the changes since a savepoint, which stays. Throws if earlier ones have been lost. */
+  void discardFrom(long first) {
+    Set<CopyId> touched = stager.discardFrom(first);
+    Map<Long, PatchStream> later = patchStreams.tailMap(first);
+    later.values().forEach(it -> touched.addAll(it.discard()));
+    later.clear();
+    patches.tailMap(first).clear();
+    for (CopyId shard : touched) {
+      List<StreamRange> ranges = discarded.computeIfAbsent(shard, _ -> new ArrayList<>());
+      ranges.removeIf(range -> range.first() >= first);
+      if (ranges.size() == MOST_DISCARDED_RANGES) {
+        throw SqlState.LIMIT_EXCEEDED.error(
+            "a write may roll back to at most %d savepoints after which rows had reached the nodes"
+                .formatted(MOST_DISCARDED_RANGES));
+      }
+      ranges.add(new StreamRange(first, stream));
+    }
+    var _ = next();
+  }
+
+  private long next() {
+    if (stream == -1) {
+      throw SqlState.LIMIT_EXCEEDED.error("a write has set too many savepoints; commit it");
+    }
+    return ++stream;
+  }
+
+  /** As {@link Stager#drain}, for all the streams. A shard may have only discarded ones. */
   List<Staged> drain() {
-    return Write.sum(
-        Write.sum(earlier, stager.drain()), patching == null ? List.of() : patching.drain());
+    List<Staged> parts = new ArrayList<>();
+    patchStreams.values().forEach(it -> parts.addAll(it.drain()));
+    discarded.forEach(
+        (id, ranges) -> parts.add(new Staged(id.table(), id.shard(), Manifest.discarding(ranges))));
+    return Write.sum(stager.drain(), parts);
   }
 
   void close() {
     stager.close();
-    if (patching != null) {
-      patching.close();
-    }
+    patchStreams.values().forEach(PatchStream::close);
   }
 }

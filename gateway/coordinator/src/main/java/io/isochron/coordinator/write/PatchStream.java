@@ -1,5 +1,7 @@
 package io.isochron.coordinator.write;
 
+import io.isochron.engine.CopyId;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.Staged;
@@ -76,6 +78,14 @@ public final class PatchStream {
   /** As {@link Stager#drain}. No call of {@link #add} may be running. */
   List<Staged> drain() {
     return Write.sum(changes.drain(), deletes.drain());
+  }
+
+  /** Ends it, and returns the shards for which nodes may have its chunks. */
+  Set<CopyId> discard() {
+    close();
+    Set<CopyId> touched = changes.discardFrom(Long.MIN_VALUE);
+    touched.addAll(deletes.discardFrom(Long.MIN_VALUE));
+    return touched;
   }
 
   void close() {

@@ -41,7 +41,7 @@ record StagedChanges(
     Fate[] fates = new Fate[keys.size()];
     Arrays.fill(fates, Fate.UNTOUCHED);
     ByShard byShard = ByShard.of(keys, table.sharding());
-    for (Staged shard : staged) {
+    for (Staged shard : Staged.withChunks(staged)) {
       int[] rows =
           Arrays.copyOfRange(
               byShard.rows(), byShard.start(shard.shard()), byShard.end(shard.shard()));
@@ -74,11 +74,12 @@ record StagedChanges(
           reply -> {
             reply.chunks().stream()
                 .filter(it -> streams.test(it.place().stream()))
+                .filter(it -> !whole.discards(it.place().stream()))
                 .forEach(it -> findings.putIfAbsent(it.place(), it));
             return findings.values().stream()
                 .map(StageCalls.Finding::manifest)
                 .reduce(Manifest.EMPTY, Manifest::plus)
-                .equals(whole);
+                .hasSumOf(whole);
           };
       if (writes
           .hedging()

@@ -1,5 +1,10 @@
 package io.isochron.coordinator.write;
 
+import java.util.IdentityHashMap;
+import java.util.Collections;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.CatalogState;
@@ -26,8 +31,9 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 
 /**
- * Turns one stream's changes into chunks. When enough rows have gathered, it sorts, packs and ships
- * them in the background. One thread at a time.
+ * Turns changes into chunks. When enough rows have gathered, it sorts, packs and ships them in the
+ * background. The changes may be of several streams, in rising order, and share a chunk unless a
+ * savepoint lies between them. One thread at a time.
  */
 final class Stager {
   /** How many flushes may be on their way while the next one gathers. */
@@ -40,21 +46,39 @@ final class Stager {
    */
   private static final long FIRST_REMOTE_FLUSH = 12 << 20;
 
+  /** Rows that make one chunk for each shard that they touch. */
+  private record Group(StagedChunk.Place place, Table table, List<ShardedBatch> batches) {}
+
+  /** What one chunk adds to its shard's manifest. */
+  private record Shipped(long stream, CopyId shard, Manifest manifest) {}
+
+  private record Flush(
+      long firstStream,
+      long lastStream,
+      Set<CopyId> shards,
+      CompletableFuture<List<Shipped>> shipped) {}
+
   private final Writes writes;
   private final Peers peers;
   private final SendBudget couriers;
   private final long write;
-  private final long stream;
+  private final long ownStream;
   private final boolean counted;
   private final Duration maxWait;
+
+  /** The first stream after each savepoint. */
+  private final NavigableSet<Long> savepoints = new TreeSet<>();
+
+  /** The changes since the last flush, in the order of their arrival. */
+  private final List<StreamBatch> gathered = new ArrayList<>();
+
+  /** A flush that has failed stays here, so that nothing commits without its rows. */
+  private final Deque<Flush> inFlight = new ArrayDeque<>();
+
+  /** In the order of their streams. */
+  private final List<Shipped> shipped = new ArrayList<>();
+
   private final Map<CopyId, Manifest> manifests = new TreeMap<>();
-  private final Deque<CompletableFuture<Map<CopyId, Manifest>>> inFlight = new ArrayDeque<>();
-
-  /** For each table, the batches since the last flush, in the order of their arrival. */
-  private Map<Integer, List<ShardedBatch>> gathered = new TreeMap<>();
-
-  /** The columns that each table's chunks have. */
-  private final Map<Integer, int[]> columns = new ConcurrentHashMap<>();
 
   private final boolean isRemote;
   private long flushedBytes;
@@ -77,7 +101,7 @@ final class Stager {
     peers = writes.peers();
     couriers = writes.couriers();
     this.write = write;
-    stream = first.stream();
+    ownStream = first.stream();
     sequence = first.sequence();
     this.counted = counted;
     this.maxWait = maxWait;
@@ -85,29 +109,79 @@ final class Stager {
     couriers.streamOpened();
   }
 
-  void add(int table, ShardedBatch sharded) {
+  /** Adds changes to the stream that it began with. */
+  void add(int table, ShardedBatch changes) {
+    add(new StreamBatch(ownStream, table, changes));
+  }
+
+  void add(StreamBatch batch) {
     if (closed) {
       throw SqlState.ROLLED_BACK.error(
           "a stream of write %d has ended, and takes no more rows; run the transaction again"
               .formatted(write));
     }
-    CatalogState state = writes.stateOf(write);
-    Write.requireOpen(state, write);
-    Table target = requireNonNull(state.tables().get(table));
-    columns.computeIfAbsent(table, _ -> Packer.ids(target));
+    Table target = tableOf(batch);
     long wanted = isRemote ? Math.max(FIRST_REMOTE_FLUSH, flushedBytes / 4) : Long.MAX_VALUE;
     long most = Math.min(wanted, couriers.flushBytes(packedShare * (1 + target.copies().size())));
-    gathered.computeIfAbsent(table, _ -> new ArrayList<>()).add(sharded);
-    gatheredBytes += sharded.memoryBytes();
-    long largestShard = 0;
-    for (int shard = 0; shard < Shards.COUNT; shard++) {
-      shardBytes[shard] += sharded.memoryBytesOf(shard);
-      largestShard = Math.max(largestShard, shardBytes[shard]);
-    }
+    gathered.add(batch);
+    long largestShard = count(batch.changes(), 1);
     // One more batch like this one would be too many.
-    if (gatheredBytes + sharded.memoryBytes() > most || largestShard >= couriers.shardBytes()) {
+    if (gatheredBytes + batch.changes().memoryBytes() > most || largestShard >= couriers.shardBytes()) {
       flush();
     }
+  }
+
+  private Table tableOf(StreamBatch batch) {
+    CatalogState state = writes.stateOf(write);
+    Write.requireOpen(state, write);
+    return requireNonNull(state.tables().get(batch.table()));
+  }
+
+  /** Adds a batch to the gathered bytes, or takes it out, and returns those of the largest shard. */
+  private long count(ShardedBatch changes, int sign) {
+    gatheredBytes += sign * changes.memoryBytes();
+    long largestShard = 0;
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      shardBytes[shard] += sign * changes.memoryBytesOf(shard);
+      largestShard = Math.max(largestShard, shardBytes[shard]);
+    }
+    return largestShard;
+  }
+
+  /** From now on no chunk holds changes from both before this stream and from it on. */
+  void addSavepoint(long stream) {
+    savepoints.add(stream);
+  }
+
+  void removeSavepointsFrom(long stream) {
+    savepoints.tailSet(stream, true).clear();
+  }
+
+  /**
+   * Forgets the changes of a stream and of all later ones, and returns the shards for which nodes
+   * may have chunks of them. Throws if changes of earlier streams were lost with them.
+   */
+  Set<CopyId> discardFrom(long stream) {
+    while (!gathered.isEmpty() && gathered.getLast().stream() >= stream) {
+      var _ = count(gathered.removeLast().changes(), -1);
+    }
+    Set<CopyId> touched = new TreeSet<>();
+    while (!inFlight.isEmpty() && inFlight.getLast().firstStream >= stream) {
+      Flush discarded = inFlight.removeLast();
+      touched.addAll(discarded.shards);
+      // Whether it arrives no longer matters, but it holds memory until it ends.
+      Futures.join(discarded.shipped.exceptionally(_ -> List.of()));
+    }
+    while (!inFlight.isEmpty() && inFlight.getLast().lastStream >= stream) {
+      awaitOldest();
+    }
+    while (!shipped.isEmpty() && shipped.getLast().stream >= stream) {
+      Shipped chunk = shipped.removeLast();
+      touched.add(chunk.shard);
+      manifests.merge(chunk.shard, chunk.manifest.negated(), Manifest::plus);
+      manifests.remove(chunk.shard, Manifest.EMPTY);
+    }
+    return touched;
   }
 
   /** Ships the rest, waits until two machines have each chunk, and says what was staged. */
@@ -127,62 +201,90 @@ final class Stager {
     }
   }
 
-  private void flush() {
+  /** Sends what has gathered on its way. */
+  void flush() {
     if (gathered.isEmpty()) {
       return;
     }
     if (inFlight.size() == FLUSHES_IN_FLIGHT) {
       awaitOldest();
     }
-    var full = gathered;
-    StagedChunk.Place place = new StagedChunk.Place(stream, sequence++);
+    List<Group> groups = groups();
+    Set<CopyId> shards = new TreeSet<>();
+    for (Group group : groups) {
+      for (int shard : ShardedBatch.shardsOf(group.batches)) {
+        shards.add(new CopyId(group.table.id(), shard));
+      }
+    }
     long fullBytes = gatheredBytes;
-    gathered = new TreeMap<>();
+    inFlight.add(
+        new Flush(
+            gathered.getFirst().stream(),
+            gathered.getLast().stream(),
+            shards,
+            peers.scheduler().spawn(() -> ship(groups, fullBytes))));
+    gathered.clear();
     flushedBytes += gatheredBytes;
     gatheredBytes = 0;
     Arrays.fill(shardBytes, 0);
-    inFlight.add(peers.scheduler().spawn(() -> ship(full, fullBytes, place)));
+  }
+
+  /** Cuts the gathered changes at each savepoint, and then by table. */
+  private List<Group> groups() {
+    List<Group> groups = new ArrayList<>();
+    for (int from = 0, to = 0; from < gathered.size(); from = to) {
+      Long next = savepoints.higher(gathered.get(from).stream());
+      while (to < gathered.size() && (next == null || gathered.get(to).stream() < next)) {
+        to++;
+      }
+      StagedChunk.Place place = new StagedChunk.Place(gathered.get(to - 1).stream(), sequence++);
+      Map<Integer, Group> tables = new TreeMap<>();
+      for (StreamBatch batch : gathered.subList(from, to)) {
+        tables
+            .computeIfAbsent(batch.table(), _ -> new Group(place, tableOf(batch), new ArrayList<>()))
+            .batches
+            .add(batch.changes());
+      }
+      groups.addAll(tables.values());
+    }
+    return groups;
   }
 
   private void awaitOldest() {
-    Futures.join(inFlight.remove())
-        .forEach((shard, manifest) -> manifests.merge(shard, manifest, Manifest::plus));
+    List<Shipped> chunks = Futures.join(inFlight.element().shipped);
+    inFlight.remove();
+    shipped.addAll(chunks);
+    chunks.forEach(chunk -> manifests.merge(chunk.shard, chunk.manifest, Manifest::plus));
   }
 
-  private Map<CopyId, Manifest> ship(
-      Map<Integer, List<ShardedBatch>> full, long fullBytes, StagedChunk.Place place) {
-    Map<CopyId, Manifest> shipped = new ConcurrentSkipListMap<>();
+  private List<Shipped> ship(List<Group> groups, long fullBytes) {
+    Map<StagedChunk, Manifest> sums = Collections.synchronizedMap(new IdentityHashMap<>());
     List<CompletableFuture<StagedChunk>> packing = new ArrayList<>();
-    full.forEach(
-        (table, batches) -> {
-          for (int shard : ShardedBatch.shardsOf(batches)) {
-            Function<Packer, StagedChunk> pack =
-                packer -> pack(packer, batches, new CopyId(table, shard), place, shipped);
-            long bytes = batches.stream().mapToLong(it -> it.memoryBytesOf(shard)).sum();
-            packing.add(couriers.pack(bytes, pack));
-          }
-        });
+    for (Group group : groups) {
+      int[] columns = Packer.ids(group.table);
+      for (int shard : ShardedBatch.shardsOf(group.batches)) {
+        CopyId id = new CopyId(group.table.id(), shard);
+        Function<Packer, StagedChunk> pack =
+            packer -> {
+              StagedChunk packed = packer.pack(group.batches, columns, id, group.place);
+              StagedChunk chunk = counted ? packed : packed.uncounted();
+              sums.put(chunk, chunk.manifest());
+              return chunk;
+            };
+        long bytes = group.batches.stream().mapToLong(it -> it.memoryBytesOf(shard)).sum();
+        packing.add(couriers.pack(bytes, pack));
+      }
+    }
     List<StagedChunk> chunks = packing.stream().map(Futures::join).toList();
     packedShare =
         chunks.stream().mapToDouble(chunk -> chunk.packed().length).sum() / Math.max(1, fullBytes);
-    for (List<ShardedBatch> batches : full.values()) {
-      batches.forEach(ShardedBatch::release);
-      batches.clear();
+    for (Group group : groups) {
+      group.batches.forEach(ShardedBatch::release);
+      group.batches.clear();
     }
     new ChunkDelivery(peers, couriers, write, chunks).deliver(maxWait);
-    return shipped;
-  }
-
-  private StagedChunk pack(
-      Packer packer,
-      List<ShardedBatch> batches,
-      CopyId shard,
-      StagedChunk.Place place,
-      Map<CopyId, Manifest> manifests) {
-    StagedChunk chunk =
-        packer.pack(batches, requireNonNull(columns.get(shard.table())), shard, place);
-    chunk = counted ? chunk : chunk.uncounted();
-    manifests.put(shard, chunk.manifest());
-    return chunk;
+    return chunks.stream()
+        .map(it -> new Shipped(it.place().stream(), it.shard(), requireNonNull(sums.get(it))))
+        .toList();
   }
 }

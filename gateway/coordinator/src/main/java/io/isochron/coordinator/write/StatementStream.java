@@ -1,12 +1,12 @@
 package io.isochron.coordinator.write;
 
-/** The stream of a statement in the write's own session, whose failure rolls the write back. */
+/** The stream of a statement in the write's own session. */
 abstract class StatementStream implements ChangeStream {
-  private final Runnable rollBack;
+  private final Runnable onFailure;
   private boolean finished;
 
-  StatementStream(Runnable rollBack) {
-    this.rollBack = rollBack;
+  StatementStream(Runnable onFailure) {
+    this.onFailure = onFailure;
   }
 
   /** The last step of a statement that has succeeded so far. */
@@ -21,7 +21,8 @@ abstract class StatementStream implements ChangeStream {
   @Override
   public final void fail() {
     if (!finished) {
-      rollBack.run();
+      finished = true;
+      onFailure.run();
     }
   }
 }

@@ -1,5 +1,8 @@
 package io.isochron.coordinator.write;
 
+import io.isochron.catalog.state.Deed;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
 import static io.isochron.core.error.Invariants.invariant;
 
 import io.isochron.catalog.Accepted;
@@ -31,6 +34,29 @@ import org.jspecify.annotations.Nullable;
 
 /** An open write, as the connection that opened it holds it. One thread at a time. */
 public final class Write {
+  /** How a write stood at a savepoint. */
+  public static final class Mark {
+    private final long firstStream;
+    private final int joinedStreams;
+    private final long claims;
+    private final List<Integer> tables;
+    private final @Nullable String label;
+    private final int deeds;
+
+    /** What all the connections had staged; null if the write was not shared. */
+    private final @Nullable List<Staged> staged;
+
+    private Mark(Write write, @Nullable List<Staged> staged) {
+      firstStream = write.own.addSavepoint();
+      joinedStreams = write.undoable.size();
+      claims = write.claims;
+      tables = List.copyOf(write.tables);
+      label = write.label;
+      deeds = write.deeds;
+      this.staged = staged;
+    }
+  }
+
   private final Writes writes;
   private final long id;
   private final String user;
@@ -40,6 +66,18 @@ public final class Write {
   private @Nullable Long readDelta;
   private boolean shared;
   private boolean ended;
+  private int deeds;
+
+  /** Counts its tries to change its tables, label or deeds, so that most rewinds need no entry. */
+  private long claims;
+
+  private @Nullable Mark oldestMark;
+
+  /** Whether a failed statement has left changes that must be rewound before any commit. */
+  private boolean torn;
+
+  /** The streams of its statements since it has been both shared and marked. */
+  private final List<JoinedStream> undoable = new ArrayList<>();
 
   /**
    * Whether a statement is adding to {@link #own}. The write is shared only once that has ended.
@@ -127,6 +165,7 @@ public final class Write {
     readDelta = claim.readDelta() == null ? readDelta : claim.readDelta();
     boolean newLabel = lacksLabel(claim.label());
     if (newLabel || !tables.containsAll(claim.tables()) || claim.shared() && !shared) {
+      claims++;
       writes.leases().submitUnsaved(new Command.Extend(id, claim), maxWait);
       tables.addAll(claim.tables());
       label = newLabel ? claim.label() : label;
@@ -143,7 +182,7 @@ public final class Write {
     own.close();
     if (!mine.isEmpty()) {
       writes
-          .openStream(id, user, mine.getFirst().table(), readDelta, maxWait)
+          .openStream(id, user, List.of(), readDelta, maxWait)
           .finish(mine, own.patches());
     }
   }
@@ -153,11 +192,16 @@ public final class Write {
     invariant(tables.contains(table), "a write changes only the tables that it holds");
     if (shared) {
       // Only the catalog can order this statement among those of other connections.
-      return writes.join(id, user, table, readDelta, maxWait);
+      JoinedStream stream = writes.openStream(id, user, List.of(table), readDelta, maxWait);
+      if (oldestMark != null) {
+        stream.makeUndoable();
+        undoable.add(stream);
+      }
+      return stream;
     }
     requireOpen(writes.peers().catalog().state(), id);
     changing = true;
-    return new StatementStream(this::rollBack) {
+    return new StatementStream(this::statementFailed) {
       @Override
       void finishing() {
         changing = false;
@@ -184,9 +228,104 @@ public final class Write {
     };
   }
 
+  private void statementFailed() {
+    torn = true;
+    if (oldestMark == null) {
+      rollBack();
+    }
+  }
+
+  /** Has its commit recorded as an event. */
+  public void describe(Deed deed) {
+    claims++;
+    writes.leases().submitUnsaved(new Command.Describe(id, deed), maxWait);
+    deeds++;
+  }
+
+  /** Sets a savepoint, between statements. Blocks only if the write is shared. */
+  public Mark mark() {
+    Mark mark = new Mark(this, shared ? asItStands().staged() : null);
+    oldestMark = oldestMark == null ? mark : oldestMark;
+    return mark;
+  }
+
+  public boolean hasSavepoint() {
+    return oldestMark != null;
+  }
+
+  /** Forgets a savepoint and all later ones, and keeps what was done since. */
+  public void release(Mark mark) {
+    own.removeSavepointsFrom(mark.firstStream);
+    if (mark.equals(oldestMark)) {
+      oldestMark = null;
+      undoable.clear();
+    }
+  }
+
+  /**
+   * Undoes what was done since a savepoint, which stays, and frees the tables taken since. If it
+   * throws, the whole write has been rolled back.
+   */
+  public void rewind(Mark mark) {
+    try {
+      requireOpen(writes.peers().catalog().state(), id);
+      if (ended) {
+        throw rolledBack(id);
+      }
+      List<JoinedStream> later = undoable.subList(mark.joinedStreams, undoable.size());
+      List<Long> streams = later.stream().map(JoinedStream::order).toList();
+      List<Staged> withdrawn =
+          sum(later.stream().flatMap(it -> it.withdraw().stream()).toList(), List.of());
+      if (shared) {
+        requireAloneSince(mark, streams, withdrawn);
+      } else {
+        inline.discardFrom(mark.firstStream);
+        own.discardFrom(mark.firstStream);
+      }
+      if (claims != mark.claims || !streams.isEmpty()) {
+        writes
+            .leases()
+            .submitUnsaved(
+                new Command.Rewind(id, mark.tables, mark.label, mark.deeds, streams, withdrawn),
+                maxWait);
+      }
+      later.forEach(JoinedStream::end);
+      later.clear();
+    } catch (RuntimeException e) {
+      rollBack();
+      throw e;
+    }
+    tables.retainAll(mark.tables);
+    label = mark.label;
+    deeds = mark.deeds;
+    claims = mark.claims;
+    torn = false;
+    changing = false;
+    sharesNext = false;
+  }
+
+  /** Other connections were told that their rows are in, and their client may want them out. */
+  private void requireAloneSince(Mark mark, List<Long> streams, List<Staged> withdrawn) {
+    if (mark.staged == null) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "a write cannot go back to a savepoint from before its write_id(), since other connections may have joined it");
+    }
+    OpenWrite open = asItStands();
+    List<Staged> before = Staged.withChunks(mark.staged);
+    List<Staged> after = Staged.withChunks(sum(open.staged(), withdrawn));
+    if (!streams.containsAll(open.streams().keySet())
+        || before.size() != after.size()
+        || IntStream.range(0, before.size())
+            .anyMatch(i -> !before.get(i).manifest().hasSumOf(after.get(i).manifest()))) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "a write cannot go back to a savepoint since which other connections have sent it rows");
+    }
+  }
+
   void add(int table, ShardedBatch changes) {
-    if (!inline.offer(table, changes)) {
-      staging().add(table, changes);
+    StreamBatch batch = new StreamBatch(own.current(), table, changes);
+    if (!inline.offer(batch)) {
+      staging().add(batch);
     }
   }
 
@@ -230,6 +369,9 @@ public final class Write {
 
   private long commit(CatalogState state, @Nullable String fingerprint) {
     requireOpen(state, id);
+    if (torn) {
+      throw rolledBack(id);
+    }
     if (!shared && !inline.hasSpilled()) {
       brevity.keep();
     }
@@ -250,7 +392,7 @@ public final class Write {
       throw stillRunning();
     }
     List<Staged> mine = sum(unshared, corrections);
-    return commit(mine, new Sealing(writes.peers(), id, sum(mine, open.staged())), fingerprint);
+    return commit(mine, new Sealing(writes.peers(), id, Staged.withChunks(sum(mine, open.staged()))), fingerprint);
   }
 
   private long commit(List<Staged> mine, Sealing sealing, @Nullable String fingerprint) {
@@ -293,6 +435,7 @@ public final class Write {
     ended = true;
     brevity.keep();
     own.close();
+    undoable.forEach(JoinedStream::end);
     writes.leases().drop(id);
     writes.forgetForeseen(id);
   }
@@ -302,15 +445,17 @@ public final class Write {
         "write " + id + " was rolled back because a joined stream was still running at COMMIT");
   }
 
+  /** With all that other connections have done to it. */
+  private OpenWrite asItStands() {
+    Catalog catalog = writes.peers().catalog();
+    return requireOpen(
+        shared ? Futures.join(catalog.fresh(OwnedWrites.atLeastAMoment(maxWait))) : catalog.state(),
+        id);
+  }
+
   /** The write as it stands now, with no stream running. */
   private OpenWrite idle() {
-    Catalog catalog = writes.peers().catalog();
-    OpenWrite open =
-        requireOpen(
-            shared
-                ? Futures.join(catalog.fresh(OwnedWrites.atLeastAMoment(maxWait)))
-                : catalog.state(),
-            id);
+    OpenWrite open = asItStands();
     if (!open.streams().isEmpty()) {
       throw stillRunning();
     }
@@ -339,9 +484,13 @@ public final class Write {
   static OpenWrite requireOpen(CatalogState state, long write) {
     OpenWrite open = state.writes().get(write);
     if (open == null) {
-      throw SqlState.ROLLED_BACK.error(
-          "write " + write + " was rolled back and nothing was saved; run the transaction again");
+      throw rolledBack(write);
     }
     return open;
+  }
+
+  private static IsochronException rolledBack(long write) {
+    return SqlState.ROLLED_BACK.error(
+        "write " + write + " was rolled back and nothing was saved; run the transaction again");
   }
 }

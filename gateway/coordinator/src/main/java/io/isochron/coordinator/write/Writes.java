@@ -136,15 +136,15 @@ public final class Writes {
   /** Opens one statement's stream into a shared write, which any gateway may be coordinating. */
   public ChangeStream join(
       long write, String user, int table, @Nullable Long readDelta, Duration maxWait) {
-    return openStream(write, user, table, readDelta, maxWait);
+    return openStream(write, user, List.of(table), readDelta, maxWait);
   }
 
   JoinedStream openStream(
-      long write, String user, int table, @Nullable Long readDelta, Duration maxWait) {
+      long write, String user, List<Integer> tables, @Nullable Long readDelta, Duration maxWait) {
     return new JoinedStream(
         this,
         write,
-        leases.take(new Command.OpenStream(write, user, List.of(table), readDelta), maxWait),
+        leases.take(new Command.OpenStream(write, user, tables, readDelta), maxWait),
         maxWait);
   }
 

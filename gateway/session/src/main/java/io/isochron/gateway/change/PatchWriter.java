@@ -99,7 +99,7 @@ final class PatchWriter {
   private final ChangeLayout layout;
   private final PatchStream stream;
   private final Fills fills;
-  private final Overlay overlay;
+  private final Overlay.Layer layer;
   private final Hold memory;
 
   /** Whether no earlier change of the write can have made a row that the committed table lacks. */
@@ -111,14 +111,15 @@ final class PatchWriter {
   private CompletableFuture<Done> filling = completedFuture(Done.DONE);
 
   PatchWriter(
-      SessionState session, TableAccess committed, ChangeLayout layout, ChangeStream statement) {
+      SessionState session, TableAccess committed, ChangeLayout layout, ChangeStream statement, Overlay.Layer layer) {
+    this.layer = layer;
     this.session = session;
     this.committed = committed;
     this.layout = layout;
     Table table = committed.table();
     cancellation = session.cancellation();
     fills = session.cluster().writes().fills();
-    overlay = session.transaction().overlay();
+    Overlay overlay = session.transaction().overlay();
     isFirst = overlay.isComplete(table.id()) && overlay.of(table).isEmpty();
     stream =
         statement.patch(new Patch(table.id(), IntStream.of(layout.omittedIds()).boxed().toList()));
@@ -208,7 +209,7 @@ final class PatchWriter {
         layout.requireOmitted(whole, within);
       }
       stream.add(whole);
-      overlay.addPatch(committed.table().id(), whole, layout::over);
+      layer.addPatch(whole, layout::over);
     }
   }
 

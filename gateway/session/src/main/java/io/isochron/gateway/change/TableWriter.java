@@ -35,6 +35,7 @@ final class TableWriter {
 
   private final SessionState session;
   private final Overlay overlay;
+  private final Overlay.Layer layer;
   private final ChangeStream stream;
   private final TableAccess committed;
 
@@ -54,6 +55,7 @@ final class TableWriter {
     this.session = session;
     stream = session.transaction().stream(id, settings);
     overlay = session.transaction().overlay();
+    layer = overlay.begin(id);
     // Nobody else can change the table from the delta of a state that shows the lock. A write
     // without the lock keeps to the state that its commit will be checked against.
     Prospect locked =
@@ -120,7 +122,7 @@ final class TableWriter {
   private void patch(Batch changes, ChangeLayout layout, ChangeLayout.Locator locator) {
     if (patches == null) {
       session.transaction().takeLock();
-      patches = new PatchWriter(session, committed, layout, stream);
+      patches = new PatchWriter(session, committed, layout, stream, layer);
     }
     session.cluster().traffic().rowsReceived().add(changes.rows());
     patches.add(changes, locator);
@@ -209,7 +211,7 @@ final class TableWriter {
 
   /** Once false, it stays so for the statement. Any thread may ask. */
   boolean mayKeepRows() {
-    return overlay.mayKeep(table().id());
+    return layer.mayKeep();
   }
 
   /** Sends whole rows and deletes. It reads the batch's vectors only if it {@link #mayKeepRows}. */
@@ -217,7 +219,7 @@ final class TableWriter {
     rows += changes.rows();
     session.cancellation().check();
     session.cluster().traffic().rowsReceived().add(changes.rows());
-    overlay.addCopy(table().id(), changes);
+    layer.addCopy(changes);
     stream.add(table().id(), sharded);
   }
 
@@ -262,7 +264,7 @@ final class TableWriter {
     session.cancellation().check();
     session.cluster().traffic().rowsReceived().add(changes.rows());
     stream.add(table(), changes);
-    overlay.add(table().id(), changes);
+    layer.add(changes);
   }
 
   /** Ends the statement, and returns how many rows it changed. */
@@ -273,17 +275,18 @@ final class TableWriter {
       patches.finish();
     }
     stream.finish();
-    overlay.endStatement(table().id());
+    layer.finish();
     return rows;
   }
 
-  /** Rolls the write back, unless the statement has finished. */
+  /** As {@link ChangeStream#fail}. */
   void fail() {
     keyMemory.close();
     rowMemory.close();
     if (patches != null) {
       patches.close();
     }
+    layer.fail();
     stream.fail();
   }
 }

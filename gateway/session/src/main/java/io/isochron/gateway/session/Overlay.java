@@ -47,102 +47,204 @@ public final class Overlay {
    */
   private record Noted(Batch batch, @Nullable BiFunction<Batch, StoredRow, Batch> over) {}
 
+  /** The finished statements' changes to one table. */
   private static final class Changes {
-    final List<Noted> running = new ArrayList<>();
-    final List<Noted> unindexed = new ArrayList<>();
+    final List<Layer> layers = new ArrayList<>();
     final NavigableMap<byte[], StoredRow> rows = new TreeMap<>(Arrays::compareUnsigned);
-    long bytes;
-    long runningBytes;
+
+    /** How many of the layers are in {@link #rows}. */
+    int indexed;
   }
 
   private final Map<Integer, Changes> tables = new HashMap<>();
 
-  /** The tables whose changes are not all here, each with the reason. */
-  private final Map<Integer, String> hidden = new HashMap<>();
+  /** The tables whose changes did not all fit. */
+  private final Set<Integer> hidden = new HashSet<>();
 
   private final Set<Integer> changed = ConcurrentHashMap.newKeySet();
-  private final Set<Integer> overflowing = new HashSet<>();
+
+  /** What undoes each step since the oldest savepoint; null if there is no savepoint. */
+  private @Nullable List<Runnable> undo;
+
   private final Hold memory;
-  private @Nullable String allHidden;
+  private boolean shared;
   private long bytes;
 
   Overlay(Account account) {
     memory = account.hold("a write's own changes");
   }
 
-  /** Notes changes of the running statement, which sees them no more than in PostgreSQL. */
-  public void add(int table, Batch batch) {
-    add(table, batch, () -> new Noted(batch, null));
+  /** Begins a statement's changes to a table. It sees them no more than in PostgreSQL. */
+  public Layer begin(int table) {
+    return new Layer(table);
   }
 
-  /**
-   * As {@link #add(int, Batch)}, for rows whose omitted columns are those of the committed table.
-   */
-  public void addPatch(int table, Batch batch, BiFunction<Batch, StoredRow, Batch> over) {
-    add(table, batch, () -> new Noted(batch, over));
-  }
+  /** One statement's changes to one table. Thread-safe. */
+  public final class Layer {
+    private final int table;
+    private final List<Noted> noted = new ArrayList<>();
 
-  /** As {@link #add(int, Batch)}, for a batch whose memory will be used again. */
-  public void addCopy(int table, Batch batch) {
-    add(
-        table,
-        batch,
-        () -> new Noted(batch.select(IntStream.range(0, batch.rows()).toArray(), null), null));
-  }
+    /** For an indexed layer that may be undone, the row that each of its keys had before. */
+    private final Map<byte[], @Nullable StoredRow> replaced = new TreeMap<>(Arrays::compareUnsigned);
 
-  /** Whether it still keeps the running statement's changes to a table. */
-  public synchronized boolean mayKeep(int table) {
-    return isComplete(table) && !overflowing.contains(table);
-  }
+    private long size;
+    private boolean hasRows;
+    private boolean overflowed;
+    private boolean undoable;
+    private boolean ended;
 
-  private synchronized void add(int table, Batch batch, Supplier<Noted> kept) {
-    if (batch.rows() > 0) {
-      changed.add(table);
+    private Layer(int table) {
+      this.table = table;
     }
-    if (!mayKeep(table)) {
-      return;
+
+    public void add(Batch batch) {
+      note(batch, () -> new Noted(batch, null));
     }
-    Changes changes = tables.computeIfAbsent(table, _ -> new Changes());
-    long size = batch.byteSize() + BATCH_OVERHEAD + (long) ROW_OVERHEAD * batch.rows();
-    if (bytes + size > MAX_BYTES || !memory.trySet(bytes + size, Need.LASTING)) {
-      overflowing.add(table);
-      changes.running.clear();
-      forget(changes, changes.runningBytes);
-    } else {
-      changes.running.add(kept.get());
-      changes.bytes += size;
-      changes.runningBytes += size;
-      bytes += size;
+
+    /** As {@link #add}, for rows whose omitted columns are those of the committed table. */
+    public void addPatch(Batch batch, BiFunction<Batch, StoredRow, Batch> over) {
+      note(batch, () -> new Noted(batch, over));
+    }
+
+    /** As {@link #add}, for a batch whose memory will be used again. */
+    public void addCopy(Batch batch) {
+      note(
+          batch,
+          () -> new Noted(batch.select(IntStream.range(0, batch.rows()).toArray(), null), null));
+    }
+
+    /** Whether it still keeps the batches that it is given. */
+    public boolean mayKeep() {
+      synchronized (Overlay.this) {
+        return !ended && !overflowed && isComplete(table);
+      }
+    }
+
+    private void note(Batch batch, Supplier<Noted> kept) {
+      synchronized (Overlay.this) {
+        hasRows |= batch.rows() > 0;
+        if (!mayKeep()) {
+          return;
+        }
+        long more = batch.byteSize() + BATCH_OVERHEAD + (long) ROW_OVERHEAD * batch.rows();
+        if (bytes + more > MAX_BYTES || !memory.trySet(bytes + more, Need.LASTING)) {
+          overflowed = true;
+          forget();
+        } else {
+          noted.add(kept.get());
+          size += more;
+          bytes += more;
+        }
+      }
+    }
+
+    private void forget() {
+      noted.clear();
+      bytes -= size;
+      size = 0;
+      if (!shared) {
+        memory.set(bytes);
+      }
+    }
+
+    /** Shows the changes to later statements. */
+    public void finish() {
+      synchronized (Overlay.this) {
+        ended = true;
+        if (hasRows && changed.add(table)) {
+          onRewind(() -> changed.remove(table));
+        }
+        if (overflowed) {
+          hide(table);
+        } else if (!noted.isEmpty() && !shared) {
+          Changes changes = tables.computeIfAbsent(table, _ -> new Changes());
+          changes.layers.add(this);
+          undoable = undo != null;
+          onRewind(() -> removeFrom(changes));
+        }
+      }
+    }
+
+    /** Forgets the changes of a statement that has failed. Does nothing after {@link #finish}. */
+    public void fail() {
+      synchronized (Overlay.this) {
+        if (!ended) {
+          ended = true;
+          forget();
+        }
+      }
+    }
+
+    private void removeFrom(Changes changes) {
+      changes.layers.removeLast();
+      changes.indexed = Math.min(changes.indexed, changes.layers.size());
+      replaced.forEach((key, row) -> changes.rows.compute(key, (_, _) -> row));
+      forget();
+    }
+
+    private void indexInto(Map<byte[], StoredRow> rows) {
+      for (Noted each : noted) {
+        Batch batch = each.batch;
+        LongVector ops = batch.longs(ColumnIds.OP);
+        for (int row = 0; row < batch.rows(); row++) {
+          byte[] key = batch.keys().get(row);
+          StoredRow earlier = each.over == null ? null : rows.get(key);
+          StoredRow next;
+          if (ops.get(row) == ColumnIds.DELETE) {
+            next = StoredRow.ABSENT;
+          } else if (each.over == null || earlier == null) {
+            next = StoredRow.of(STAGED, batch, row);
+          } else {
+            next = StoredRow.of(STAGED, each.over.apply(batch.slice(row, row + 1), earlier), 0);
+          }
+          StoredRow before = rows.put(key, next);
+          if (undoable && !replaced.containsKey(key)) {
+            replaced.put(key, before);
+          }
+        }
+      }
     }
   }
 
-  private void forget(Changes changes, long size) {
-    changes.bytes -= size;
-    bytes -= size;
-    memory.set(bytes);
+  /** Earlier changes are of no more use, unless a savepoint can bring them back into sight. */
+  private void hide(int table) {
+    if (hidden.add(table)) {
+      onRewind(() -> hidden.remove(table));
+    }
+    Changes useless = undo == null ? tables.remove(table) : null;
+    if (useless != null) {
+      useless.layers.forEach(Layer::forget);
+    }
   }
 
-  /** Shows the running statement's changes to a table to the statements after it. */
-  public synchronized void endStatement(int table) {
-    Changes changes = tables.get(table);
-    if (changes == null) {
-      return;
+  private void onRewind(Runnable step) {
+    if (undo != null) {
+      undo.add(step);
     }
-    changes.unindexed.addAll(changes.running);
-    changes.runningBytes = 0;
-    changes.running.clear();
-    if (overflowing.remove(table)) {
-      hidden.put(
-          table,
-          "the gateway has too little memory to keep track of all that this write has changed");
-      tables.remove(table);
-      forget(changes, changes.bytes);
+  }
+
+  /** Sets a savepoint, between statements. */
+  synchronized int mark() {
+    undo = undo == null ? new ArrayList<>() : undo;
+    return undo.size();
+  }
+
+  /** Undoes the statements that have finished since a savepoint. */
+  synchronized void rewind(int mark) {
+    while (undo != null && undo.size() > mark) {
+      undo.removeLast().run();
     }
+  }
+
+  /** No savepoint is left. */
+  synchronized void forgetMarks() {
+    undo = null;
+    hidden.forEach(this::hide);
   }
 
   /** From now on, other connections may change any table in this write. */
   synchronized void share() {
-    allHidden = "other connections may have changed it in this write";
+    shared = true;
     tables.clear();
     close();
   }
@@ -158,7 +260,7 @@ public final class Overlay {
   }
 
   public synchronized boolean isComplete(int table) {
-    return allHidden == null && !hidden.containsKey(table);
+    return !shared && !hidden.contains(table);
   }
 
   /**
@@ -170,31 +272,15 @@ public final class Overlay {
       throw SqlState.NOT_SUPPORTED
           .error(
               "this change depends on the staged rows of \"%s\", but %s"
-                  .formatted(table.name(), allHidden == null ? hidden.get(table.id()) : allHidden))
+                  .formatted(table.name(), shared ? "other connections may have changed it in this write" : "the gateway has too little memory to keep track of all that this write has changed"))
           .with(
               IsochronException.Field.HINT,
               "Send whole rows by COPY or UPSERT and delete by key, or use a write of its own.");
     }
     Changes changes = tables.computeIfAbsent(table.id(), _ -> new Changes());
-    changes.unindexed.forEach(noted -> index(noted, changes.rows));
-    changes.unindexed.clear();
-    return changes.rows;
-  }
-
-  private static void index(Noted noted, Map<byte[], StoredRow> rows) {
-    Batch batch = noted.batch;
-    LongVector ops = batch.longs(ColumnIds.OP);
-    for (int row = 0; row < batch.rows(); row++) {
-      byte[] key = batch.keys().get(row);
-      StoredRow earlier = noted.over == null ? null : rows.get(key);
-      if (ops.get(row) == ColumnIds.DELETE) {
-        rows.put(key, StoredRow.ABSENT);
-      } else if (noted.over == null || earlier == null) {
-        rows.put(key, StoredRow.of(STAGED, batch, row));
-      } else {
-        rows.put(
-            key, StoredRow.of(STAGED, noted.over.apply(batch.slice(row, row + 1), earlier), 0));
-      }
+    while (changes.indexed < changes.layers.size()) {
+      changes.layers.get(changes.indexed++).indexInto(changes.rows);
     }
+    return changes.rows;
   }
 }

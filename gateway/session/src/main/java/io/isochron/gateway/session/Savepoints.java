@@ -1,40 +1,44 @@
 package io.isochron.gateway.session;
 
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.MemoryBudget.Account;
+import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.gateway.settings.SessionSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
-/**
- * A transaction's savepoints. A staged change cannot be taken back by itself, so one can be set
- * only before the first, and going back to it rolls the whole write back. One thread at a time.
- */
+/** A transaction's savepoints, by name. One thread at a time. Going back to one may block. */
 public final class Savepoints {
-  private static final int MOST = 1000;
+  /** Roughly what one takes. A driver may set one before each statement and release none. */
+  private static final int BYTES = 512;
 
-  private record Savepoint(String name, Runnable restoreSettings, long cursors, long number) {}
+  private record Savepoint(
+      String name, long number, Runnable restoreSettings, long cursors, Transaction.Mark work) {}
 
   private final Transaction transaction;
+  private final SessionSettings settings;
+  private final Hold memory;
   private final List<Savepoint> oldestFirst = new ArrayList<>();
-
   private long count;
 
-  Savepoints(Transaction transaction) {
+  Savepoints(Transaction transaction, SessionSettings settings, Account account) {
     this.transaction = transaction;
+    this.settings = settings;
+    memory = account.hold("a transaction's savepoints");
   }
 
-  public void set(String name, SessionSettings settings) {
+  /** Blocks if the transaction's write is shared. */
+  public void set(String name) {
     requireBlock();
-    if (transaction.holdsWrite() || settings.current().write() != null) {
-      throw SqlState.NOT_SUPPORTED.error(
-          "SAVEPOINT after a change or a lock is not supported, since a write rolls back only as a whole");
-    }
-    if (oldestFirst.size() == MOST) {
-      throw SqlState.LIMIT_EXCEEDED.error(
-          "a transaction may have at most " + MOST + " savepoints; release some first");
-    }
+    memory.set((long) BYTES * (oldestFirst.size() + 1));
     oldestFirst.add(
-        new Savepoint(name, settings.savepoint(), transaction.cursors().declared(), ++count));
+        new Savepoint(
+            name,
+            ++count,
+            settings.savepoint(),
+            transaction.cursors().declared(),
+            transaction.mark()));
   }
 
   long latest() {
@@ -45,25 +49,43 @@ public final class Savepoints {
     forgetFrom(place(name));
   }
 
-  /** May block. */
-  public void rollBackTo(String name, SessionSettings settings) {
+  public void rollBackTo(String name) {
     forgetFrom(place(name) + 1);
-    transaction.startOver(settings.current());
-    transaction.cursors().closeSince(oldestFirst.getLast().cursors);
-    oldestFirst.getLast().restoreSettings.run();
+    undoToLatest();
+    transaction.resume();
+  }
+
+  /** Undoes all that was done since the latest savepoint, which stays. */
+  void undoToLatest() {
+    Savepoint latest = oldestFirst.getLast();
+    transaction.cursors().closeSince(latest.cursors);
+    transaction.rewind(latest.work);
+    latest.restoreSettings.run();
+  }
+
+  void close() {
+    memory.close();
   }
 
   private void forgetFrom(int place) {
-    oldestFirst.subList(place, oldestFirst.size()).clear();
+    List<Savepoint> gone = oldestFirst.subList(place, oldestFirst.size());
+    gone.stream()
+        .map(it -> it.work.write())
+        .filter(Objects::nonNull)
+        .findFirst()
+        .ifPresent(transaction::releaseFrom);
+    gone.clear();
+    memory.set((long) BYTES * oldestFirst.size());
   }
 
   private int place(String name) {
     requireBlock();
-    int place = oldestFirst.stream().map(Savepoint::name).toList().lastIndexOf(name);
-    if (place < 0) {
-      throw SqlState.UNKNOWN_SAVEPOINT.error("savepoint \"" + name + "\" does not exist");
+    for (int place = oldestFirst.size() - 1; place >= 0; place--) {
+      if (oldestFirst.get(place).name.equals(name)) {
+        return place;
+      }
     }
-    return place;
+    throw SqlState.UNKNOWN_SAVEPOINT.error("savepoint \"" + name + "\" does not exist");
   }
 
   private void requireBlock() {

@@ -58,7 +58,7 @@ public final class SessionState {
             startup.settings(),
             cluster::requireEngine,
             tag -> definitions().over(cluster.catalog().state()).state().tag(tag).delta(),
-            this::requireNothingRead);
+            this::hasFixedMode);
     watchdog = new Watchdog(cluster, client);
     definitions = new PendingDefinitions(this);
   }
@@ -160,7 +160,7 @@ public final class SessionState {
   /** The open transaction, which begins now if there is none. */
   public Transaction transaction() {
     if (transaction == null) {
-      transaction = new Transaction(cluster, memory(), user(), this::patience);
+      transaction = new Transaction(cluster, memory(), user(), settings, this::patience);
     }
     return transaction;
   }
@@ -249,7 +249,7 @@ public final class SessionState {
   public CompletableFuture<IsochronException> fail(IsochronException error) {
     watchdog.stop();
     Transaction failing = transaction();
-    failing.fail(settings());
+    failing.fail(error);
     repeats.noteTold(error);
     boolean mayBeRepeat = repeats.mayHide(error);
     if (!mayBeRepeat && !failing.holdsWrite() && !definitions.needEnding()) {
@@ -260,7 +260,7 @@ public final class SessionState {
         .spawn(
             () -> {
               IsochronException told =
-                  failing.releaseAfter(mayBeRepeat ? repeats.explain(error) : error, settings());
+                  failing.undoAfter(mayBeRepeat ? repeats.explain(error) : error);
               // A savepoint is later than every definition, so going back to it keeps them.
               if (failing.latestSavepoint() == 0) {
                 notUndone = definitions.rollBack();
@@ -269,17 +269,15 @@ public final class SessionState {
             });
   }
 
-  private void requireNothingRead() {
-    if (transaction != null && (transaction.snapshot() != null || transaction.holdsWrite())) {
-      throw SqlState.ACTIVE_TRANSACTION.error(
-          "transaction read-write mode must be set before any query");
-    }
+  private boolean hasFixedMode() {
+    return transaction != null && transaction.hasFixedMode();
   }
 
   /** Ends the transaction: commits it if asked to, unless it has failed. Does not block. */
   public CompletableFuture<Done> endTransaction(boolean commit) {
     Transaction ending = transaction();
     transaction = null;
+    ending.dropSavepoints();
     Runnable end = commit && !ending.hasFailed() ? () -> commit(ending) : () -> rollBack(ending);
     if (ending.hasCursors()) {
       return cluster

@@ -1,5 +1,7 @@
 package io.isochron.gateway.session;
 
+import io.isochron.catalog.state.Staged;
+import io.isochron.gateway.settings.SessionSettings;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
@@ -38,7 +40,16 @@ public final class Transaction {
   /** An implicit transaction whose client takes longer than this is no small statement. */
   private static final Duration BRIEF_SILENCE = Duration.ofMillis(200);
 
+  /**
+   * How its work stood at a savepoint.
+   *
+   * @param write null if it had no write of its own
+   * @param joinedChanges how many changes it had made to another connection's write
+   */
+  record Mark(Write.@Nullable Mark write, int overlay, long joinedChanges) {}
+
   private final Cluster cluster;
+  private final SessionSettings scopes;
   private final Account memory;
   private final String user;
   private final Supplier<TableQueues.Patience> patience;
@@ -46,7 +57,18 @@ public final class Transaction {
   private boolean explicit;
   private boolean failed;
   private boolean meansToWrite;
+
+  /** Whether it has read a table, under either isolation. */
+  private boolean hasRead;
+
   private @Nullable Long snapshot;
+
+  /** The delta that the running statement reads, which under READ COMMITTED is its own. */
+  private @Nullable Long statementDelta;
+
+  /** The error that failed it, if it had a write and PostgreSQL might have gone on. */
+  private @Nullable IsochronException unexpected;
+
   private @Nullable Write write;
 
   /** In place of that, while its only statement runs without a lock. */
@@ -60,13 +82,14 @@ public final class Transaction {
   /** Another connection's write, which has to roll back if this transaction does. */
   private @Nullable Long joined;
 
-  private boolean hasJoined;
+  private long joinedChanges;
 
   /** A delta before its last change to that write. */
   private @Nullable Long joinedAfter;
 
   Transaction(
-      Cluster cluster, Account memory, String user, Supplier<TableQueues.Patience> patience) {
+      Cluster cluster, Account memory, String user, SessionSettings scopes, Supplier<TableQueues.Patience> patience) {
+    this.scopes = scopes;
     this.patience = patience;
     this.cluster = cluster;
     this.memory = memory;
@@ -101,9 +124,44 @@ public final class Transaction {
   }
 
   /** From now on it can only roll back, and so can the write that the connection has joined. */
-  void fail(Settings settings) {
+  void fail(IsochronException error) {
+    if (!failed && holdsWrite() && Refusals.isUnlikePostgres(error)) {
+      unexpected = error;
+    }
     failed = true;
-    joined = joined == null ? settings.write() : joined;
+    joined = joined == null ? scopes.current().write() : joined;
+  }
+
+  /**
+   * Undoes at once what a failed transaction has done since its latest savepoint, or else all of
+   * it. Returns what to tell the client.
+   */
+  IsochronException undoAfter(IsochronException error) {
+    if (latestSavepoint() == 0 || joined != null) {
+      return releaseAfter(error, scopes.current());
+    }
+    try {
+      savepoints().undoToLatest();
+    } catch (IsochronException e) {
+      return error.fields().containsKey(IsochronException.Field.DETAIL)
+          ? error
+          : error.with(
+              IsochronException.Field.DETAIL,
+              "The whole transaction was rolled back: " + e.getMessage());
+    }
+    return error;
+  }
+
+  /**
+   * What a COMMIT is to say in place of the tag ROLLBACK, which few clients look at; or null if the
+   * transaction has not failed, or PostgreSQL would have rolled it back too.
+   */
+  public @Nullable IsochronException lostWork() {
+    return unexpected == null
+        ? null
+        : SqlState.FAILED_TRANSACTION.error(
+            "the transaction was rolled back and nothing was saved, because an earlier statement failed with %s: %s"
+                .formatted(unexpected.state().code(), unexpected.getMessage()));
   }
 
   /**
@@ -130,19 +188,30 @@ public final class Transaction {
     }
   }
 
-  /** The delta that its reads use, or null before the first. */
+  /** The delta that its reads use; null before the first, and always under READ COMMITTED. */
   public @Nullable Long snapshot() {
     return snapshot;
   }
 
   /** Fixes the delta of its reads, unless that is fixed. */
   public void readAt(long delta) {
-    snapshot = snapshot == null ? delta : snapshot;
+    hasRead = true;
+    statementDelta = statementDelta == null ? delta : statementDelta;
+    if (snapshot == null && !scopes.current().isReadCommitted()) {
+      snapshot = delta;
+    }
   }
 
   /** For a statement that runs again, as its whole transaction. */
   public void forgetSnapshot() {
+    hasRead = false;
     snapshot = null;
+    statementDelta = null;
+  }
+
+  /** Whether it is too late to change its isolation, or to stop being read-only. */
+  boolean hasFixedMode() {
+    return hasRead || holdsWrite() || latestSavepoint() != 0;
   }
 
   /** Whether ending it takes a call to the catalog. */
@@ -178,7 +247,7 @@ public final class Transaction {
 
   public Savepoints savepoints() {
     if (savepoints == null) {
-      savepoints = new Savepoints(this);
+      savepoints = new Savepoints(this, scopes, memory);
     }
     return savepoints;
   }
@@ -187,14 +256,60 @@ public final class Transaction {
     return savepoints == null ? 0 : savepoints.latest();
   }
 
-  /** Rolls back its write, and lets it go on as if it had neither changed anything nor failed. */
-  void startOver(Settings settings) {
-    if (hasJoined) {
-      throw SqlState.NOT_SUPPORTED.error(
-          "ROLLBACK TO after a change to another connection's write is not supported, since that connection decides whether it commits");
+  Mark mark() {
+    takeLock();
+    return write == null
+        ? new Mark(null, 0, joinedChanges)
+        : new Mark(write.mark(), overlay().mark(), joinedChanges);
+  }
+
+  /** Forgets a savepoint of its write, and all later ones. */
+  void releaseFrom(Write.Mark mark) {
+    if (write != null) {
+      write.release(mark);
+      if (!write.hasSavepoint()) {
+        overlay().forgetMarks();
+      }
     }
-    release(settings);
+  }
+
+  /** Undoes its work since a savepoint. If it throws, the work before that is gone too. */
+  void rewind(Mark mark) {
+    try {
+      if (joinedChanges != mark.joinedChanges || joinedChanges > 0 && failed) {
+        throw SqlState.NOT_SUPPORTED.error(
+            "ROLLBACK TO after a change to another connection's write is not supported, since that connection decides whether it commits");
+      }
+      if (mark.write == null) {
+        releaseOwn();
+        if (joinedChanges == 0) {
+          release(scopes.current());
+        }
+      } else if (write == null) {
+        throw SqlState.ROLLED_BACK.error(
+            "the changes before the savepoint have been rolled back too; run the transaction again");
+      } else {
+        write.rewind(mark.write);
+        overlay().rewind(mark.overlay);
+      }
+    } catch (IsochronException e) {
+      unexpected = unexpected == null ? e : unexpected;
+      releaseOwn();
+      throw e;
+    }
+  }
+
+  /** It is back at a savepoint, and goes on as if it had not failed. */
+  void resume() {
     failed = false;
+    unexpected = null;
+  }
+
+  /** It is about to end. */
+  void dropSavepoints() {
+    if (savepoints != null) {
+      savepoints.close();
+    }
   }
 
   public Overlay overlay() {
@@ -215,7 +330,7 @@ public final class Transaction {
     }
     Long id = write == null ? settings.write() : Long.valueOf(write.id());
     OpenWrite open = id == null ? null : state.writes().get(id);
-    return open != null && open.staged().stream().anyMatch(it -> it.table() == table);
+    return open != null && Staged.withChunks(open.staged()).stream().anyMatch(it -> it.table() == table);
   }
 
   /** Refuses unless the settings allow changes. */
@@ -242,7 +357,7 @@ public final class Transaction {
 
   /** Whether it has neither read nor changed anything, and joins no other write. */
   public boolean isBlank(Settings settings) {
-    return snapshot == null && !holdsWrite() && settings.write() == null;
+    return !hasRead && !holdsWrite() && settings.write() == null;
   }
 
   /**
@@ -261,7 +376,7 @@ public final class Transaction {
 
   void hasRead(Table table, long delta, BytesVector keys) {
     SideReads noted = sideReads;
-    if (noted != null && Objects.equals(snapshot, delta)) {
+    if (noted != null && Objects.equals(statementDelta, delta)) {
       noted.add(table, delta, keys);
     }
     if (unlocked != null) {
@@ -297,6 +412,7 @@ public final class Transaction {
 
   /** A statement begins, so an earlier one was not alone. */
   void beginsStatement() {
+    statementDelta = snapshot;
     sideReads = null;
   }
 
@@ -376,8 +492,11 @@ public final class Transaction {
 
   /** Has the commit of its write, which it opens if need be, recorded as an event. */
   public void describe(Deed deed, Settings settings) {
-    long id = joins(settings) ? requireNonNull(joined) : claim(List.of(), false, settings).id();
-    cluster.writes().run(new Command.Describe(id, deed), settings.maxWait());
+    if (joins(settings)) {
+      cluster.writes().run(new Command.Describe(requireNonNull(joined), deed), settings.maxWait());
+    } else {
+      claim(List.of(), false, settings).describe(deed);
+    }
   }
 
   /** The id under which other connections may join its write from now on. */
@@ -407,7 +526,7 @@ public final class Transaction {
           "this transaction already belongs to another write; end it before changing \"write\"");
     }
     joined = wanted;
-    hasJoined = true;
+    joinedChanges++;
     overlay().share();
     return true;
   }

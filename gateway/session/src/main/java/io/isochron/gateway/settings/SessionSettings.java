@@ -1,5 +1,6 @@
 package io.isochron.gateway.settings;
 
+import java.util.function.BooleanSupplier;
 import io.isochron.core.error.SqlState;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class SessionSettings {
   private final Consumer<String> checkEngine;
   private final ToLongFunction<String> taggedDelta;
-  private final Runnable checkWritable;
+  private final BooleanSupplier hasFixedMode;
   private Settings atConnect;
   private Settings afterRollback;
   private Settings afterCommit;
@@ -21,15 +22,15 @@ public final class SessionSettings {
    *
    * @param checkEngine throws unless the cluster has an engine of that name
    * @param taggedDelta gives a tag's delta, or throws
-   * @param checkWritable throws if it is too late for a read-only transaction to stop being so
+   * @param hasFixedMode whether it is too late for the transaction to change its isolation, or to stop being read-only
    */
   public SessionSettings(
       Settings initial,
       Map<String, String> startup,
       Consumer<String> checkEngine,
       ToLongFunction<String> taggedDelta,
-      Runnable checkWritable) {
-    this.checkWritable = checkWritable;
+      BooleanSupplier hasFixedMode) {
+    this.hasFixedMode = hasFixedMode;
     this.taggedDelta = taggedDelta;
     this.checkEngine = checkEngine;
     atConnect = initial;
@@ -68,17 +69,23 @@ public final class SessionSettings {
     }
     // A default counts from the next transaction on.
     Settings next =
-        (setting == Setting.DEFAULT_READ_ONLY ? keepingMode(current) : current)
+        (setting == Setting.DEFAULT_READ_ONLY || setting == Setting.DEFAULT_ISOLATION ? keepingMode(current) : current)
             .with(setting, given);
-    if (current.isReadOnly() && !next.isReadOnly()) {
-      checkWritable.run();
+    if (current.isReadOnly() && !next.isReadOnly() && hasFixedMode.getAsBoolean()) {
+      throw SqlState.ACTIVE_TRANSACTION.error(
+          "transaction read-write mode must be set before any query or savepoint");
+    }
+    if (!current.get(Setting.ISOLATION).equals(next.get(Setting.ISOLATION))
+        && hasFixedMode.getAsBoolean()) {
+      throw SqlState.ACTIVE_TRANSACTION.error(
+          "SET TRANSACTION ISOLATION LEVEL must be called before any query or savepoint");
     }
     String engine = next.readOptions().engine();
     if (setting == Setting.ENGINE && engine != null) {
       checkEngine.accept(engine);
     }
     current = next;
-    if (!local && setting != Setting.READ_ONLY) {
+    if (!local && setting != Setting.READ_ONLY && setting != Setting.ISOLATION) {
       afterCommit = afterCommit.with(setting, given);
     }
   }
@@ -89,7 +96,7 @@ public final class SessionSettings {
   }
 
   private Settings keepingMode(Settings others) {
-    return others.with(Setting.READ_ONLY, current.get(Setting.READ_ONLY));
+    return others.with(Setting.READ_ONLY, current.get(Setting.READ_ONLY)).with(Setting.ISOLATION, current.get(Setting.ISOLATION));
   }
 
   /** What brings the settings back to how they are now, within the same transaction. */

@@ -25,11 +25,11 @@ public enum Setting {
   TIME_ZONE("TimeZone", "UTC", SettingValues::zone),
   DEFAULT_READ_ONLY("default_transaction_read_only", "off", SettingValues::onOrOff),
   READ_ONLY("transaction_read_only", "off", SettingValues::onOrOff),
+  DEFAULT_ISOLATION("default_transaction_isolation", "repeatable read", SettingValues::isolation),
+  ISOLATION("transaction_isolation", "repeatable read", SettingValues::isolation),
   APPLICATION_NAME("application_name", "", SettingValues::shortText),
 
   // Drivers and tools set these. They take only the values that describe what we do anyway.
-  DEFAULT_ISOLATION("default_transaction_isolation", "repeatable read", SettingValues::isolation),
-  ISOLATION("transaction_isolation", "repeatable read", SettingValues::isolation),
   CLIENT_ENCODING(
       "client_encoding", "UTF8", SettingValues.only("utf-?8|unicode|sql_ascii", "UTF8")),
   DATE_STYLE("DateStyle", "ISO, MDY", SettingValues.only("iso(, *mdy)?|mdy", "ISO, MDY")),

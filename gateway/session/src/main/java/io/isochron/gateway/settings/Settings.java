@@ -49,7 +49,11 @@ public final class Settings {
     if (value != null) {
       return value;
     }
-    return setting == Setting.READ_ONLY ? get(Setting.DEFAULT_READ_ONLY) : setting.initial();
+    return switch (setting) {
+      case READ_ONLY -> get(Setting.DEFAULT_READ_ONLY);
+      case ISOLATION -> get(Setting.DEFAULT_ISOLATION);
+      default -> setting.initial();
+    };
   }
 
   /** The value, or null if it is the one that a new connection has by default. */
@@ -107,6 +111,11 @@ public final class Settings {
 
   public ZoneId zone() {
     return zone;
+  }
+
+  /** Whether each statement reads the latest delta. READ UNCOMMITTED is the same. */
+  public boolean isReadCommitted() {
+    return ifSet(Setting.ISOLATION) != null;
   }
 
   public boolean isReadOnly() {

@@ -78,12 +78,12 @@ final class SessionStatements {
     }
   }
 
-  /** Reads a transaction's modes, and tells whether they make it read-only. */
-  private static @Nullable Boolean modes(Tokens tokens) {
+  private static Statement.Modes modes(Tokens tokens) {
+    String isolation = null;
     Boolean readOnly = null;
     while (!tokens.atEnd()) {
       if (tokens.accept("isolation", "level")) {
-        isolationLevel(tokens);
+        isolation = isolationLevel(tokens);
       } else if (tokens.accept("read", "only")) {
         readOnly = true;
       } else if (tokens.accept("read", "write")) {
@@ -93,18 +93,23 @@ final class SessionStatements {
       }
       tokens.accept(",");
     }
-    return readOnly;
+    return new Statement.Modes(isolation, readOnly);
   }
 
-  private static void isolationLevel(Tokens tokens) {
+  private static String isolationLevel(Tokens tokens) {
     if (tokens.at("serializable")) {
       throw tokens.error(
           SqlState.NOT_SUPPORTED,
-          "SERIALIZABLE is not supported; every transaction has snapshot isolation");
+          "SERIALIZABLE is not supported; use REPEATABLE READ, which is snapshot isolation");
     }
-    if (!tokens.accept("read", "committed") && !tokens.accept("read", "uncommitted")) {
-      tokens.expect("repeatable", "read");
+    if (tokens.accept("read", "committed")) {
+      return "read committed";
     }
+    if (tokens.accept("read", "uncommitted")) {
+      return "read uncommitted";
+    }
+    tokens.expect("repeatable", "read");
+    return "repeatable read";
   }
 
   private static Statement set(Tokens tokens) {

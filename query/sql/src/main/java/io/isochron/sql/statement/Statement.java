@@ -156,7 +156,10 @@ public sealed interface Statement {
    *
    * @param readOnly null if the statement does not say
    */
-  record Begin(@Nullable Boolean readOnly) implements Statement {}
+  record Begin(Modes modes) implements Statement {}
+
+  /** A transaction's modes, each null unless it is given. The isolation is in lower case. */
+  record Modes(@Nullable String isolation, @Nullable Boolean readOnly) {}
 
   /** COMMIT or END. */
   record Commit() implements Statement {}
@@ -186,7 +189,7 @@ public sealed interface Statement {
    *
    * @param readOnly null if the statement does not say
    */
-  record SetTransaction(boolean forSession, @Nullable Boolean readOnly) implements Statement {}
+  record SetTransaction(boolean forSession, Modes modes) implements Statement {}
 
   /**
    * SET. {@code SET TIME ZONE} sets {@code timezone}, and so on.

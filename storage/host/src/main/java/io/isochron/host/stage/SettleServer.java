@@ -35,12 +35,13 @@ public final class SettleServer {
       throw SqlState.UNAVAILABLE.error("it has none of the write's stage");
     }
     ShardStage shard = stage.shard(request.shard());
+    shard.dropDiscarded(request.staged());
     List<ShardStage.Entry> entries =
         shard.entries().stream().filter(it -> it.place.stream() != PatchCalls.LAST_STREAM).toList();
     if (!entries.stream()
         .map(it -> it.manifest)
         .reduce(Manifest.EMPTY, Manifest::plus)
-        .equals(request.staged())) {
+        .hasSumOf(request.staged())) {
       throw SqlState.UNAVAILABLE.error("it lacks some of the write's stage");
     }
     List<RepeatedKeys.Chunk> chunks =

@@ -59,6 +59,12 @@ public final class ShardStage {
   private Manifest sum = Manifest.EMPTY;
 
   /**
+   * Has the streams that manifests have discarded, and none of their chunks is among the entries. A
+   * node that restarts finds those chunks in its files, and learns this again from the manifest.
+   */
+  private Manifest discards = Manifest.EMPTY;
+
+  /**
    * Filled by the first lookup. Any change replaces it, so a lookup that raced it keeps nothing.
    */
   private volatile AtomicReference<@Nullable Whole> whole = new AtomicReference<>();
@@ -109,7 +115,7 @@ public final class ShardStage {
 
   /** Whether a gateway may send a chunk. The rows that settle a write follow its first seal. */
   synchronized boolean takes(StagedChunk.Place place) {
-    return !sealed || has(place) || place.stream() == PatchCalls.LAST_STREAM;
+    return !sealed || has(place) || discards.discards(place.stream()) || place.stream() == PatchCalls.LAST_STREAM;
   }
 
   /** Appends to the stage's files the chunks that are only in memory, and returns their bytes. */
@@ -146,9 +152,25 @@ public final class ShardStage {
     return entries.containsKey(place);
   }
 
-  /** Whether the chunks here are exactly those that a manifest sums up. */
+  /** Whether the chunks here are exactly those that a manifest sums up, or discards. */
   synchronized boolean matches(Manifest manifest) {
-    return sum.equals(manifest);
+    dropDiscarded(manifest);
+    return sum.hasSumOf(manifest);
+  }
+
+  /** Forgets the chunks that a manifest discards, and ignores those that are still on their way. */
+  synchronized void dropDiscarded(Manifest manifest) {
+    if (manifest.discarded().isEmpty() || manifest.discarded().equals(discards.discarded())) {
+      return;
+    }
+    discards = discards.plus(Manifest.discarding(manifest.discarded()));
+    for (Entry entry : entries()) {
+      if (discards.discards(entry.place.stream())) {
+        entries.remove(entry.place);
+        uncache(entry);
+      }
+    }
+    recount();
   }
 
   /** In the order in which they take effect. */
@@ -168,7 +190,7 @@ public final class ShardStage {
     Entry entry = new Entry(chunk, location);
     long bytes = entry.manifest.bytes();
     synchronized (this) {
-      if (entries.putIfAbsent(entry.place, entry) == null) {
+      if (!discards.discards(entry.place.stream()) && entries.putIfAbsent(entry.place, entry) == null) {
         sum = sum.plus(entry.manifest);
         whole = new AtomicReference<>();
         if (cache && memory.tryAdd(bytes, Need.SPARE)) {
@@ -182,7 +204,7 @@ public final class ShardStage {
   boolean hold(StagedChunk chunk) {
     Entry entry = new Entry(chunk, null);
     synchronized (this) {
-      if (entries.containsKey(entry.place)) {
+      if (entries.containsKey(entry.place) || discards.discards(entry.place.stream())) {
         return true;
       }
       if (pinned || applied || !memory.tryAdd(entry.manifest.bytes(), Need.SPARE)) {
@@ -200,12 +222,15 @@ public final class ShardStage {
   @Nullable List<PackedBatch> inMemory(Manifest manifest) {
     AtomicReference<@Nullable Whole> kept = whole;
     Whole seen = kept.get();
-    if (seen != null && seen.sum.equals(manifest)) {
+    if (seen != null && seen.sum.hasSumOf(manifest)) {
       return seen.newestFirst;
     }
     List<StagedChunk> chunks = new ArrayList<>();
     Manifest found = Manifest.EMPTY;
     for (Entry entry : entries.values()) {
+      if (manifest.discards(entry.place.stream())) {
+        continue;
+      }
       StagedChunk chunk = entry.cached;
       if (chunk == null) {
         return null;
@@ -213,7 +238,7 @@ public final class ShardStage {
       chunks.add(chunk);
       found = found.plus(entry.manifest);
     }
-    if (!found.equals(manifest)) {
+    if (!found.hasSumOf(manifest)) {
       return null;
     }
     List<PackedBatch> batches = new ArrayList<>();
@@ -229,8 +254,11 @@ public final class ShardStage {
    * kept for the next lookup if there is memory to spare.
    */
   synchronized @Nullable Iterable<PackedBatch> readBack(Manifest manifest) {
+    if (!matches(manifest)) {
+      return null;
+    }
     List<Entry> newestFirst = entries().reversed();
-    return matches(manifest) ? () -> newestFirst.stream().map(this::readAndKeep).iterator() : null;
+    return () -> newestFirst.stream().map(this::readAndKeep).iterator();
   }
 
   private PackedBatch readAndKeep(Entry entry) {

@@ -95,7 +95,7 @@ public final class StageFetcher {
               break;
             }
             try {
-              if (!fetchSome(source, stage, write, id)) {
+              if (!fetchSome(source, stage, write, id, manifest)) {
                 untried.remove(source.name());
               }
             } catch (IsochronException e) {
@@ -124,7 +124,7 @@ public final class StageFetcher {
   }
 
   /** Returns false if the peer has no more. */
-  private boolean fetchSome(Node source, Stage stage, long write, CopyId id) {
+  private boolean fetchSome(Node source, Stage stage, long write, CopyId id, Manifest manifest) {
     boolean seemedUp = peers.seemsUp(source);
     Semaphore turns = seemedUp ? fetches : doubtfulFetches;
     turns.acquireUninterruptibly();
@@ -139,7 +139,7 @@ public final class StageFetcher {
       List<StagedChunk> chunks =
           Futures.join(
                   peers.call(
-                      source, StageCalls.FETCH, new StageCalls.Fetch(write, id, held), timeout))
+                      source, StageCalls.FETCH, new StageCalls.Fetch(write, id, manifest, held), timeout))
               .chunks();
       peers.scheduler().run(Scheduler.Pool.SYNC, () -> stage.store(chunks, this::isOwn));
       return !chunks.isEmpty();

@@ -1,5 +1,6 @@
 package io.isochron.host.stage;
 
+import io.isochron.catalog.state.Manifest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -152,7 +153,7 @@ class StageServerTest {
 
           Set<StagedChunk.Place> held = new TreeSet<>();
           for (StagedChunk next : List.of(chunk(0), large)) {
-            StageCalls.Fetch fetch = new StageCalls.Fetch(WRITE, SHARD, held);
+            StageCalls.Fetch fetch = new StageCalls.Fetch(WRITE, SHARD, Manifest.EMPTY, held);
             assertThat(
                     Futures.join(here.network.call("here", StageCalls.FETCH, fetch, ANY_TIME))
                         .chunks())
