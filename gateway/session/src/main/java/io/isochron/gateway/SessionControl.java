@@ -1,8 +1,8 @@
 package io.isochron.gateway;
 
-import io.isochron.core.error.IsochronException;
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.gateway.read.Cells;
@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The statements about transactions, cursors and settings. {@link Dispatch} knows which of them

@@ -60,14 +60,16 @@ class DescribedColumnsTest extends GatewayTest {
       Sql client = new Sql(path.connect("prepareThreshold=-1"), table);
       client.run("BEGIN");
       path.beforeBind(() -> assertThat(catchThrowable(() -> two.run(other))).isNull());
+      String end = "COMMIT";
       try (PreparedStatement prepared =
           client.connection().prepareStatement(statement.replace("#", table))) {
         return Sql.text(prepared.executeQuery());
       } catch (SQLException e) {
+        end = "ROLLBACK";
         return e.getSQLState();
       } finally {
         path.beforeBind(() -> {});
-        client.run("COMMIT");
+        client.run(end);
       }
     }
   }

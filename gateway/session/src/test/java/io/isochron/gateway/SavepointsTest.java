@@ -88,7 +88,9 @@ class SavepointsTest extends GatewayTest {
     Sql.refused(
         SqlState.INVALID_TEXT, () -> one.copy("id, name, n", rows(1, MANY, 1000) + "bad,b,1\n"));
     one.run("ROLLBACK TO large");
-    one.copy("id, n", IntStream.range(0, 9000).mapToObj(id -> id + ",9\n").collect(Collectors.joining()));
+    one.copy(
+        "id, n",
+        IntStream.range(0, 9000).mapToObj(id -> id + ",9\n").collect(Collectors.joining()));
     assertThat(one.run("ROLLBACK TO large; DELETE FROM # WHERE id IN (0, 3)")).isEqualTo("1");
     one.run("COMMIT");
     everyEngineGives("SELECT n FROM # WHERE id IN (0, 1, 3, 4)", "1;1");
@@ -122,7 +124,9 @@ class SavepointsTest extends GatewayTest {
   @Test
   void aSharedWriteGoesBackOverItsOwnStatements() throws SQLException, IOException {
     one.run("BEGIN; SAVEPOINT first; LOCK TABLE #; SAVEPOINT own");
-    one.copy("id, n", IntStream.range(0, 9000).mapToObj(id -> id + ",9\n").collect(Collectors.joining()));
+    one.copy(
+        "id, n",
+        IntStream.range(0, 9000).mapToObj(id -> id + ",9\n").collect(Collectors.joining()));
     String write = one.run("ROLLBACK TO own; SELECT write_id()");
     two.run("BEGIN; SET LOCAL write = '" + write + "'; SAVEPOINT s");
     two.run("UPSERT INTO # VALUES (3, 'c', 30); SAVEPOINT s; ROLLBACK TO s; COMMIT");
@@ -196,7 +200,9 @@ class SavepointsTest extends GatewayTest {
         case 5 -> {
           // Some columns of many rows, which sends all that came before to the nodes.
           int[] ids = IntStream.range(id, id + 5000).toArray();
-          one.copy("id, n", IntStream.of(ids).mapToObj(it -> it + "," + n + "\n").collect(Collectors.joining()));
+          one.copy(
+              "id, n",
+              IntStream.of(ids).mapToObj(it -> it + "," + n + "\n").collect(Collectors.joining()));
           IntStream.of(ids).forEach(it -> model.put(it, n));
         }
         case 6 -> {

@@ -21,7 +21,8 @@ final class ChunkDelivery extends Quorum {
   ChunkDelivery(Peers peers, SendBudget couriers, long write, List<StagedChunk> chunks) {
     super(peers, write, chunks.stream().map(StagedChunk::shard).toList());
     this.couriers = couriers;
-    chunks.forEach(chunk -> this.chunks.computeIfAbsent(chunk.shard(), _ -> new ArrayList<>()).add(chunk));
+    chunks.forEach(
+        chunk -> this.chunks.computeIfAbsent(chunk.shard(), _ -> new ArrayList<>()).add(chunk));
   }
 
   void deliver(Duration maxWait) {

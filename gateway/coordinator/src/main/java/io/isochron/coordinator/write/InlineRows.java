@@ -1,8 +1,5 @@
 package io.isochron.coordinator.write;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNullElseGet;
 
 import io.isochron.catalog.Command;
@@ -13,9 +10,11 @@ import io.isochron.core.batch.Shards;
 import io.isochron.core.run.BufferPool;
 import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.StagedChunk;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

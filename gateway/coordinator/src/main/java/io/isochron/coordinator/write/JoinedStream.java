@@ -1,19 +1,19 @@
 package io.isochron.coordinator.write;
 
-import io.isochron.catalog.state.Manifest;
-import io.isochron.engine.CopyId;
-import java.util.Set;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.BytesVector;
+import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.StageCalls.Fate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 

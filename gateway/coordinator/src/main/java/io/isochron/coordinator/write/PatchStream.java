@@ -1,7 +1,5 @@
 package io.isochron.coordinator.write;
 
-import io.isochron.engine.CopyId;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.Staged;
@@ -13,8 +11,10 @@ import io.isochron.core.batch.Sharding;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Locks;
 import io.isochron.core.run.Scheduler;
+import io.isochron.engine.CopyId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**

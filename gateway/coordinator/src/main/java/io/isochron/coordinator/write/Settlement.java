@@ -75,7 +75,8 @@ final class Settlement {
   List<Staged> run(List<Staged> staged) {
     try {
       Set<Integer> tables = patches.values().stream().map(Patch::table).collect(Collectors.toSet());
-      List<Staged> shards = Staged.withChunks(staged).stream().filter(it -> tables.contains(it.table())).toList();
+      List<Staged> shards =
+          Staged.withChunks(staged).stream().filter(it -> tables.contains(it.table())).toList();
       // Until it is sealed, no one node need have all of a shard's stage.
       List<Command.Seal> seals =
           new Sealing(peers, write, shards).gather(peers.scheduler().deadline(maxWait));

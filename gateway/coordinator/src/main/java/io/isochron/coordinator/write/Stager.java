@@ -1,10 +1,5 @@
 package io.isochron.coordinator.write;
 
-import java.util.IdentityHashMap;
-import java.util.Collections;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.CatalogState;
@@ -21,13 +16,16 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 
 /**
@@ -126,7 +124,8 @@ final class Stager {
     gathered.add(batch);
     long largestShard = count(batch.changes(), 1);
     // One more batch like this one would be too many.
-    if (gatheredBytes + batch.changes().memoryBytes() > most || largestShard >= couriers.shardBytes()) {
+    if (gatheredBytes + batch.changes().memoryBytes() > most
+        || largestShard >= couriers.shardBytes()) {
       flush();
     }
   }
@@ -137,7 +136,9 @@ final class Stager {
     return requireNonNull(state.tables().get(batch.table()));
   }
 
-  /** Adds a batch to the gathered bytes, or takes it out, and returns those of the largest shard. */
+  /**
+   * Adds a batch to the gathered bytes, or takes it out, and returns those of the largest shard.
+   */
   private long count(ShardedBatch changes, int sign) {
     gatheredBytes += sign * changes.memoryBytes();
     long largestShard = 0;
@@ -241,7 +242,8 @@ final class Stager {
       Map<Integer, Group> tables = new TreeMap<>();
       for (StreamBatch batch : gathered.subList(from, to)) {
         tables
-            .computeIfAbsent(batch.table(), _ -> new Group(place, tableOf(batch), new ArrayList<>()))
+            .computeIfAbsent(
+                batch.table(), _ -> new Group(place, tableOf(batch), new ArrayList<>()))
             .batches
             .add(batch.changes());
       }

@@ -1,14 +1,12 @@
 package io.isochron.coordinator.write;
 
-import io.isochron.catalog.state.Deed;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
 import static io.isochron.core.error.Invariants.invariant;
 
 import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Patch;
@@ -22,6 +20,7 @@ import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.StageCalls.Fate;
 import io.isochron.nodeapi.StagedChunk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +28,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -181,9 +181,7 @@ public final class Write {
     List<Staged> mine = staging().drain();
     own.close();
     if (!mine.isEmpty()) {
-      writes
-          .openStream(id, user, List.of(), readDelta, maxWait)
-          .finish(mine, own.patches());
+      writes.openStream(id, user, List.of(), readDelta, maxWait).finish(mine, own.patches());
     }
   }
 
@@ -392,7 +390,10 @@ public final class Write {
       throw stillRunning();
     }
     List<Staged> mine = sum(unshared, corrections);
-    return commit(mine, new Sealing(writes.peers(), id, Staged.withChunks(sum(mine, open.staged()))), fingerprint);
+    return commit(
+        mine,
+        new Sealing(writes.peers(), id, Staged.withChunks(sum(mine, open.staged()))),
+        fingerprint);
   }
 
   private long commit(List<Staged> mine, Sealing sealing, @Nullable String fingerprint) {

@@ -111,7 +111,11 @@ final class PatchWriter {
   private CompletableFuture<Done> filling = completedFuture(Done.DONE);
 
   PatchWriter(
-      SessionState session, TableAccess committed, ChangeLayout layout, ChangeStream statement, Overlay.Layer layer) {
+      SessionState session,
+      TableAccess committed,
+      ChangeLayout layout,
+      ChangeStream statement,
+      Overlay.Layer layer) {
     this.layer = layer;
     this.session = session;
     this.committed = committed;

@@ -85,7 +85,8 @@ public final class Overlay {
     private final List<Noted> noted = new ArrayList<>();
 
     /** For an indexed layer that may be undone, the row that each of its keys had before. */
-    private final Map<byte[], @Nullable StoredRow> replaced = new TreeMap<>(Arrays::compareUnsigned);
+    private final Map<byte[], @Nullable StoredRow> replaced =
+        new TreeMap<>(Arrays::compareUnsigned);
 
     private long size;
     private boolean hasRows;
@@ -272,7 +273,11 @@ public final class Overlay {
       throw SqlState.NOT_SUPPORTED
           .error(
               "this change depends on the staged rows of \"%s\", but %s"
-                  .formatted(table.name(), shared ? "other connections may have changed it in this write" : "the gateway has too little memory to keep track of all that this write has changed"))
+                  .formatted(
+                      table.name(),
+                      shared
+                          ? "other connections may have changed it in this write"
+                          : "the gateway has too little memory to keep track of all that this write has changed"))
           .with(
               IsochronException.Field.HINT,
               "Send whole rows by COPY or UPSERT and delete by key, or use a write of its own.");

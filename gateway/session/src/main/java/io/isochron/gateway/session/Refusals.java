@@ -6,7 +6,8 @@ import java.util.regex.Pattern;
 
 /**
  * Tells the errors of statements that PostgreSQL might have run. A client that is written for
- * PostgreSQL may not look for those, least of all after a statement that its driver sends by itself.
+ * PostgreSQL may not look for those, least of all after a statement that its driver sends by
+ * itself.
  */
 final class Refusals {
   private static final Pattern SYSTEM_NAME = Pattern.compile("\\bpg_|information_schema");

@@ -10,7 +10,6 @@ import io.isochron.coordinator.write.TableQueues;
 import io.isochron.coordinator.write.WholeRows;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.error.IsochronException;
-import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.MemoryBudget.Account;

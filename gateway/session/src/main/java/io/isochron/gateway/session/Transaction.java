@@ -1,13 +1,12 @@
 package io.isochron.gateway.session;
 
-import io.isochron.catalog.state.Staged;
-import io.isochron.gateway.settings.SessionSettings;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.write.AutocommitWrite;
 import io.isochron.coordinator.write.ChangeStream;
@@ -19,6 +18,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.MemoryBudget.Account;
+import io.isochron.gateway.settings.SessionSettings;
 import io.isochron.gateway.settings.Setting;
 import io.isochron.gateway.settings.Settings;
 import java.time.Duration;
@@ -88,7 +88,11 @@ public final class Transaction {
   private @Nullable Long joinedAfter;
 
   Transaction(
-      Cluster cluster, Account memory, String user, SessionSettings scopes, Supplier<TableQueues.Patience> patience) {
+      Cluster cluster,
+      Account memory,
+      String user,
+      SessionSettings scopes,
+      Supplier<TableQueues.Patience> patience) {
     this.scopes = scopes;
     this.patience = patience;
     this.cluster = cluster;
@@ -330,7 +334,8 @@ public final class Transaction {
     }
     Long id = write == null ? settings.write() : Long.valueOf(write.id());
     OpenWrite open = id == null ? null : state.writes().get(id);
-    return open != null && Staged.withChunks(open.staged()).stream().anyMatch(it -> it.table() == table);
+    return open != null
+        && Staged.withChunks(open.staged()).stream().anyMatch(it -> it.table() == table);
   }
 
   /** Refuses unless the settings allow changes. */

@@ -1,8 +1,8 @@
 package io.isochron.gateway.settings;
 
-import java.util.function.BooleanSupplier;
 import io.isochron.core.error.SqlState;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,8 @@ public final class SessionSettings {
    *
    * @param checkEngine throws unless the cluster has an engine of that name
    * @param taggedDelta gives a tag's delta, or throws
-   * @param hasFixedMode whether it is too late for the transaction to change its isolation, or to stop being read-only
+   * @param hasFixedMode whether it is too late for the transaction to change its isolation, or to
+   *     stop being read-only
    */
   public SessionSettings(
       Settings initial,
@@ -69,7 +70,9 @@ public final class SessionSettings {
     }
     // A default counts from the next transaction on.
     Settings next =
-        (setting == Setting.DEFAULT_READ_ONLY || setting == Setting.DEFAULT_ISOLATION ? keepingMode(current) : current)
+        (setting == Setting.DEFAULT_READ_ONLY || setting == Setting.DEFAULT_ISOLATION
+                ? keepingMode(current)
+                : current)
             .with(setting, given);
     if (current.isReadOnly() && !next.isReadOnly() && hasFixedMode.getAsBoolean()) {
       throw SqlState.ACTIVE_TRANSACTION.error(
@@ -96,7 +99,9 @@ public final class SessionSettings {
   }
 
   private Settings keepingMode(Settings others) {
-    return others.with(Setting.READ_ONLY, current.get(Setting.READ_ONLY)).with(Setting.ISOLATION, current.get(Setting.ISOLATION));
+    return others
+        .with(Setting.READ_ONLY, current.get(Setting.READ_ONLY))
+        .with(Setting.ISOLATION, current.get(Setting.ISOLATION));
   }
 
   /** What brings the settings back to how they are now, within the same transaction. */

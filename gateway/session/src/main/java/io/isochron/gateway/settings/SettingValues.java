@@ -69,7 +69,8 @@ final class SettingValues {
 
   static String isolation(String value) {
     return switch (value.toLowerCase(Locale.ROOT)) {
-      case "read uncommitted", "read committed", "repeatable read" -> value.toLowerCase(Locale.ROOT);
+      case "read uncommitted", "read committed", "repeatable read" ->
+          value.toLowerCase(Locale.ROOT);
       case "serializable" ->
           throw SqlState.NOT_SUPPORTED.error("use 'repeatable read', which is snapshot isolation");
       default -> throw invalid(value, "an isolation level");

@@ -151,11 +151,7 @@ public sealed interface Statement {
   /** ALTER TABLE or ALTER VIEW with OWNER TO. */
   record SetOwner(TableName name, boolean ifExists, String owner) implements Statement {}
 
-  /**
-   * BEGIN or START TRANSACTION. SERIALIZABLE has been refused.
-   *
-   * @param readOnly null if the statement does not say
-   */
+  /** BEGIN or START TRANSACTION. SERIALIZABLE has been refused. */
   record Begin(Modes modes) implements Statement {}
 
   /** A transaction's modes, each null unless it is given. The isolation is in lower case. */
@@ -184,11 +180,7 @@ public sealed interface Statement {
   /** CLOSE, of all cursors if the name is null. */
   record Close(@Nullable String cursor) implements Statement {}
 
-  /**
-   * SET TRANSACTION, or SET SESSION CHARACTERISTICS if {@code forSession}.
-   *
-   * @param readOnly null if the statement does not say
-   */
+  /** SET TRANSACTION, or SET SESSION CHARACTERISTICS if {@code forSession}. */
   record SetTransaction(boolean forSession, Modes modes) implements Statement {}
 
   /**

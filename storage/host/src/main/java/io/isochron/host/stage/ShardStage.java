@@ -115,7 +115,10 @@ public final class ShardStage {
 
   /** Whether a gateway may send a chunk. The rows that settle a write follow its first seal. */
   synchronized boolean takes(StagedChunk.Place place) {
-    return !sealed || has(place) || discards.discards(place.stream()) || place.stream() == PatchCalls.LAST_STREAM;
+    return !sealed
+        || has(place)
+        || discards.discards(place.stream())
+        || place.stream() == PatchCalls.LAST_STREAM;
   }
 
   /** Appends to the stage's files the chunks that are only in memory, and returns their bytes. */
@@ -190,7 +193,8 @@ public final class ShardStage {
     Entry entry = new Entry(chunk, location);
     long bytes = entry.manifest.bytes();
     synchronized (this) {
-      if (!discards.discards(entry.place.stream()) && entries.putIfAbsent(entry.place, entry) == null) {
+      if (!discards.discards(entry.place.stream())
+          && entries.putIfAbsent(entry.place, entry) == null) {
         sum = sum.plus(entry.manifest);
         whole = new AtomicReference<>();
         if (cache && memory.tryAdd(bytes, Need.SPARE)) {

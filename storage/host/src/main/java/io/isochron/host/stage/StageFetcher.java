@@ -139,7 +139,10 @@ public final class StageFetcher {
       List<StagedChunk> chunks =
           Futures.join(
                   peers.call(
-                      source, StageCalls.FETCH, new StageCalls.Fetch(write, id, manifest, held), timeout))
+                      source,
+                      StageCalls.FETCH,
+                      new StageCalls.Fetch(write, id, manifest, held),
+                      timeout))
               .chunks();
       peers.scheduler().run(Scheduler.Pool.SYNC, () -> stage.store(chunks, this::isOwn));
       return !chunks.isEmpty();

@@ -190,7 +190,9 @@ public final class StageServer {
       long bytes = 0;
       for (ShardStage.Entry entry : shard.entries()) {
         boolean fits = chunks.isEmpty() || bytes + entry.manifest.bytes() <= StageCalls.FETCH_BYTES;
-        if (fits && !request.held().contains(entry.place) && !request.wanted().discards(entry.place.stream())) {
+        if (fits
+            && !request.held().contains(entry.place)
+            && !request.wanted().discards(entry.place.stream())) {
           chunks.add(shard.read(entry));
           bytes += chunks.getLast().packed().length;
         }

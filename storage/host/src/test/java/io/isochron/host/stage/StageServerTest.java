@@ -1,6 +1,5 @@
 package io.isochron.host.stage;
 
-import io.isochron.catalog.state.Manifest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Request;
+import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Staged;
 import io.isochron.core.error.IsochronException;
