@@ -41,9 +41,8 @@ class ReleasedFormatsTest {
     try {
       cluster.up();
       checkAnswers(cluster, Long.MAX_VALUE);
-      long last;
       try (Client client = new Client(cluster.connection().connect(0))) {
-        last = client.number("SELECT max(delta) FROM sys.deltas");
+        long last = client.number("SELECT max(delta) FROM sys.deltas");
         client.refusal("23505", "BEGIN; SET LOCAL label = 'round-9'; DELETE FROM notes; COMMIT");
         client.run("ROLLBACK");
         for (int round = 0; round < 20; round++) {
@@ -56,7 +55,8 @@ class ReleasedFormatsTest {
       }
       cluster.down();
       cluster.up();
-      checkAnswers(cluster, last - 1);
+      // The answers at the last recorded delta are of the present, which has changed.
+      checkAnswers(cluster, Long.parseLong(answers().getLast()[0]) - 1);
     } finally {
       cluster.down();
     }
@@ -87,12 +87,16 @@ class ReleasedFormatsTest {
     Tools.run(folder, List.of("tar", "-xf", archive.toString()));
   }
 
+  /** Each is a delta, the MD5 of a query's rows, and the query. */
+  private List<String[]> answers() throws IOException {
+    return Files.readAllLines(folder.resolve("answers")).stream()
+        .map(line -> line.split("\t", 3))
+        .toList();
+  }
+
   private void checkAnswers(LocalCluster cluster, long upToDelta) throws Exception {
     List<String[]> answers =
-        Files.readAllLines(folder.resolve("answers")).stream()
-            .map(line -> line.split("\t", 3))
-            .filter(answer -> Long.parseLong(answer[0]) <= upToDelta)
-            .toList();
+        answers().stream().filter(answer -> Long.parseLong(answer[0]) <= upToDelta).toList();
     assertThat(answers).hasSizeGreaterThan(50);
     try (Client client = new Client(cluster.connection().connect(0))) {
       client.run("SET max_wait = '5min'", "SET TimeZone = 'UTC'");
