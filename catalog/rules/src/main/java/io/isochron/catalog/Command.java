@@ -2,6 +2,7 @@ package io.isochron.catalog;
 
 import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.Branch;
 import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Deed;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * refused. A command about a write that is no longer open is refused with {@code ROLLED_BACK}.
  */
 public sealed interface Command {
-  /** A command that a user's statement may make, outside any open write. */
+  /** A command that a user's statement may make, by itself or as a part of a {@link Define}. */
   sealed interface Definition extends Command {}
 
   /**
@@ -40,6 +41,22 @@ public sealed interface Command {
       this(user, command, null);
     }
   }
+
+  /**
+   * Runs one statement's definitions in a write's {@link Branch}, and locks what they change or
+   * depend on. {@code TABLE_BUSY} if another write holds any of that.
+   *
+   * @param step greater than that of every earlier command to the branch, so that one which its
+   *     gateway has given up on cannot take effect late
+   * @param absent the names of relations that the statement has found missing, which must stay so
+   */
+  record Define(long write, long step, List<As> parts, List<String> absent) implements Command {}
+
+  /** Puts a write's branch back as it was, and frees the names that it has locked since. */
+  record RewindBranch(long write, long step, Branch.Mark to) implements Command {}
+
+  /** Commits a write that has only definitions, none of which takes a delta. */
+  record CommitBranch(long write) implements Command {}
 
   /**
    * Runs several definitions in turn, or none. Each makes the delta and the events that it would
@@ -103,13 +120,18 @@ public sealed interface Command {
   /**
    * Opens a write for the sender. Its id, and that of its first stream, is this entry's index.
    *
-   * @param newTables how many ids to set aside for tables that a {@link Together} creates with its
-   *     commit
+   * @param newTables 0, but in a log of format 2
+   * @param defines whether it opens for a {@link Define}, which checks the user's rights itself
    */
-  record Open(String user, Claim claim, @Since(2) boolean brief, @Since(2) int newTables)
+  record Open(
+      String user,
+      Claim claim,
+      @Since(2) boolean brief,
+      @Since(2) int newTables,
+      @Since(3) boolean defines)
       implements Command {
     public Open(String user, Claim claim, boolean brief) {
-      this(user, claim, brief, 0);
+      this(user, claim, brief, 0, false);
     }
 
     public Open(String user, Claim claim) {
@@ -247,7 +269,10 @@ public sealed interface Command {
 
   /** Tags a delta of some tables, or of all that it had if none is named. */
   record CreateTag(String name, long delta, List<Integer> tables, String user)
-      implements Definition {}
+      implements Definition {
+    /** In a {@link Define}, the delta that the write will commit as. */
+    public static final long OWN_DELTA = -1;
+  }
 
   record DropTag(String name) implements Definition {}
 

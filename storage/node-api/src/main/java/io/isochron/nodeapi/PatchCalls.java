@@ -2,6 +2,7 @@ package io.isochron.nodeapi;
 
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.Patch;
+import io.isochron.catalog.state.Table;
 import io.isochron.engine.CopyId;
 import io.isochron.rpc.Lane;
 import io.isochron.rpc.Method;
@@ -53,6 +54,7 @@ public final class PatchCalls {
       CopyId shard,
       Manifest staged,
       Map<Long, Patch> patches,
+      Table.Columns columns,
       byte[] defaults,
       int[] required,
       long fromHash) {}

@@ -3,6 +3,7 @@ package io.isochron.nodeapi;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Catalog;
+import io.isochron.catalog.machine.Branches;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
@@ -102,7 +103,7 @@ public final class Peers {
 
   /** The nodes that keep a copy of a shard; none if its table is unknown. */
   public static List<Node> holders(CatalogState state, CopyId shard) {
-    Table table = state.tables().get(shard.table());
+    Table table = Branches.findPlaced(state, shard.table());
     List<Node> holders = new ArrayList<>();
     if (table != null) {
       for (String name : table.shards().get(shard.shard()).holders()) {

@@ -13,7 +13,7 @@ import io.isochron.core.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Changes to a table's columns. Each is a delta of its own, and needs the table to be free. */
+/** Changes to a table's columns. Those of one write make one schema, from its delta on. */
 final class Columns {
   /** A node that starts gets the whole state in one message, so schemas may not crowd that. */
   private static final int MOST_SCHEMA_BYTES = 16 << 20;
@@ -68,8 +68,13 @@ final class Columns {
       }
     }
     Schema schema = table.schema().withColumns(List.copyOf(columns));
+    int idsUsed = draft.isInBranch() ? idsUsed(table) : table.schemas().getLast().idsUsed();
+    if (idsUsed > 0 && command.change() instanceof ColumnChange.Add) {
+      idsUsed++;
+    }
     draft.put(
-        table.withColumns(new Table.Columns(draft.nextDelta(), schema, List.copyOf(backfills))));
+        table.withColumns(
+            new Table.Columns(draft.nextDelta(), schema, List.copyOf(backfills), idsUsed)));
     requireRoom(draft);
     draft.makeDelta(draft.index, command.label(), command.user(), List.of(table.name()), 0, null);
   }
@@ -81,8 +86,7 @@ final class Columns {
           "table \"%s\" was changed by delta %d while the column was being added; try again"
               .formatted(table.name(), table.lastDelta()));
     }
-    // Stored rows keep the values of dropped columns, so an id is never given out twice.
-    int everHad = table.schema().keyIds().size() + table.everyValueId().length;
+    int everHad = idsUsed(table);
     if (everHad >= Schema.MAX_COLUMNS) {
       throw SqlState.TOO_MANY_COLUMNS.error(
           "tables can have at most " + Schema.MAX_COLUMNS + " columns, counting dropped ones");
@@ -93,6 +97,13 @@ final class Columns {
         add.type(),
         add.notNull(),
         add.defaultValue());
+  }
+
+  /** Stored and staged rows keep the values of dropped columns, so no id is given out twice. */
+  private static int idsUsed(Table table) {
+    return Math.max(
+        table.schemas().getLast().idsUsed(),
+        table.schema().keyIds().size() + table.everyValueId().length);
   }
 
   private static Column droppable(Table table, String name) {

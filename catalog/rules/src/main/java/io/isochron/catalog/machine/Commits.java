@@ -31,7 +31,7 @@ final class Commits {
     }
 
     FailureDomains domains = draft.domains();
-    PendingChanges changes = new PendingChanges(draft);
+    PendingChanges changes = new PendingChanges(draft, write);
     Map<List<Boot>, List<String>> names = new HashMap<>();
     for (Command.Seal seal : commit.seals()) {
       Staged part = seal.staged();
@@ -43,7 +43,7 @@ final class Commits {
           previous ->
               new Change(draft.nextDelta(), previous, write.id(), part.manifest(), sealers));
     }
-    changes.commit(write, commit.fingerprint());
+    changes.commit(commit.fingerprint());
   }
 
   /** Ends a write at the wish of its own gateway. */
@@ -68,9 +68,7 @@ final class Commits {
         && staged.stream()
             .allMatch(
                 part ->
-                    write.tables().contains(part.table())
-                        && part.shard() >= 0
-                        && part.shard() < Shards.COUNT);
+                    write.holds(part.table()) && part.shard() >= 0 && part.shard() < Shards.COUNT);
   }
 
   /** A sealer that has restarted since may have come back with an old or an empty disk. */

@@ -79,6 +79,10 @@ final class Draft {
 
   private final boolean audited;
   private final Labels labels;
+
+  /** The open write whose branch this draft works on, or 0. */
+  private long branchOf;
+
   private long decidedAt;
   private @Nullable DeltaRecord delta;
   private @Nullable Failure refusal;
@@ -138,6 +142,27 @@ final class Draft {
     next.committing = committing;
     next.schemaBytes = schemaBytes;
     return next;
+  }
+
+  /**
+   * A draft for one definition of an open write. Only its definitions and events are kept.
+   *
+   * @param seen the state as the write sees it, whose last delta is the write's own
+   */
+  Draft inBranchOf(long write, CatalogState seen) {
+    Draft scratch = new Draft(seen, index, stamp, true, entryFormat, Labels.NONE);
+    scratch.branchOf = write;
+    scratch.schemaBytes = schemaBytes;
+    return scratch;
+  }
+
+  boolean isInBranch() {
+    return branchOf != 0;
+  }
+
+  /** Whether a table's lock is that of the write whose definitions this draft runs. */
+  boolean holds(Table table) {
+    return table.lockedBy() == (isInBranch() ? branchOf : committing);
   }
 
   /** Copies only the plain maps of a state that was just decoded. */
@@ -204,6 +229,7 @@ final class Draft {
 
   void forgetNode(String name) {
     nodes = nodes.minus(name);
+    Branches.endThosePlacedOn(this, name);
     backlog = backlog.without(name);
     recorder.left(name);
   }
@@ -230,7 +256,7 @@ final class Draft {
 
   /** The number that this entry's delta gets, if it makes one. */
   long nextDelta() {
-    return before.lastDelta() + 1;
+    return before.lastDelta() + (isInBranch() ? 0 : 1);
   }
 
   void makeDelta(

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds changes to shards and lets them go, keeping count of them by write and by table. */
@@ -25,18 +26,29 @@ final class PendingChanges {
   }
 
   private final Draft draft;
+  private final OpenWrite write;
+  private final List<String> defined;
   private final Map<Integer, List<Shard>> changed = new LinkedHashMap<>();
   private final Map<Integer, Long> bytes = new HashMap<>();
   private int count;
   private long rows;
 
-  /** Begins the changes of the delta that an entry makes. */
-  PendingChanges(Draft draft) {
+  /** Begins the delta of a write, with its definitions. */
+  PendingChanges(Draft draft, OpenWrite write) {
     this.draft = draft;
+    this.write = write;
+    defined = Branches.merge(draft, write);
   }
 
-  /** Returns false if the delta has changed that shard already. */
+  /**
+   * Returns false if the delta has changed that shard already. The rows of a table that the write
+   * has dropped are left out.
+   */
   boolean add(int table, int shard, Maker maker) {
+    Table target = draft.tables.get(table);
+    if (target == null || target.droppedAt() != 0) {
+      return true;
+    }
     List<Shard> shards = changed.computeIfAbsent(table, this::admit);
     long previous = shards.get(shard).lastChange();
     if (previous == draft.nextDelta()) {
@@ -61,7 +73,7 @@ final class PendingChanges {
   }
 
   /** Makes the delta. */
-  void commit(OpenWrite write, @Nullable String fingerprint) {
+  void commit(@Nullable String fingerprint) {
     changed.forEach(
         (id, shards) ->
             draft.put(
@@ -71,7 +83,10 @@ final class PendingChanges {
       draft.stages = draft.stages.plus(write.id(), count);
     }
     TakeBack.keepWith(draft, write);
-    List<String> names = changed.keySet().stream().map(id -> draft.table(id).name()).toList();
+    List<String> names =
+        Stream.concat(defined.stream(), changed.keySet().stream().map(id -> draft.table(id).name()))
+            .distinct()
+            .toList();
     draft.makeDelta(write.id(), write.label(), write.user(), names, rows, fingerprint);
   }
 

@@ -24,7 +24,7 @@ final class Recorder {
   /** A policy may raise a floor every two seconds. */
   private static final Duration BETWEEN_TRIMS = Duration.ofHours(1);
 
-  private record Act(@Nullable String user, Deed deed) {}
+  private record Act(@Nullable String user, Deed deed, boolean namesDelta) {}
 
   private final Audit before;
   private final List<Act> acts = new ArrayList<>();
@@ -42,7 +42,12 @@ final class Recorder {
   }
 
   void add(@Nullable String user, Deed deed) {
-    acts.add(new Act(user, deed));
+    add(user, deed, true);
+  }
+
+  /** Records an event, which gives its kind to the entry's delta only if {@code namesDelta}. */
+  void add(@Nullable String user, Deed deed, boolean namesDelta) {
+    acts.add(new Act(user, deed, namesDelta));
   }
 
   /** Whoever holds the cluster's secrets is its administrator. */
@@ -95,9 +100,9 @@ final class Recorder {
     formerNodes = Stream.concat(formerNodes.stream(), Stream.of(node)).distinct().toList();
   }
 
-  /** The kind of the first event of this entry, if it has one. */
+  /** The kind of this entry's delta, if an event gives it one. */
   Optional<String> kind() {
-    return acts.isEmpty() ? Optional.empty() : Optional.of(acts.getFirst().deed.kind());
+    return acts.stream().filter(Act::namesDelta).findFirst().map(it -> it.deed.kind());
   }
 
   List<EventRecord> events(Instant stamp, long latestDelta) {

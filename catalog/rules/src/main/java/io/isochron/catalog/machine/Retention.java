@@ -54,7 +54,7 @@ final class Retention {
   }
 
   /** A listing has keys in it, and cannot be deleted until the epoch of its name has ended. */
-  private static void raise(Draft draft, Table table, long floor, long kept) {
+  static void raise(Draft draft, Table table, long floor, long kept) {
     TableHistory now = table.history().raisedTo(floor, kept);
     boolean dropsOne = newListings(now) < newListings(table.history());
     draft.put(table.withHistory(dropsOne ? now.inNextEpoch(0) : now));

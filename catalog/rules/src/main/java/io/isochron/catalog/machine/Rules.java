@@ -52,6 +52,9 @@ public final class Rules {
         run(draft, submit.boot(), submit.command());
         if (submit.command() instanceof Command.RaiseFloor raise) {
           Retention.recordPolicy(draft, raise);
+        } else if (submit.command() instanceof Command.As
+            || submit.command() instanceof Command.Definition) {
+          Branches.requireNoConflict(draft);
         }
       }
     }
@@ -80,6 +83,9 @@ public final class Rules {
         Writes.requireUnchanged(draft, it);
         run(draft, sender, it.commit());
       }
+      case Command.Define define -> Branches.define(draft, sender, define);
+      case Command.RewindBranch rewind -> Branches.rewind(draft, sender, rewind);
+      case Command.CommitBranch commit -> Branches.commitAlone(draft, sender, commit);
       case Command.Tick _ -> {}
       case Command.Open open -> Writes.open(draft, sender, open);
       case Command.OpenLate late -> Writes.openLate(draft, sender, late);

@@ -36,14 +36,14 @@ final class SmallCommits {
       throw SqlState.UNAVAILABLE.error(
           "the catalog's members are all in one zone, so a commit cannot carry its rows, and nothing was saved; try again");
     }
-    PendingChanges changes = new PendingChanges(draft);
+    PendingChanges changes = new PendingChanges(draft, write);
     for (Command.Rows part : rows) {
       Manifest manifest = new Manifest(1, part.changes(), part.packed().length, 0);
       PendingChanges.Maker change =
           previous ->
               new Change(
                   draft.nextDelta(), previous, write.id(), manifest, List.of(), part.packed());
-      if (!write.tables().contains(part.table())
+      if (!write.holds(part.table())
           || part.shard() < 0
           || part.shard() >= Shards.COUNT
           || !changes.add(part.table(), part.shard(), change)) {
@@ -51,6 +51,6 @@ final class SmallCommits {
             "a commit may change each shard of the tables that its write holds, once");
       }
     }
-    changes.commit(write, fingerprint);
+    changes.commit(fingerprint);
   }
 }

@@ -62,7 +62,7 @@ final class Tables {
   }
 
   /** An engine that is named twice gets two copies of each shard. */
-  private static List<String> engines(Draft draft, List<String> named) {
+  static List<String> engines(Draft draft, List<String> named) {
     for (String engine : named) {
       long nodes =
           draft.nodes.values().stream()

@@ -1,13 +1,16 @@
 package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.Tag;
 import io.isochron.core.error.SqlState;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
-/** Tags, and what they forbid. They take no delta and no lock. */
+/** Tags, and what they forbid. They take no delta. */
 final class Tags {
   private static final int MOST_TAGS = 10_000;
 
@@ -39,7 +42,17 @@ final class Tags {
 
   /** Refuses to make a table's deltas before {@code floor} unreadable if one of them is tagged. */
   static void requireNoneBefore(Draft draft, Table table, long floor) {
-    Optional<Tag> oldest = draft.before.oldestTag(table.id());
+    requireNoneBefore(draft.before, table, floor);
+  }
+
+  static void requireNoneBefore(CatalogState state, Table table, long floor) {
+    Stream<Tag> uncommitted =
+        state.writes().values().stream()
+            .flatMap(write -> write.definitions().edits().tags().values().stream())
+            .filter(tag -> tag.tables().contains(table.id()));
+    Optional<Tag> oldest =
+        Stream.concat(state.oldestTag(table.id()).stream(), uncommitted)
+            .min(Comparator.comparingLong(Tag::delta));
     if (oldest.isPresent() && oldest.get().delta() < floor) {
       throw SqlState.DEPENDED_ON.error(
           "tag \"%s\" keeps delta %d of \"%s\" readable; drop the tag first"

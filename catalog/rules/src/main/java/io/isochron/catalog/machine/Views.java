@@ -7,11 +7,15 @@ import io.isochron.catalog.state.View;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
+import io.isochron.core.schema.Schema;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
-/** Views, and what they forbid. They take no delta and no lock. */
+/** Views, and what they forbid. They take no delta. */
 final class Views {
   private static final int MAX_BYTES = 16 << 20;
 
@@ -36,6 +40,13 @@ final class Views {
           "a view's columns must keep their names, types and order, and can only be added to; drop \"%s\" first"
               .formatted(view.name()));
     }
+    Map<Integer, Schema> schemas = new TreeMap<>();
+    for (int id : draft.isInBranch() ? view.tables().values() : List.<Integer>of()) {
+      Table.Columns columns = draft.livingTable(id).schemas().getLast();
+      if (columns.since() == draft.nextDelta()) {
+        schemas.put(id, columns.schema());
+      }
+    }
     boolean overtaken =
         !draft.views.keySet().containsAll(view.views().keySet())
             || draft.views.values().stream()
@@ -45,16 +56,14 @@ final class Views {
             || view.tags().entrySet().stream()
                 .anyMatch(tag -> draft.before.tag(tag.getKey()).delta() != tag.getValue())
             || view.tables().values().stream()
+                .filter(id -> !schemas.containsKey(id))
                 .map(draft::livingTable)
                 .anyMatch(table -> table.schemas().getLast().since() > view.madeAt());
     if (overtaken) {
       throw SqlState.ROLLED_BACK.error("what the view reads has changed meanwhile; try again");
     }
     view.pastTables().forEach(draft::table);
-    int id =
-        old != null
-            ? old.id()
-            : 1 + draft.views.values().stream().mapToInt(View::id).max().orElse(0);
+    int id = old != null ? old.id() : nextId(draft);
     draft.views =
         draft.views.plus(
             view.name(),
@@ -69,11 +78,23 @@ final class Views {
                 view.views(),
                 view.pastTables(),
                 view.zone(),
-                view.tags()));
+                view.tags(),
+                schemas));
     if (draft.views.values().stream().mapToLong(Views::bytes).sum() > MAX_BYTES) {
       throw SqlState.LIMIT_EXCEEDED.error(
           "all views together can take at most %d MB; drop some first".formatted(MAX_BYTES >> 20));
     }
+  }
+
+  private static int nextId(Draft draft) {
+    Stream<View> uncommitted =
+        draft.writes.values().stream()
+            .flatMap(write -> write.definitions().edits().views().values().stream());
+    return 1
+        + Stream.concat(draft.views.values().stream(), uncommitted)
+            .mapToInt(View::id)
+            .max()
+            .orElse(0);
   }
 
   private static boolean beginsWith(View view, List<Column> columns) {
@@ -86,7 +107,8 @@ final class Views {
             + view.columns().size()
             + view.tables().size()
             + view.views().size()
-            + view.tags().size();
+            + view.tags().size()
+            + view.schemas().values().stream().mapToLong(it -> it.columns().size()).sum();
     long ids = view.pastTables().size() + view.used().values().stream().mapToLong(List::size).sum();
     return view.query().length() + Integer.BYTES * ids + NAME_BYTES * names;
   }

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.Branch;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Manifest;
@@ -44,7 +45,9 @@ final class Writes {
   private Writes() {}
 
   static void open(Draft draft, Boot sender, Command.Open open) {
-    if (open.newTables() > 0) {
+    if (open.defines()) {
+      requireMayDefine(draft, open.user(), open.claim());
+    } else if (open.newTables() > 0) {
       draft.before.rights(open.user()).require(Right.CREATE, Securable.SCHEMA);
     } else if (open.claim().tables().isEmpty()
         && !draft.before.rights(open.user()).writesAnything()) {
@@ -56,15 +59,20 @@ final class Writes {
   }
 
   /** A user who has purged their last table may still learn that it was under this label. */
-  static void holdLabel(Draft draft, Boot sender, Command.HoldLabel hold) {
-    Rights rights = draft.before.rights(hold.user());
-    if (!rights.writesAnything() && draft.labelled(hold.label()).filter(rights::sees).isEmpty()) {
+  private static void requireMayDefine(Draft draft, String user, Command.Claim claim) {
+    Rights rights = draft.before.rights(user);
+    String label = claim.label();
+    if ((label != null || claim.shared())
+        && !rights.writesAnything()
+        && (label == null || draft.labelled(label).filter(rights::sees).isEmpty())) {
       rights.require(Right.CREATE, Securable.SCHEMA);
     }
-    begin(
-        draft,
-        sender,
-        new Command.Open(hold.user(), new Command.Claim(List.of(), null, hold.label(), false)));
+  }
+
+  static void holdLabel(Draft draft, Boot sender, Command.HoldLabel hold) {
+    Command.Claim claim = new Command.Claim(List.of(), null, hold.label(), false);
+    requireMayDefine(draft, hold.user(), claim);
+    begin(draft, sender, new Command.Open(hold.user(), claim));
   }
 
   /**
@@ -107,7 +115,8 @@ final class Writes {
             Map.of(),
             open.brief(),
             IntStream.range(first, first + open.newTables()).boxed().toList(),
-            null),
+            null,
+            open.defines() ? Branch.EMPTY : null),
         open.claim());
   }
 
@@ -132,6 +141,9 @@ final class Writes {
   static void extend(Draft draft, Command.Extend extend) {
     OpenWrite write = draft.write(extend.write());
     Command.Claim claim = extend.claim();
+    if (write.branch() != null && claim.tables().isEmpty()) {
+      requireMayDefine(draft, write.user(), claim);
+    }
     claim(draft, claim.shared() || claim.equals(NOTHING) ? write.prolonged() : write, claim);
   }
 
@@ -192,7 +204,7 @@ final class Writes {
   }
 
   static void requireUnlocked(Draft draft, Table table) {
-    if (table.lockedBy() != 0 && table.lockedBy() != draft.committing) {
+    if (table.lockedBy() != 0 && !draft.holds(table)) {
       throw busy("table \"%s\"".formatted(table.name()), draft.write(table.lockedBy()))
           .with(TABLE, table.name());
     }
@@ -231,7 +243,7 @@ final class Writes {
         "label \"%s\" is taken by another user's write; choose another".formatted(label));
   }
 
-  private static IsochronException busy(String what, OpenWrite holder) {
+  static IsochronException busy(String what, OpenWrite holder) {
     return SqlState.TABLE_BUSY.error(
         "%s is held by write %d (user \"%s\", gateway %s, opened at %s); retry when it ends, or end it with cancel_write('%d')"
             .formatted(
@@ -351,6 +363,7 @@ final class Writes {
       Rights rights = state.rights(write.user());
       Rights before = draft.before.rights(write.user());
       if (!rights.controls(write.user(), write.openedAt())
+          || write.definitions().hasDefinitions() && hasLostPower(before, rights)
           || !write.tables().stream()
               .allMatch(
                   id ->
@@ -359,6 +372,12 @@ final class Writes {
         end(draft, write);
       }
     }
+  }
+
+  /** Locks keep a definition's other rights, since those are on the things that it changes. */
+  private static boolean hasLostPower(Rights before, Rights now) {
+    return before.isSuperuser() && !now.isSuperuser()
+        || before.has(Right.CREATE, Securable.SCHEMA) && !now.has(Right.CREATE, Securable.SCHEMA);
   }
 
   /** A run that holds anything counts as up, so that its death is noticed and frees it again. */

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param staged the sum, for each shard, of what the closed streams staged
  * @param patches the closed streams that named only some columns, by id
  * @param brief whether it is about to end, so that others wait for it and are not refused
- * @param newTables the ids that are set aside for the tables that its commit will create
- * @param reservation what it keeps others from; such a write holds nothing else
+ * @param newTables the ids that are set aside for the tables that it creates
+ * @param reservation null, but in a state of format 2
+ * @param branch null unless it was opened for definitions, or has run any
  */
 public record OpenWrite(
     long id,
@@ -33,7 +34,8 @@ public record OpenWrite(
     @Since(2) Map<Long, Patch> patches,
     @Since(2) boolean brief,
     @Since(2) List<Integer> newTables,
-    @Since(2) @Nullable Reservation reservation) {
+    @Since(2) @Nullable Reservation reservation,
+    @Since(3) @Nullable Branch branch) {
 
   /** What its rollback takes back. */
   public Undo undo() {
@@ -54,7 +56,8 @@ public record OpenWrite(
         patches,
         brief,
         newTables,
-        reservation);
+        reservation,
+        branch);
   }
 
   public OpenWrite withStreams(Map<Long, Boot> open, List<Staged> closed) {
@@ -71,7 +74,8 @@ public record OpenWrite(
         patches,
         brief,
         newTables,
-        reservation);
+        reservation,
+        branch);
   }
 
   public OpenWrite withPatches(Map<Long, Patch> all) {
@@ -88,13 +92,14 @@ public record OpenWrite(
         all,
         brief,
         newTables,
-        reservation);
+        reservation,
+        branch);
   }
 
   public OpenWrite withReservation(Reservation reserved) {
     return new OpenWrite(
         id, gateway, user, label, openedAt, tables, shared, streams, staged, patches, brief,
-        newTables, reserved);
+        newTables, reserved, branch);
   }
 
   public OpenWrite prolonged() {
@@ -111,6 +116,36 @@ public record OpenWrite(
         patches,
         false,
         newTables,
-        reservation);
+        reservation,
+        branch);
+  }
+
+  public OpenWrite withBranch(Branch changed) {
+    List<Integer> created = List.copyOf(changed.created().keySet());
+    return new OpenWrite(
+        id,
+        gateway,
+        user,
+        label,
+        openedAt,
+        tables,
+        shared,
+        streams,
+        staged,
+        patches,
+        brief,
+        created,
+        reservation,
+        changed);
+  }
+
+  /** Its branch, which is empty if it has none. */
+  public Branch definitions() {
+    return branch == null ? Branch.EMPTY : branch;
+  }
+
+  /** Whether it may stage rows for a table: one that it has locked or created. */
+  public boolean holds(int table) {
+    return tables.contains(table) || definitions().created().containsKey(table);
   }
 }

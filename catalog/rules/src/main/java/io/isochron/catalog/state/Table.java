@@ -1,12 +1,16 @@
 package io.isochron.catalog.state;
 
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.Sharding;
+import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.Since;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Backfill;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.IndexKey;
 import io.isochron.core.schema.Schema;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -15,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table, living or dropped.
@@ -56,8 +61,49 @@ public record Table(
    * The columns that a table has from one delta on.
    *
    * @param backfills for those that were added with a default, oldest first
+   * @param idsUsed how many ids have been given out, counting columns that one delta both added and
+   *     dropped; 0 if the table's schemas show them all
    */
-  public record Columns(long since, Schema schema, List<Backfill> backfills) {}
+  public record Columns(
+      long since, Schema schema, List<Backfill> backfills, @Since(3) int idsUsed) {
+    public Columns(long since, Schema schema, List<Backfill> backfills) {
+      this(since, schema, backfills, 0);
+    }
+
+    /** The same columns, made by another delta. */
+    public Columns renumbered(long delta) {
+      List<Backfill> moved =
+          backfills.stream()
+              .map(it -> it.since() == since ? new Backfill(it.column(), delta, it.value()) : it)
+              .toList();
+      return new Columns(delta, schema, moved, idsUsed);
+    }
+
+    /** The ids of a batch of changes under these columns, ascending. */
+    public int[] changeIds() {
+      return ColumnIds.union(schema.valueIds(), ColumnIds.KEY, ColumnIds.OP);
+    }
+
+    /**
+     * Changes with exactly these columns, though their write may have staged them before it altered
+     * the table. A column that they lack gets the default that it was added with.
+     */
+    public Batch conform(Batch changes) {
+      int[] ids = changeIds();
+      if (Arrays.equals(ids, changes.ids())) {
+        return changes;
+      }
+      Vector[] columns = Arrays.stream(ids).mapToObj(changes::column).toArray(Vector[]::new);
+      Batch conformed = new Batch(changes.rows(), ids, columns);
+      for (Backfill backfill : backfills) {
+        if (!changes.has(backfill.column())) {
+          Vector values = backfill.vector().select(new int[changes.rows()], changes.rows());
+          conformed = conformed.with(backfill.column(), values);
+        }
+      }
+      return conformed;
+    }
+  }
 
   public List<String> engines() {
     return copies.stream().distinct().toList();
@@ -99,13 +145,22 @@ public record Table(
     return columnsAt(delta).backfills();
   }
 
-  private Columns columnsAt(long delta) {
+  public Columns columnsAt(long delta) {
     for (int i = schemas.size() - 1; i > 0; i--) {
       if (schemas.get(i).since() <= delta) {
         return schemas.get(i);
       }
     }
     return schemas.getFirst();
+  }
+
+  /**
+   * The columns that a delta made, or null if it left them alone. Only such a delta can have staged
+   * rows with other columns, which then need {@link Columns#conform}.
+   */
+  public @Nullable Columns columnsMadeBy(long delta) {
+    Columns columns = columnsAt(delta);
+    return columns.since() == delta ? columns : null;
   }
 
   /** The id of every value column that the table ever had, ascending. */
@@ -188,13 +243,25 @@ public record Table(
         id, name, schemas, copies, droppedAt, lastDelta, lockedBy, changed, shards, indexes);
   }
 
-  /** This table with other columns from a delta on. An index goes with any of its columns. */
+  /**
+   * This table with other columns from a delta on, in place of any that it had from that delta. An
+   * index goes with any of its columns.
+   */
   public Table withColumns(Columns columns) {
-    List<Columns> all = Stream.concat(schemas.stream(), Stream.of(columns)).toList();
     long delta = columns.since();
+    List<Columns> all =
+        Stream.concat(schemas.stream().filter(it -> it.since() != delta), Stream.of(columns))
+            .toList();
     List<Integer> ids = columns.schema().columns().stream().map(Column::id).toList();
     List<Index> kept = indexes.stream().filter(it -> ids.containsAll(it.columns())).toList();
     return new Table(id, name, all, copies, droppedAt, delta, lockedBy, history, shards, kept);
+  }
+
+  /** As it would be had it been created with these columns, by their delta. */
+  public Table withOnlyColumns(Columns columns) {
+    long delta = columns.since();
+    return new Table(
+        id, name, List.of(columns), copies, droppedAt, delta, lockedBy, history, shards, indexes);
   }
 
   /** As it would be had its columns not changed after a delta. It has no index. */

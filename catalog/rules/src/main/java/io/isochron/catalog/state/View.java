@@ -2,6 +2,7 @@ package io.isochron.catalog.state;
 
 import io.isochron.core.bytes.Since;
 import io.isochron.core.schema.Column;
+import io.isochron.core.schema.Schema;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param zone the id of its writer's time zone; null in a view of format 1, which recorded neither
  *     this nor its past tables and tags
  * @param tags the delta of each that its query names
+ * @param schemas in place of those at {@code madeAt}, the columns of the tables that its own
+ *     transaction had created or altered, by id
  */
 public record View(
     int id,
@@ -34,7 +37,29 @@ public record View(
     Map<String, Integer> views,
     @Since(2) List<Integer> pastTables,
     @Since(2) @Nullable String zone,
-    @Since(2) Map<String, Long> tags) {
+    @Since(2) Map<String, Long> tags,
+    @Since(3) Map<Integer, Schema> schemas) {
+  /** A view over tables as they were at {@code madeAt}. */
+  public View(
+      int id,
+      String name,
+      String query,
+      List<Column> columns,
+      long madeAt,
+      Map<String, Integer> tables,
+      Map<String, List<Integer>> used,
+      Map<String, Integer> views,
+      List<Integer> pastTables,
+      @Nullable String zone,
+      Map<String, Long> tags) {
+    this(id, name, query, columns, madeAt, tables, used, views, pastTables, zone, tags, Map.of());
+  }
+
+  /** The columns that its query means by one of its tables. */
+  public Schema schemaOf(Table table) {
+    return schemas.getOrDefault(table.id(), table.schemaAt(madeAt));
+  }
+
   /** The ids of the tables that it reads itself, at any delta. */
   public Stream<Integer> allTables() {
     return Stream.concat(tables.values().stream(), pastTables.stream());

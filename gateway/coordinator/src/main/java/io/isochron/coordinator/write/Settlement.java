@@ -3,6 +3,7 @@ package io.isochron.coordinator.write;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.machine.Branches;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
@@ -30,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The step before the commit of a write with {@link PatchStream}s. Their rows were filled from the
@@ -74,7 +76,14 @@ final class Settlement {
   /** Returns what it has staged on top of the write's changes. */
   List<Staged> run(List<Staged> staged) {
     try {
-      Set<Integer> tables = patches.values().stream().map(Patch::table).collect(Collectors.toSet());
+      CatalogState seen = Branches.seenBy(peers.catalog().state(), write);
+      Set<Integer> tables =
+          patches.values().stream()
+              .map(Patch::table)
+              .flatMap(id -> Stream.ofNullable(seen.tables().get(id)))
+              .filter(table -> table.droppedAt() == 0)
+              .map(Table::id)
+              .collect(Collectors.toSet());
       List<Staged> shards =
           Staged.withChunks(staged).stream().filter(it -> tables.contains(it.table())).toList();
       // Until it is sealed, no one node need have all of a shard's stage.
@@ -106,7 +115,15 @@ final class Settlement {
     for (long hash = 0; hash < PatchCalls.HASHES; ) {
       PatchCalls.Settled reply =
           ask(
-              new PatchCalls.Settle(write, shard, staged.manifest(), own, defaults, required, hash),
+              new PatchCalls.Settle(
+                  write,
+                  shard,
+                  staged.manifest(),
+                  own,
+                  table.schemas().getLast(),
+                  defaults,
+                  required,
+                  hash),
               seal.sealers());
       Batch rows = PackedBatch.wrap(new ByteSource(reply.rows())).unpack();
       if (rows.rows() > 0) {

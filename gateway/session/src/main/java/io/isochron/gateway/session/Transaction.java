@@ -540,7 +540,7 @@ public final class Transaction {
   Write open(int newTables, Settings settings) {
     Command.Claim claim =
         new Command.Claim(List.of(), snapshot, settings.ifSet(Setting.LABEL), false);
-    Command.Open open = new Command.Open(user, claim, false, newTables);
+    Command.Open open = new Command.Open(user, claim, false, newTables, false);
     write = inTurn(List.of(), () -> cluster.writes().open(open, settings.maxWait()));
     return write;
   }

@@ -260,7 +260,10 @@ final class ApplyLoop {
         .run(
             Scheduler.Pool.WRITE,
             () -> {
-              try (BatchCursor rows = context.merge().open(stage, change.manifest())) {
+              try (BatchCursor rows =
+                  context
+                      .merge()
+                      .open(stage, change.manifest(), table.columnsMadeBy(change.delta()))) {
                 slot.change(
                     copy -> copy.apply(change.delta(), table.schemaAt(change.delta()), rows));
               }

@@ -66,7 +66,7 @@ final class SmallChanges {
         if (unpackedBytes > MOST_UNPACKED_BYTES) {
           break;
         }
-        group.add(stage == null ? change : fromStage(change, stage, stages));
+        group.add(stage == null ? change : fromStage(table, change, stage, stages));
       } catch (IsochronException e) {
         if (group.isEmpty()) {
           throw e;
@@ -117,8 +117,9 @@ final class SmallChanges {
     return changes.stream().takeWhile(it -> it.delta() < end).toList();
   }
 
-  private Change fromStage(Change change, ShardStage stage, List<ShardStage> used) {
-    Change carrying = change.with(context.merge().packed(stage, change.manifest()));
+  private Change fromStage(Table table, Change change, ShardStage stage, List<ShardStage> used) {
+    Table.Columns made = table.columnsMadeBy(change.delta());
+    Change carrying = change.with(context.merge().packed(stage, change.manifest(), made));
     used.add(stage);
     return carrying;
   }

@@ -1,5 +1,6 @@
 package io.isochron.host.read;
 
+import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.KeyRange;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard as of a read's delta: the engine at one delta, under the committed stages of later ones.
@@ -16,8 +18,12 @@ import java.util.Map;
  * @param layers newest first
  */
 record ShardView(long engineDelta, List<Layer> layers) {
-  /** The chunks of one change that the engine lacks, newest first. Each may be read as it comes. */
-  record Layer(long delta, Iterable<PackedBatch> chunks) {}
+  /**
+   * The chunks of one change that the engine lacks, newest first. Each may be read as it comes.
+   *
+   * @param made as {@link Table#columnsMadeBy} gives them
+   */
+  record Layer(long delta, Iterable<PackedBatch> chunks, Table.@Nullable Columns made) {}
 
   /** For each key, its newest staged change; or else what the engine has stored for it. */
   List<StoredRow> over(List<StoredRow> stored, List<byte[]> keys) {
@@ -74,6 +80,6 @@ record ShardView(long engineDelta, List<Layer> layers) {
   private static StoredRow stored(Layer layer, Batch change) {
     return change.longs(ColumnIds.OP).get(0) == ColumnIds.DELETE
         ? StoredRow.ABSENT
-        : StoredRow.of(layer.delta, change, 0);
+        : StoredRow.of(layer.delta, layer.made == null ? change : layer.made.conform(change), 0);
   }
 }

@@ -113,7 +113,7 @@ final class ShardViews {
       if (chunks == null) {
         throw handle.isBehind(applied, needed);
       }
-      layers.add(new Layer(change.delta(), chunks));
+      layers.add(layer(id, change, chunks));
     }
     if (layers.isEmpty()) {
       throw handle.isBehind(applied, needed);
@@ -181,9 +181,17 @@ final class ShardViews {
       if (chunks == null) {
         return null;
       }
-      layers.addFirst(new Layer(change.delta(), chunks));
+      layers.addFirst(layer(id, change, chunks));
     }
     return layers;
+  }
+
+  private Layer layer(CopyId id, Change change, Iterable<PackedBatch> chunks) {
+    Table table = catalog.state().tables().get(id.table());
+    if (table == null) {
+      throw SqlState.UNAVAILABLE.error("its table has just been purged");
+    }
+    return new Layer(change.delta(), chunks, table.columnsMadeBy(change.delta()));
   }
 
   private @Nullable List<PackedBatch> chunksInMemory(CopyId shard, Change change) {

@@ -1,6 +1,7 @@
 package io.isochron.host.stage;
 
 import io.isochron.catalog.state.Patch;
+import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
@@ -45,6 +46,7 @@ final class RepeatedKeys {
   private static final int LACKING = (1 << PATCH_BITS) - 1;
 
   private final List<Chunk> chunks;
+  private final Table.Columns columns;
   private final Batch defaults;
   private final int[] required;
   private final long memoryBytes;
@@ -56,6 +58,7 @@ final class RepeatedKeys {
     this.memoryBytes = memoryBytes;
     defaults = PackedBatch.wrap(new ByteSource(request.defaults())).unpack();
     required = request.required();
+    columns = request.columns();
     fromHash = request.fromHash();
     long passes = 1 + request.staged().rows() * Long.BYTES / memoryBytes;
     toHash = Math.min(PatchCalls.HASHES, fromHash + Math.ceilDiv(PatchCalls.HASHES, passes));
@@ -129,9 +132,10 @@ final class RepeatedKeys {
     long bytes = 0;
     for (int i = 0; suspects.length > 0 && i < chunks.size(); i++) {
       changes.add(
-          withHashes(
-              chunks.get(i).rows.get().unpack(),
-              hash -> hash < toHash && Arrays.binarySearch(suspects, hash) >= 0));
+          columns.conform(
+              withHashes(
+                  chunks.get(i).rows.get().unpack(),
+                  hash -> hash < toHash && Arrays.binarySearch(suspects, hash) >= 0)));
       bytes += changes.getLast().byteSize();
       while (bytes > memoryBytes && toHash - fromHash > 1) {
         toHash -= (toHash - fromHash) / 2;
@@ -172,7 +176,7 @@ final class RepeatedKeys {
             .toArray();
 
     int[] ids = ColumnIds.union(defaults.ids(), ColumnIds.KEY, ColumnIds.OP);
-    Vector[] columns = new Vector[ids.length];
+    Vector[] values = new Vector[ids.length];
     for (int column = 0; column < ids.length; column++) {
       boolean[] keeps = chunksThatKeep(ids[column]);
       int[] sources = last.clone();
@@ -185,9 +189,9 @@ final class RepeatedKeys {
           sources[i] = ops.get(before) == ColumnIds.DELETE ? defaultsRow : before;
         }
       }
-      columns[column] = all.column(ids[column]).select(sources, sources.length);
+      values[column] = all.column(ids[column]).select(sources, sources.length);
     }
-    return new Batch(last.length, ids, columns);
+    return new Batch(last.length, ids, values);
   }
 
   private boolean[] chunksThatKeep(int column) {

@@ -1,5 +1,6 @@
 package io.isochron.host.stage;
 
+import io.isochron.catalog.machine.Branches;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Manifest;
@@ -119,7 +120,7 @@ public final class StageFetcher {
 
   /** Whether this node keeps a copy of a shard, and so will want its chunks soon. */
   boolean isOwn(CopyId shard) {
-    Table table = peers.catalog().state().tables().get(shard.table());
+    Table table = Branches.findPlaced(peers.catalog().state(), shard.table());
     return table == null || table.shards().get(shard.shard()).holders().contains(self());
   }
 

@@ -1,6 +1,7 @@
 package io.isochron.host.stage;
 
 import io.isochron.catalog.state.Manifest;
+import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.KeyMerge;
@@ -17,12 +18,14 @@ import io.isochron.core.schema.Schema;
 import io.isochron.nodeapi.StagedChunk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a shard's chunks into what an engine takes: one stream in key order, with the last change
@@ -74,33 +77,37 @@ public final class StageMerge {
     }
   }
 
-  public BatchCursor open(ShardStage stage, Manifest manifest) {
-    return merge(stage.entries(manifest).stream().map(stage::read).iterator());
+  /** The changes of a stage, given {@link Table#columnsMadeBy} its delta. */
+  public BatchCursor open(ShardStage stage, Manifest manifest, Table.@Nullable Columns made) {
+    return merge(stage.entries(manifest).stream().map(stage::read).iterator(), made);
   }
 
   /** Takes chunks in the order in which they take effect. */
-  BatchCursor merge(Iterator<StagedChunk> chunks) {
+  BatchCursor merge(Iterator<StagedChunk> chunks, Table.@Nullable Columns made) {
     Deque<Spilled> runs = new ArrayDeque<>();
     List<PackedMerge.Input> group = new ArrayList<>();
     long groupBytes = 0;
     try {
       while (chunks.hasNext()) {
         StagedChunk chunk = chunks.next();
-        if (!group.isEmpty() && groupBytes + chunk.packed().length > memoryBytes) {
-          runs.add(spill(PackedMerge.lastOfEachKey(group)));
+        PackedBatch packed = PackedBatch.wrap(new ByteSource(chunk.packed()));
+        if (!group.isEmpty()
+            && (groupBytes + chunk.packed().length > memoryBytes
+                || !Arrays.equals(packed.ids(), group.getFirst().batch().ids()))) {
+          runs.add(spill(merged(group, made)));
           group.clear();
           groupBytes = 0;
         }
-        PackedBatch packed = PackedBatch.wrap(new ByteSource(chunk.packed()));
+
         group.add(new PackedMerge.Input(packed, chunk.unpackedBytes()));
         groupBytes += chunk.packed().length + COLUMN_BYTES * packed.ids().length;
       }
       if (weight(runs) <= memoryBytes / 2) {
         List<BatchCursor> all = new ArrayList<>(rowsOf(runs));
-        all.add(PackedMerge.lastOfEachKey(group));
+        all.add(merged(group, made));
         return KeyMerge.lastOfEachKey(all);
       }
-      runs.add(spill(PackedMerge.lastOfEachKey(group)));
+      runs.add(spill(merged(group, made)));
       group.clear();
       while (runs.size() > 2 && weight(runs) > memoryBytes) {
         mergeNeighbours(runs);
@@ -110,6 +117,13 @@ public final class StageMerge {
       runs.forEach(run -> run.rows.close());
       throw e;
     }
+  }
+
+  private static BatchCursor merged(List<PackedMerge.Input> group, Table.@Nullable Columns made) {
+    BatchCursor rows = PackedMerge.lastOfEachKey(group);
+    return made == null || Arrays.equals(made.changeIds(), group.getFirst().batch().ids())
+        ? rows
+        : rows.map(made::conform);
   }
 
   /**
@@ -147,12 +161,12 @@ public final class StageMerge {
   }
 
   /** The same changes as one packed batch, for a stage that is small. */
-  public byte[] packed(ShardStage stage, Manifest manifest) {
-    if (manifest.chunks() == 1) {
+  public byte[] packed(ShardStage stage, Manifest manifest, Table.@Nullable Columns made) {
+    if (manifest.chunks() == 1 && made == null) {
       return stage.read(stage.entries(manifest).getFirst()).packed();
     }
     List<Batch> batches = new ArrayList<>();
-    try (BatchCursor rows = open(stage, manifest)) {
+    try (BatchCursor rows = open(stage, manifest, made)) {
       rows.forEach(batches::add);
     }
     return PackedBatch.pack(Batch.concat(batches));

@@ -33,7 +33,7 @@ class ShardViewTest {
             new int[] {ColumnIds.KEY, ColumnIds.OP, ColumnIds.of(1, true)},
             new Vector[] {keys, LongVector.filled(ColumnIds.UPSERT, rows), values});
     PackedBatch chunk = PackedBatch.wrap(new ByteSource(PackedBatch.pack(changes)));
-    ShardView view = new ShardView(0, List.of(new ShardView.Layer(1, List.of(chunk))));
+    ShardView view = new ShardView(0, List.of(new ShardView.Layer(1, List.of(chunk), null)));
     Map<byte[], StoredRow> unpacked = new TreeMap<>(Arrays::compareUnsigned);
 
     assertThat(view.addStaged(KeyRange.ALL, new RangeServer.Room(), unpacked)).isFalse();

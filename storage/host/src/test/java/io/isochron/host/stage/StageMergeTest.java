@@ -49,7 +49,8 @@ class StageMergeTest {
     List<Integer> winners = new ArrayList<>();
 
     try (BatchCursor rows =
-        merge.merge(IntStream.range(0, 4 * KEYS).mapToObj(StageMergeTest::chunk).iterator())) {
+        merge.merge(
+            IntStream.range(0, 4 * KEYS).mapToObj(StageMergeTest::chunk).iterator(), null)) {
       assertThat(disk.openFiles()).isLessThanOrEqualTo(2);
       rows.forEach(
           batch -> {

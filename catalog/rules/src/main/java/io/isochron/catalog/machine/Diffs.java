@@ -1,0 +1,163 @@
+package io.isochron.catalog.machine;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.state.Access;
+import io.isochron.catalog.state.Branch;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Edits;
+import io.isochron.catalog.state.Edits.Fate;
+import io.isochron.catalog.state.Edits.TableEdit;
+import io.isochron.catalog.state.Grants;
+import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.TableHistory;
+import io.isochron.catalog.state.Tag;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePVector;
+
+/** Takes the difference between the definitions of two states, and lays it over a third. */
+@SuppressWarnings("ReferenceEquality") // States share the parts that did not change.
+final class Diffs {
+  private Diffs() {}
+
+  /**
+   * What turns the committed state into one that descends from it by definitions alone. A table
+   * that is both created and dropped leaves nothing.
+   *
+   * @param delta as in {@link Edits}
+   */
+  static Edits between(CatalogState committed, CatalogState wanted, long delta) {
+    Map<Integer, TableEdit> tables = new TreeMap<>();
+    Map<Securable, Grants> grants = changed(committed.access().grants(), wanted.access().grants());
+    for (Table table : wanted.tables().values()) {
+      Table old = committed.tables().get(table.id());
+      if (old == null && table.droppedAt() != 0) {
+        grants.remove(Securable.table(table.id()));
+      } else if (old == null || isReshaped(old, table) || hasOtherOptions(old, table)) {
+        tables.put(table.id(), edit(old, table, delta));
+      }
+    }
+    for (int id : removed(committed.tables(), wanted.tables())) {
+      tables.put(id, new TableEdit(Fate.PURGED, null, List.of(), List.of(), null, null, 0));
+    }
+    return new Edits(
+        delta,
+        tables,
+        changed(committed.views(), wanted.views()),
+        removed(committed.views(), wanted.views()),
+        changed(committed.tags(), wanted.tags()),
+        removed(committed.tags(), wanted.tags()),
+        changed(committed.access().users(), wanted.access().users()),
+        removed(committed.access().users(), wanted.access().users()),
+        grants,
+        removed(committed.access().grants(), wanted.access().grants()));
+  }
+
+  /** Whether a table has been dropped, or has lost or gained columns or lost history. */
+  static boolean isReshaped(Table old, Table now) {
+    return old.schemas() != now.schemas()
+        || old.droppedAt() != now.droppedAt()
+        || old.history().kept() != now.history().kept();
+  }
+
+  static boolean hasOtherOptions(Table old, Table now) {
+    return !old.copies().equals(now.copies())
+        || !old.indexes().equals(now.indexes())
+        || !Objects.equals(old.history().hotFor(), now.history().hotFor())
+        || !Objects.equals(old.history().retainFor(), now.history().retainFor());
+  }
+
+  private static TableEdit edit(@Nullable Table old, Table table, long delta) {
+    Table.Columns columns = table.schemas().getLast();
+    TableHistory history = table.history();
+    return new TableEdit(
+        delta != 0 && table.droppedAt() == delta ? Fate.DROPPED : Fate.KEPT,
+        columns.since() == delta ? columns : null,
+        table.copies(),
+        table.indexes(),
+        history.hotFor(),
+        history.retainFor(),
+        history.kept() > (old == null ? 0 : old.history().kept()) ? history.kept() : 0);
+  }
+
+  /** The entries that a map has gained, or has other values for. */
+  static <K extends Comparable<K>, V> Map<K, V> changed(Map<K, V> old, Map<K, V> now) {
+    Map<K, V> changed = new TreeMap<>();
+    if (old != now) {
+      now.forEach(
+          (key, value) -> {
+            if (!Objects.equals(value, old.get(key))) {
+              changed.put(key, value);
+            }
+          });
+    }
+    return changed;
+  }
+
+  static <K> List<K> removed(Map<K, ?> old, Map<K, ?> now) {
+    return old == now
+        ? List.of()
+        : old.keySet().stream().filter(key -> !now.containsKey(key)).toList();
+  }
+
+  /** Gives a draft the definitions of a branch, as those of the draft's next delta. */
+  static void apply(Draft draft, Branch branch) {
+    Edits edits = branch.edits();
+    edits.tables().forEach((id, edit) -> apply(draft, branch, id, edit));
+    draft.views = draft.views.minusAll(edits.droppedViews()).plusAll(edits.views());
+    draft.tags = draft.tags.minusAll(edits.droppedTags());
+    for (Tag tag : edits.tags().values()) {
+      boolean ofOwnDelta = edits.makeDelta() && tag.delta() == edits.delta();
+      draft.tags = draft.tags.plus(tag.name(), ofOwnDelta ? ofNextDelta(draft, tag) : tag);
+    }
+    Access access = draft.access;
+    draft.access =
+        new Access(
+            access.shared() || !edits.users().isEmpty(),
+            Draft.persistent(access.users()).minusAll(edits.droppedUsers()).plusAll(edits.users()),
+            Draft.persistent(access.grants())
+                .minusAll(edits.droppedGrants())
+                .plusAll(edits.grants()));
+  }
+
+  private static void apply(Draft draft, Branch branch, int id, TableEdit edit) {
+    if (edit.fate() == Fate.PURGED) {
+      draft.tables = draft.tables.minus(id);
+      return;
+    }
+    long delta = draft.nextDelta();
+    Table.Columns columns = edit.columns();
+    Table table = draft.tables.get(id);
+    if (table == null) {
+      table = requireNonNull(branch.created().get(id));
+      table = table.withOnlyColumns(requireNonNull(columns).renumbered(delta));
+      List<Integer> namesakes = draft.tableIds.getOrDefault(table.name(), List.of());
+      draft.tableIds = draft.tableIds.plus(table.name(), TreePVector.from(namesakes).plus(id));
+    } else if (columns != null) {
+      table = table.withColumns(columns.renumbered(delta));
+    }
+    table =
+        table
+            .withCopies(edit.copies())
+            .withIndexes(edit.indexes())
+            .withHistory(table.history().withPolicies(edit.hotFor(), edit.retainFor()));
+    draft.put(edit.fate() == Fate.DROPPED ? table.droppedBy(delta) : table);
+    if (edit.truncatedTo() != 0) {
+      Retention.raise(draft, draft.table(id), edit.truncatedTo(), edit.truncatedTo());
+    }
+  }
+
+  /** The tag leaves out the tables that the write has dropped since it made it. */
+  private static Tag ofNextDelta(Draft draft, Tag tag) {
+    List<Integer> tables =
+        tag.tables().stream()
+            .filter(id -> draft.tables.containsKey(id) && draft.table(id).droppedAt() == 0)
+            .toList();
+    return new Tag(tag.name(), draft.nextDelta(), tables, tag.user(), tag.createdAt());
+  }
+}

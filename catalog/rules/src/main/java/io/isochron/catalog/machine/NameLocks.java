@@ -1,0 +1,153 @@
+package io.isochron.catalog.machine;
+
+import static io.isochron.catalog.state.NameLock.Kind.RELATION;
+import static io.isochron.catalog.state.NameLock.Kind.TAG;
+import static io.isochron.catalog.state.NameLock.Kind.USER;
+import static io.isochron.catalog.state.NameLock.Mode.ALTER;
+import static io.isochron.catalog.state.NameLock.Mode.EXCLUSIVE;
+import static io.isochron.catalog.state.NameLock.Mode.USE;
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Grants;
+import io.isochron.catalog.state.Index;
+import io.isochron.catalog.state.NameLock;
+import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.User;
+import io.isochron.catalog.state.View;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The locks that definitions need. They follow from what a definition has changed, and not from its
+ * kind, so what it drops by cascade is covered too.
+ */
+public final class NameLocks {
+  /** A refusal names its holder as a constraint: this, and then the write's id. */
+  private static final String HELD_BY = "write_";
+
+  private final CatalogState before;
+  private final CatalogState after;
+  private final Set<NameLock> locks = new LinkedHashSet<>();
+
+  private NameLocks(CatalogState before, CatalogState after) {
+    this.before = before;
+    this.after = after;
+  }
+
+  /** The locks of the definitions that lead from one state to another. */
+  static Set<NameLock> between(CatalogState before, CatalogState after) {
+    NameLocks needed = new NameLocks(before, after);
+    needed.addTables();
+    needed.addViews();
+    needed.addTags();
+    needed.addUsers();
+    needed.addGrants();
+    return needed.locks;
+  }
+
+  /** Refuses with {@code TABLE_BUSY} if any write but {@code own} has a conflicting lock. */
+  static void requireFree(CatalogState state, long own, Collection<NameLock> wanted) {
+    Map<String, List<NameLock>> byName =
+        wanted.stream().collect(Collectors.groupingBy(NameLock::name));
+    for (OpenWrite other : state.writes().values()) {
+      for (NameLock held : other.id() == own ? List.<NameLock>of() : other.definitions().locks()) {
+        if (byName.getOrDefault(held.name(), List.of()).stream()
+            .anyMatch(it -> it.kind() == held.kind() && held.conflictsWith(it.mode()))) {
+          throw Writes.busy("the name \"%s\"".formatted(held.name()), other)
+              .with(IsochronException.Field.CONSTRAINT, HELD_BY + other.id());
+        }
+      }
+    }
+  }
+
+  /** The write whose lock on a name an error reports, if it is such a refusal. */
+  public static OptionalLong holder(IsochronException error) {
+    String constraint = error.fields().getOrDefault(IsochronException.Field.CONSTRAINT, "");
+    return error.state() == SqlState.TABLE_BUSY && constraint.startsWith(HELD_BY)
+        ? OptionalLong.of(Long.parseLong(constraint.substring(HELD_BY.length())))
+        : OptionalLong.empty();
+  }
+
+  private void add(NameLock.Kind kind, String name, NameLock.Mode mode) {
+    locks.add(new NameLock(kind, name, mode));
+  }
+
+  private void addTables() {
+    for (Table table : after.tables().values()) {
+      Table old = before.tables().get(table.id());
+      if (old == null || Diffs.isReshaped(old, table)) {
+        add(RELATION, table.name(), EXCLUSIVE);
+      } else if (Diffs.hasOtherOptions(old, table)) {
+        add(RELATION, table.name(), ALTER);
+      } else {
+        continue;
+      }
+      List<Index> oldIndexes = old == null ? List.of() : old.indexes();
+      addIndexes(table.indexes(), oldIndexes);
+      addIndexes(oldIndexes, table.indexes());
+    }
+    for (int id : Diffs.removed(before.tables(), after.tables())) {
+      Table purged = requireNonNull(before.tables().get(id));
+      add(RELATION, purged.name(), EXCLUSIVE);
+      addIndexes(purged.indexes(), List.of());
+    }
+  }
+
+  private void addIndexes(List<Index> indexes, List<Index> except) {
+    indexes.stream()
+        .filter(index -> !except.contains(index))
+        .forEach(index -> add(RELATION, index.name(), EXCLUSIVE));
+  }
+
+  private void addViews() {
+    Diffs.removed(before.views(), after.views()).forEach(name -> add(RELATION, name, EXCLUSIVE));
+    for (View view : Diffs.changed(before.views(), after.views()).values()) {
+      add(RELATION, view.name(), EXCLUSIVE);
+      view.allTables().forEach(id -> add(RELATION, after.nameOf(Securable.table(id)), USE));
+      view.views().keySet().forEach(name -> add(RELATION, name, USE));
+      view.tags().keySet().forEach(name -> add(TAG, name, USE));
+    }
+  }
+
+  /** A tag needs no lock on its tables, since it keeps them from the moment that it is made. */
+  private void addTags() {
+    Diffs.removed(before.tags(), after.tags()).forEach(name -> add(TAG, name, EXCLUSIVE));
+    Diffs.changed(before.tags(), after.tags())
+        .forEach(
+            (name, tag) -> {
+              add(TAG, name, EXCLUSIVE);
+              add(USER, tag.user(), USE);
+            });
+  }
+
+  private void addUsers() {
+    Map<String, User> old = before.access().users();
+    Diffs.removed(old, after.access().users()).forEach(name -> add(USER, name, EXCLUSIVE));
+    Diffs.changed(old, after.access().users())
+        .keySet()
+        .forEach(name -> add(USER, name, old.containsKey(name) ? ALTER : EXCLUSIVE));
+  }
+
+  /** The rights on a thing go only with the thing, which is locked for that. */
+  private void addGrants() {
+    Diffs.changed(before.access().grants(), after.access().grants()).forEach(this::addGrants);
+  }
+
+  private void addGrants(Securable thing, Grants grants) {
+    add(RELATION, after.nameOf(thing), ALTER);
+    add(USER, grants.owner(), USE);
+    Diffs.changed(before.access().on(thing).given(), grants.given())
+        .keySet()
+        .forEach(grantee -> add(USER, grantee, USE));
+  }
+}

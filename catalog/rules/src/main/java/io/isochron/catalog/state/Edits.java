@@ -1,0 +1,55 @@
+package io.isochron.catalog.state;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the definitions of an open write differ from the committed ones. These are results, so they
+ * fit any later state in which the write still holds its locks.
+ *
+ * @param delta 0 if committing them takes no delta. Otherwise the number that stands for the
+ *     write's own delta in their columns and tags, until the commit gives the real one.
+ */
+public record Edits(
+    long delta,
+    Map<Integer, TableEdit> tables,
+    Map<String, View> views,
+    List<String> droppedViews,
+    Map<String, Tag> tags,
+    List<String> droppedTags,
+    Map<String, User> users,
+    List<String> droppedUsers,
+    Map<Securable, Grants> grants,
+    List<Securable> droppedGrants) {
+  public static final Edits NONE =
+      new Edits(
+          0, Map.of(), Map.of(), List.of(), Map.of(), List.of(), Map.of(), List.of(), Map.of(),
+          List.of());
+
+  /** Whether a table outlives the commit. */
+  public enum Fate {
+    KEPT,
+    DROPPED,
+    PURGED
+  }
+
+  /**
+   * The part of a table that users define. Its shards and its cold history go on changing.
+   *
+   * @param columns null if they stay as they are
+   * @param truncatedTo the floor that {@code TRUNCATE HISTORY} sets, or 0
+   */
+  public record TableEdit(
+      Fate fate,
+      Table.@Nullable Columns columns,
+      List<String> copies,
+      List<Index> indexes,
+      @Nullable Age hotFor,
+      @Nullable Age retainFor,
+      long truncatedTo) {}
+
+  public boolean makeDelta() {
+    return delta != 0;
+  }
+}
