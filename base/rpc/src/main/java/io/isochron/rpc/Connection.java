@@ -7,7 +7,6 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.BufferPool;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -75,11 +74,6 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   /** The peer has proved itself, and may now send frames of any size. */
   final void trust() {
     trusted = true;
-    channel
-        .config()
-        .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(
-                SMALL_BUFFER_BYTES, SMALL_BUFFER_BYTES, LARGE_BUFFER_BYTES));
   }
 
   /** Sends a frame, in one write with all the others of this turn of the event loop. */

@@ -7,6 +7,7 @@ import io.isochron.core.run.MemoryBudget.Account;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.rpc.PendingHandshakes;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.List;
@@ -23,6 +24,9 @@ final class Frames extends ByteToMessageDecoder {
   /** Any session may be midway through a message of this size. Larger ones share a budget. */
   static final int SMALL_BYTES = 16 << 10;
 
+  /** PostgreSQL's limit on any message. A greater length shows a client that is out of step. */
+  private static final int MOST_PLAUSIBLE_BYTES = 1 << 30;
+
   private enum Phase {
     STARTUP,
     AUTHENTICATION,
@@ -36,6 +40,14 @@ final class Frames extends ByteToMessageDecoder {
   private PendingHandshakes.@Nullable Place place;
   private Phase phase = Phase.STARTUP;
   private int copyBytesLeft;
+
+  /** Of a refused message. Closing the socket with them unread would lose the error in a reset. */
+  private int droppedBytesLeft;
+
+  /** Numbers the messages that have waited for a place, so that a late eviction hits no other. */
+  private long placed;
+
+  private boolean evicted;
 
   Frames(PendingHandshakes arriving, Account memory) {
     this.arriving = arriving;
@@ -74,6 +86,12 @@ final class Frames extends ByteToMessageDecoder {
       in.skipBytes(in.readableBytes());
       return;
     }
+    if (droppedBytesLeft > 0) {
+      int count = Math.min(droppedBytesLeft, in.readableBytes());
+      droppedBytesLeft -= count;
+      in.skipBytes(count);
+      return;
+    }
     if (copyBytesLeft > 0) {
       int count = Math.min(copyBytesLeft, in.readableBytes());
       copyBytesLeft -= count;
@@ -87,7 +105,7 @@ final class Frames extends ByteToMessageDecoder {
     char type =
         phase == Phase.STARTUP ? Message.UNTYPED : (char) in.getUnsignedByte(in.readerIndex());
     long length = (long) in.getInt(in.readerIndex() + header - Integer.BYTES) - Integer.BYTES;
-    int limit = phase == Phase.SESSION ? PgServer.MAX_MESSAGE_BYTES : MAX_LOGIN_BYTES;
+    int limit = phase == Phase.SESSION ? MOST_PLAUSIBLE_BYTES : MAX_LOGIN_BYTES;
     if (phase == Phase.SESSION && type == 'd' && length >= 0) {
       in.skipBytes(header);
       copyBytesLeft = (int) length;
@@ -95,18 +113,44 @@ final class Frames extends ByteToMessageDecoder {
       phase = Phase.BROKEN;
       throw SqlState.PROTOCOL_VIOLATION.error(
           "invalid message length " + length + "; the limit is " + limit + " bytes");
+    } else if (length > PgServer.MAX_MESSAGE_BYTES || evicted) {
+      out.add(new Message(type, evicted ? crowdedOut() : tooLong(length)));
+      in.skipBytes(header);
+      droppedBytesLeft = (int) length;
+      leave();
     } else if (in.readableBytes() >= header + length) {
       out.add(message(type, in.skipBytes(header).readSlice((int) length)));
       leave();
     } else if (length > SMALL_BYTES && place == null) {
+      long number = ++placed;
       place =
           arriving.enter(
-              length,
-              () ->
-                  context.fireExceptionCaught(
-                      SqlState.OUT_OF_MEMORY.error(
-                          "too many large messages are arriving at once, and this one has taken longest; retry, or use COPY")));
+              length, () -> Hangups.execute(context.channel(), () -> evict(context, number)));
     }
+  }
+
+  /** Decodes again, since a client that has stalled sends nothing that would free its bytes. */
+  private void evict(ChannelHandlerContext context, long number) {
+    if (place != null && number == placed) {
+      evicted = true;
+      try {
+        channelRead(context, Unpooled.EMPTY_BUFFER);
+        channelReadComplete(context);
+      } catch (Exception e) {
+        context.fireExceptionCaught(e);
+      }
+    }
+  }
+
+  private static IsochronException tooLong(long length) {
+    return SqlState.LIMIT_EXCEEDED.error(
+        "a message of %d bytes is over the limit of %d; send fewer rows at a time, or use COPY"
+            .formatted(length, PgServer.MAX_MESSAGE_BYTES));
+  }
+
+  private static IsochronException crowdedOut() {
+    return SqlState.OUT_OF_MEMORY.error(
+        "too many large messages are arriving at once, and this one has taken longest; retry, or use COPY");
   }
 
   private Message message(char type, ByteBuf bytes) {
@@ -127,6 +171,7 @@ final class Frames extends ByteToMessageDecoder {
     if (place != null) {
       place.leave();
       place = null;
+      evicted = false;
     }
   }
 

@@ -136,7 +136,9 @@ final class Login extends SimpleChannelInboundHandler<Message> {
     replies.encryption(tls != null);
     send(context);
     if (tls != null) {
-      context.pipeline().addFirst(tls.newHandler(context.alloc()));
+      SslHandler handler = tls.newHandler(context.alloc());
+      handler.setHandshakeTimeoutMillis(0); // The login's own limit covers it.
+      context.pipeline().addFirst(handler);
     }
   }
 

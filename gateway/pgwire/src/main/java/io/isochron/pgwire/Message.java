@@ -22,7 +22,7 @@ final class Message {
     this.body = body;
   }
 
-  /** A message that was dropped for want of memory. Reading it gives that error. */
+  /** A message that was dropped for its size. Reading it gives that error. */
   Message(char type, IsochronException refusal) {
     this(type, new byte[0]);
     this.refusal = refusal;

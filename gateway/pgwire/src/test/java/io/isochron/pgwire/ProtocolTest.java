@@ -132,7 +132,9 @@ class ProtocolTest extends ServerTest {
       for (int i = 0; i <= fitting; i++) {
         slow.add(loggedIn().write(header));
       }
-      assertThat(slow.getFirst().untilReady()).isEqualTo("E(53200) .");
+      assertThat(slow.getFirst().untilReady()).isEqualTo("E(53200) Z(I)");
+      slow.getFirst().write(new byte[PgServer.MAX_MESSAGE_BYTES - Integer.BYTES]);
+      assertThat(slow.getFirst().send('Q', "count 1").untilReady()).endsWith("C(SELECT 1) Z(I)");
       slow.add(loggedIn().send('Q', "count 1" + " ".repeat(1 << 20)));
       assertThat(slow.getLast().untilReady()).endsWith("Z(I)");
     } finally {
@@ -174,6 +176,17 @@ class ProtocolTest extends ServerTest {
     try (RawClient client = loggedIn()) {
       client.write(new byte[] {'Q', 0x7F, 0, 0, 0});
       assertThat(client.untilReady()).isEqualTo("E(08P01) .");
+    }
+  }
+
+  @Test
+  void aStatementOverTheLimitFailsAndItsSessionGoesOn() throws IOException {
+    try (RawClient client = loggedIn()) {
+      client.send('Q', new byte[PgServer.MAX_MESSAGE_BYTES + 1]);
+      assertThat(client.untilReady()).isEqualTo("E(54000) Z(I)");
+      client.send('P', new byte[PgServer.MAX_MESSAGE_BYTES + 1]).send('S');
+      assertThat(client.untilReady()).isEqualTo("E(54000) Z(I)");
+      assertThat(client.send('Q', "count 1").untilReady()).endsWith("C(SELECT 1) Z(I)");
     }
   }
 

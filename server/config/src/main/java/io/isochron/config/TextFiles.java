@@ -2,11 +2,11 @@ package io.isochron.config;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.core.disk.LocalDisk;
 import io.isochron.core.disk.OwnerOnly;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -34,9 +34,7 @@ public final class TextFiles {
       Path temporary = Files.createTempFile(folder, ".", ".new"); // Which has that mode.
       Files.writeString(temporary, text, StandardOpenOption.SYNC, StandardOpenOption.WRITE);
       Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-      try (FileChannel names = FileChannel.open(folder)) {
-        names.force(true);
-      }
+      LocalDisk.syncFolder(folder);
     } catch (IOException e) {
       throw failure("write", file, e);
     }

@@ -91,4 +91,9 @@ public record ClusterStore(ColdStore store, UUID cluster, Supplier<Optional<Stri
   public void delete(String name) {
     store.delete(name);
   }
+
+  @Override
+  public void destroy(String name) {
+    store.destroy(name);
+  }
 }

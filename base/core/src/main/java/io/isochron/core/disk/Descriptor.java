@@ -2,11 +2,13 @@ package io.isochron.core.disk;
 
 import io.isochron.core.error.SqlState;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,6 +33,7 @@ final class Descriptor {
   private volatile FileChannel channel;
   private volatile Path path;
   private volatile boolean closed;
+  private volatile @Nullable IOException failedClose;
 
   /** Only a hint, so a lost update does no harm. */
   private boolean usedLately = true;
@@ -100,16 +103,34 @@ final class Descriptor {
     return used;
   }
 
-  /** Shuts the channel unless it is in use. Never waits for another thread. */
-  void shutIfIdle() throws IOException {
+  interface Closer {
+    void close(FileChannel channel) throws IOException;
+  }
+
+  /**
+   * Shuts the channel unless it is in use. Never waits for another thread. A failure belongs to the
+   * file's writer, not to the caller, who only needs a descriptor and has got one all the same.
+   */
+  void shutIfIdle(Closer closer) {
     if (changing.tryLock()) {
       try {
         if (users.compareAndSet(0, SHUT)) {
-          shut();
+          pool.shut(this);
+          closer.close(channel);
         }
+      } catch (IOException e) {
+        failedClose = e;
       } finally {
         changing.unlock();
       }
+    }
+  }
+
+  /** Some file systems, such as NFS, report a failed write only when the channel is closed. */
+  void requireNothingLost() {
+    IOException failure = failedClose;
+    if (failure != null && !mode.equals(StandardOpenOption.READ)) {
+      throw new UncheckedIOException("some of what was written to " + path + " is lost", failure);
     }
   }
 
@@ -118,14 +139,10 @@ final class Descriptor {
     changing.lock();
     try {
       closed = true;
-      shut();
+      pool.shut(this);
+      channel.close();
     } finally {
       changing.unlock();
     }
-  }
-
-  private void shut() throws IOException {
-    pool.shut(this);
-    channel.close();
   }
 }

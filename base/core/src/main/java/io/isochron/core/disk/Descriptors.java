@@ -2,6 +2,7 @@ package io.isochron.core.disk;
 
 import io.isochron.core.error.IsochronException;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
@@ -109,7 +110,7 @@ final class Descriptors {
   }
 
   /** Counts a channel, and shuts others to make room for it. */
-  void opened(Descriptor file) throws IOException {
+  void opened(Descriptor file) {
     int turns;
     synchronized (clock) {
       clock.add(file);
@@ -117,7 +118,7 @@ final class Descriptors {
     }
     for (Descriptor next; turns-- > 0 && (next = advanceIfCrowded()) != null; ) {
       if (!next.takeUse()) {
-        next.shutIfIdle();
+        next.shutIfIdle(FileChannel::close);
       }
     }
   }

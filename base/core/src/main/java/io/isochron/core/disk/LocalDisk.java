@@ -56,6 +56,10 @@ public final class LocalDisk implements Disk {
         });
   }
 
+  public static boolean isMountRoot(Path folder) {
+    return call(folder, () -> parentOnSameDevice(folder.toRealPath()) == null);
+  }
+
   private static @Nullable Path parentOnSameDevice(Path folder) throws IOException {
     Path parent = folder.getParent();
     return parent != null
@@ -189,10 +193,19 @@ public final class LocalDisk implements Disk {
     return folder.resolve(name).toString();
   }
 
-  /** Unlike a FileChannel, this one ignores interrupts, which Ratis sends when an election ends. */
+  /**
+   * Does nothing where folders cannot be synced, as on some network shares. Unlike a FileChannel,
+   * it ignores interrupts, which Ratis sends when an election ends.
+   */
   public static void syncFolder(Path folder) throws IOException {
     try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(folder)) {
-      channel.force(true);
+      try {
+        channel.force(true);
+      } catch (IOException e) {
+        if (!SystemErrors.isUnsupportedSync(e)) {
+          throw e;
+        }
+      }
     }
   }
 
@@ -209,6 +222,7 @@ public final class LocalDisk implements Disk {
     public void append(byte[] bytes, int from, int length) {
       FileChannel channel = acquire();
       try {
+        file.requireNothingLost();
         for (int done = 0; done < length; ) {
           done +=
               channel.write(
@@ -254,6 +268,7 @@ public final class LocalDisk implements Disk {
     public void sync() {
       FileChannel channel = acquire();
       try {
+        file.requireNothingLost();
         channel.force(false);
       } catch (IOException e) {
         // Even for lack of space: the kernel may have dropped the pages, so a retry proves nothing.
@@ -266,6 +281,7 @@ public final class LocalDisk implements Disk {
     @Override
     public void close() {
       run(file.path(), () -> FILES.close(file));
+      file.requireNothingLost();
     }
   }
 

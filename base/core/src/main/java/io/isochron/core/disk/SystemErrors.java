@@ -20,6 +20,9 @@ import java.util.stream.IntStream;
  */
 public final class SystemErrors {
   private static final int EIO = 5;
+  private static final int EBADF = 9;
+  private static final int EINVAL = 22;
+  private static final int ENOTSUP = Linux.IS_RUNNING ? 95 : 45;
   private static final int ENOSPC = 28;
   private static final int EDQUOT = Linux.IS_RUNNING ? 122 : 69;
 
@@ -36,6 +39,11 @@ public final class SystemErrors {
 
   public static boolean isLackOfSpace(IOException failure) {
     return isAmong(failure, ENOSPC, EDQUOT);
+  }
+
+  /** Whether a folder's fsync failed only because its file system has no such thing. */
+  static boolean isUnsupportedSync(IOException failure) {
+    return isAmong(failure, EINVAL, EBADF, ENOTSUP);
   }
 
   /** Whether the fault lies in the file, and not in the process, as a lack of descriptors does. */

@@ -2,11 +2,14 @@ package io.isochron.core.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -22,6 +25,27 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LocalDiskTest {
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aFolderThatCannotBeSyncedIsNoFailureButAMissingOneIs(@TempDir Path folder) {
+    assertThatCode(() -> LocalDisk.syncFolder(Path.of("/proc"))).doesNotThrowAnyException();
+    assertThatIOException().isThrownBy(() -> LocalDisk.syncFolder(folder.resolve("missing")));
+  }
+
+  @Test
+  void aFailureToFreeADescriptorIsToldToItsWriter(@TempDir Path folder) throws Exception {
+    Descriptor file =
+        Descriptors.OF_PROCESS.open(
+            OwnerOnly.createFile(folder.resolve("f")), StandardOpenOption.APPEND);
+    file.shutIfIdle(
+        channel -> {
+          channel.close();
+          throw new IOException("Input/output error");
+        });
+    assertThatCode(file::requireNothingLost).isInstanceOf(UncheckedIOException.class);
+    Descriptors.OF_PROCESS.close(file);
+  }
+
   @ParameterizedTest
   @CsvSource({"C, en", "C.UTF-8, de", "C.UTF-8, ja"})
   @EnabledOnOs(OS.LINUX)

@@ -7,10 +7,12 @@ import io.isochron.core.run.Scheduler;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -35,6 +37,7 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
   private final Semaphore turns;
   private final Function<Request, Response> site;
   private boolean answering;
+  private boolean inputEnded;
 
   /** The turns bound the work in hand, which outlives a connection that closes. */
   Exchange(Scheduler scheduler, Semaphore turns, Function<Request, Response> site) {
@@ -65,7 +68,8 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
     String credential = message.headers().get(HttpHeaderNames.AUTHORIZATION, "");
     boolean isBearer = credential.regionMatches(true, 0, BEARER, 0, BEARER.length());
     return new Request(
-        message.method().name(),
+        // The codec leaves the body out of the answer to a HEAD.
+        (message.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : message.method()).name(),
         new QueryStringDecoder(message.uri()).rawPath(),
         isBearer ? credential.substring(BEARER.length()) : "",
         message.content().toString(UTF_8));
@@ -100,7 +104,26 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
     HttpUtil.setKeepAlive(message, keepAlive);
     // The listener is set first, so that it has run by the time that the next request is read.
     var _ =
-        context.writeAndFlush(message, context.newPromise().addListener(_ -> answering = false));
+        context.writeAndFlush(message, context.newPromise().addListener(_ -> answered(context)));
+  }
+
+  private void answered(ChannelHandlerContext context) {
+    answering = false;
+    if (inputEnded) {
+      var _ = context.close();
+    }
+  }
+
+  /** A client may close its sending side, and still wait for its answer. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      inputEnded = true;
+      if (!answering) {
+        var _ = context.close();
+      }
+    }
+    context.fireUserEventTriggered(event);
   }
 
   @Override

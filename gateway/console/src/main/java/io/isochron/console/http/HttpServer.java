@@ -8,6 +8,7 @@ import io.isochron.rpc.Transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -52,6 +53,7 @@ public final class HttpServer implements AutoCloseable {
     Semaphore turns = new Semaphore(MAX_CONNECTIONS);
     ChannelFuture bound =
         Transport.server(loop)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override

@@ -74,6 +74,29 @@ class HttpServerTest {
   }
 
   @Test
+  void aClientThatClosesItsSendingSideIsAnswered() throws IOException {
+    try (HttpServer server = start(null)) {
+      for (int i = 0; i < 20; i++) {
+        try (Socket socket = connect(server)) {
+          socket.getOutputStream().write("GET /a HTTP/1.1\r\n\r\n".getBytes(ISO_8859_1));
+          socket.shutdownOutput();
+          assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
+              .endsWith("GET /a||\n");
+        }
+      }
+    }
+  }
+
+  @Test
+  void aHeadIsAGetWithoutItsBody() throws IOException {
+    try (HttpServer server = start(null)) {
+      assertThat(exchange(connect(server), "HEAD /a HTTP/1.1\r\nConnection: close\r\n\r\n"))
+          .contains(" 200 ", "content-length: " + "GET /a||\n".length())
+          .endsWith("\r\n\r\n");
+    }
+  }
+
+  @Test
   void silentConnectionsCannotKeepOthersOut() throws IOException {
     List<Socket> silent = new ArrayList<>();
     try (HttpServer server = start(null)) {

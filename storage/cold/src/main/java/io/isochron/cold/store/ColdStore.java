@@ -23,6 +23,9 @@ public interface ColdStore extends FileSink, FileNames {
   /** Tells this store from a copy of it. */
   long identity();
 
-  /** Deletes a file, if it exists. */
+  /** Deletes a file, if it exists. A store that must keep old versions only hides it. */
   void delete(String name);
+
+  /** Deletes a file and its old versions. If that fails the file is still listed, for a retry. */
+  void destroy(String name);
 }

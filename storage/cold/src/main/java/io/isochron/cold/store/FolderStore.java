@@ -12,14 +12,21 @@ import java.nio.file.Path;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A cold store in a folder that all engine nodes share. */
 public final class FolderStore implements ColdStore {
   private final Supplier<Disk> folder;
+  private final @Nullable CopyWitness witness;
 
   /** The folder is asked for at each use, so that it may come and go while the node runs. */
   public FolderStore(Supplier<Disk> folder) {
+    this(folder, null);
+  }
+
+  private FolderStore(Supplier<Disk> folder, @Nullable CopyWitness witness) {
     this.folder = folder;
+    this.witness = witness;
   }
 
   /** A folder of the file system. It is never created here: it may be a mount that is away. */
@@ -33,7 +40,8 @@ public final class FolderStore implements ColdStore {
                     + " is not a folder; create or mount it");
           }
           return new LocalDisk(path, clusterId);
-        });
+        },
+        new CopyWitness(path, clusterId));
   }
 
   @Override
@@ -83,8 +91,13 @@ public final class FolderStore implements ColdStore {
   @Override
   public long identity() {
     long[] identity = {0};
-    run(disk -> identity[0] = disk.identity());
+    run(disk -> identity[0] = disk.identity() ^ (witness == null ? 0 : witness.copy()));
     return identity[0];
+  }
+
+  @Override
+  public void destroy(String name) {
+    delete(name);
   }
 
   @Override

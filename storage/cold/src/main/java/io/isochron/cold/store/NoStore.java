@@ -30,6 +30,11 @@ final class NoStore implements ColdStore {
   }
 
   @Override
+  public void destroy(String name) {
+    delete(name);
+  }
+
+  @Override
   public void delete(String name) {}
 
   private static IsochronException unnamed() {

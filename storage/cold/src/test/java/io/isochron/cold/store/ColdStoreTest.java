@@ -3,6 +3,8 @@ package io.isochron.cold.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.github.davidmoten.aws.lw.client.HttpMethod;
+import com.github.davidmoten.aws.lw.client.xml.XmlElement;
 import io.isochron.cold.ClusterStore;
 import io.isochron.cold.ColdName;
 import io.isochron.core.error.IsochronException;
@@ -13,11 +15,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -60,6 +64,62 @@ class ColdStoreTest {
       server.stop();
       assertUnreachable(store);
     }
+  }
+
+  @Test
+  void aVersionedBucketKeepsNothingOfADeletedFile() throws Exception {
+    try (S3Server server = new S3Server(folder)) {
+      ColdStore store = bucket(server, S3Server.BUCKET, server.secretKey());
+      S3Requests requests =
+          new S3Requests(
+              new S3Store.Bucket(server.endpoint(), S3Server.REGION, S3Server.BUCKET),
+              new S3Store.Access(server.accessKey(), server.secretKey(), null, null),
+              Duration.ofSeconds(10),
+              Duration.ofSeconds(10),
+              InstantSource.system());
+      store.put("gone", BYTES, 8);
+      requests.requireOk(
+          requests.send(
+              requests
+                  .bucket()
+                  .method(HttpMethod.PUT)
+                  .query("versioning", "")
+                  .requestBody(
+                      "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")));
+      store.put("mark", BYTES, 0);
+      store.delete("mark");
+      store.put("gone", BYTES, 8);
+      requests.send(requests.object("gone").method(HttpMethod.DELETE));
+      store.put("gone", BYTES, 8);
+      store.put("gone.not", BYTES, 8);
+      store.destroy("gone");
+
+      XmlElement left =
+          S3Requests.xml(requests.send(requests.bucket().query("versions", ""))).orElseThrow();
+      assertThat(left.children().stream().map(it -> S3Requests.field(it, "Key")))
+          .filteredOn(key -> !key.isEmpty())
+          .containsExactly("gone.not");
+    }
+  }
+
+  @Test
+  void aCopyOfAMountsRootShowsByItsWitness() throws IOException {
+    UUID cluster = new UUID(1, 2);
+    Path original = Files.createDirectory(folder.resolve("original"));
+    Path copy = Files.createDirectory(folder.resolve("copy"));
+    ColdStore store = FolderStore.at(original, cluster);
+    ColdStore other = FolderStore.at(copy, cluster);
+    long before = store.identity();
+    long inodeOfCopy = other.identity();
+    new CopyWitness(original, cluster).leave();
+    try (Stream<Path> all = Files.walk(original.resolve(CopyWitness.NAME))) {
+      for (Path each : all.toList()) {
+        Files.copy(each, copy.resolve(original.relativize(each)));
+      }
+    }
+    new CopyWitness(copy, cluster).leave();
+    assertThat(store.identity()).isEqualTo(before);
+    assertThat(other.identity()).isNotEqualTo(inodeOfCopy).isEqualTo(other.identity());
   }
 
   @Test

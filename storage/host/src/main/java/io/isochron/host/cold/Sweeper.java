@@ -197,7 +197,7 @@ public final class Sweeper {
     Collections.shuffle(files, scheduler.random());
     for (int i = 0; i < files.size() && inARow < MOST_FAILURES; i++) {
       try {
-        store.delete(files.get(i));
+        store.destroy(files.get(i));
         inARow = 0;
       } catch (IsochronException e) {
         failure = e;

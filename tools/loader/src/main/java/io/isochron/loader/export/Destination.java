@@ -14,11 +14,17 @@ import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.UUID;
 
 /** Where an export goes. */
@@ -45,8 +51,12 @@ public sealed interface Destination extends Closeable {
     if (isSame(file, "/dev/stderr")) {
       return new Stream(new FileOutputStream(FileDescriptor.err), false);
     }
-    if (!Files.exists(file)) {
-      return Replacement.of(file);
+    if (Files.notExists(file)) {
+      Path target = file;
+      while (Files.isSymbolicLink(target)) {
+        target = target.resolveSibling(Files.readSymbolicLink(target));
+      }
+      return Replacement.of(target);
     }
     return isDescriptor(file) || !Files.isRegularFile(file)
         ? new Stream(Files.newOutputStream(file, APPEND), true)
@@ -93,13 +103,30 @@ public sealed interface Destination extends Closeable {
           new Replacement(file, partial, FileChannel.open(partial, CREATE_NEW, WRITE));
       try {
         if (Files.exists(file)) {
-          Files.setPosixFilePermissions(partial, Files.getPosixFilePermissions(file));
+          inherit(Files.readAttributes(file, PosixFileAttributes.class), partial);
         }
       } catch (IOException e) {
         made.close();
         throw e;
       }
       return made;
+    }
+
+    /** Only root may give a file away, and others only to a group of their own. */
+    private static void inherit(PosixFileAttributes old, Path partial) throws IOException {
+      PosixFileAttributeView view =
+          Files.getFileAttributeView(partial, PosixFileAttributeView.class);
+      Set<PosixFilePermission> permissions = new HashSet<>(old.permissions());
+      try {
+        view.setGroup(old.group());
+        view.setOwner(old.owner());
+      } catch (FileSystemException notAllowed) {
+        if (!view.readAttributes().group().equals(old.group())) {
+          // What the old group could do must not pass to another.
+          permissions.removeAll(PosixFilePermissions.fromString("---rwx---"));
+        }
+      }
+      view.setPermissions(permissions);
     }
 
     @Override
