@@ -97,8 +97,17 @@ final class Dispatch {
       case Statement.Truncate truncate ->
           changing(() -> Changes.truncate(session, truncate.tables()));
       case Statement.CopyIn copy -> changing(() -> CopyLoad.start(session, copy));
-      case Statement.LockTables lock ->
-          changing(() -> Changes.lock(session, lock.tables(), inBlock));
+      case Statement.LockTables lock -> changing(() -> Changes.lock(session, lock, inBlock));
+      case Statement.LockingQuery locking ->
+          changing(
+              () ->
+                  Changes.selectLocking(
+                      session,
+                      locking,
+                      last,
+                      parameters,
+                      it -> planning.plan(locking.query(), it)));
+      case Statement.Unlisten _ -> done(new Result.Completed("UNLISTEN"));
       case Statement.CreateTable create -> define(last, () -> Definitions.create(session, create));
       case Statement.DropTable drop -> define(last, () -> Definitions.drop(session, drop));
       case Statement.AlterTable alter -> define(last, () -> Alterations.run(session, alter));

@@ -73,7 +73,7 @@ final class PreparedSql implements Prepared {
             : plan.planned().parameterTypes();
     columns =
         switch (statement) {
-          case Statement.Query _ -> requireNonNull(plan).columns();
+          case Statement.Query _, Statement.LockingQuery _ -> requireNonNull(plan).columns();
           case Statement.Change _ ->
               requireNonNull(plan).columns().isEmpty() ? null : plan.columns();
           case Statement.Explain _ -> Queries.EXPLAIN_COLUMNS;
@@ -101,6 +101,7 @@ final class PreparedSql implements Prepared {
   private static Statement.@Nullable Plannable plannable(@Nullable Statement statement) {
     return switch (statement) {
       case Statement.Plannable itself -> itself;
+      case Statement.LockingQuery locking -> locking.query();
       case Statement.Explain explain -> explain.statement();
       case Statement.CopyOut copy -> copy.query();
       case Statement.Declare declare -> declare.query();
@@ -245,7 +246,9 @@ final class PreparedSql implements Prepared {
     Statement toRun = statement;
     Parameters parameters = new Parameters(parameterTypes, values);
     // Nobody is told of the columns of the query within a DECLARE, a COPY or an EXPLAIN.
-    boolean anyColumns = undescribed || !(toRun instanceof Statement.Plannable);
+    boolean anyColumns =
+        undescribed
+            || !(toRun instanceof Statement.Plannable || toRun instanceof Statement.LockingQuery);
     Supplier<CompletableFuture<Result>> general =
         () ->
             dispatch.run(

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The statements about transactions, cursors and settings. {@link Dispatch} knows which of them
@@ -116,8 +117,15 @@ record SessionControl(SessionState session) {
   }
 
   Result set(Statement.SetSetting set, boolean inBlock) {
-    session.settingScopes().set(Setting.named(set.name()), set.value(), set.local());
+    assign(set.name(), set.value(), set.local());
     return setDone("SET LOCAL", inBlock || !set.local());
+  }
+
+  /** A session's user never changes, so going back to it, as pools do, is nothing to do. */
+  private void assign(String name, @Nullable String value, boolean local) {
+    if (value != null || !name.equals("session_authorization")) {
+      session.settingScopes().set(Setting.named(name), value, local);
+    }
   }
 
   static boolean namesTag(Statement.SetSetting set) {
@@ -145,7 +153,7 @@ record SessionControl(SessionState session) {
     if (reset.name() == null) {
       session.settingScopes().resetAll();
     } else {
-      session.settingScopes().set(Setting.named(reset.name()), null, false);
+      assign(reset.name(), null, false);
     }
     return new Result.Completed("RESET");
   }

@@ -185,4 +185,14 @@ class ChangesTest extends GatewayTest {
   private static String lines(int count, IntFunction<String> line) {
     return IntStream.range(0, count).mapToObj(line).collect(Collectors.joining("\n", "", "\n"));
   }
+
+  @Test
+  void onlyTheColumnSysFromOfAChangedTableIsRefused() throws SQLException {
+    one.run("CREATE TABLE #_log (id INT PRIMARY KEY, old_sys_from TEXT)");
+    one.run("BEGIN; UPDATE # SET n = 1; UPDATE # SET name = 'sys_from' /* sys_from */");
+    one.run("UPDATE # SET n = n + (SELECT count(sys_from) + count(old_sys_from) FROM #_log)");
+    one.refuses(SqlState.NOT_SUPPORTED, "SAVEPOINT s; UPDATE # SET n = 0 WHERE sys_from > 0");
+    one.run("ROLLBACK TO s; COMMIT");
+    assertThat(one.rows()).isEqualTo("1,sys_from,1;2,sys_from,1");
+  }
 }

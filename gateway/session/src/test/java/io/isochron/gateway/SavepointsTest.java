@@ -170,6 +170,21 @@ class SavepointsTest extends GatewayTest {
     assertThat(one.rows()).isEqualTo("1,a,10;2,b,20");
   }
 
+  /** By asyncpg before it looks up a type, and by its pool and Npgsql's to reset a connection. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT current_setting('jit') AS cur, set_config('jit', 'off', false) AS new",
+        "SET SESSION AUTHORIZATION DEFAULT; RESET ALL; CLOSE ALL; UNLISTEN *",
+        "SELECT pg_advisory_unlock_all(); DISCARD SEQUENCES; DISCARD TEMP; DEALLOCATE ALL"
+      })
+  void whatDriversSendByThemselvesKeepsTheChanges(String sent) throws SQLException {
+    one.run("BEGIN; DELETE FROM # WHERE id = 1");
+    one.run(sent);
+    one.run("COMMIT");
+    assertThat(one.rows()).isEqualTo("2,b,20");
+  }
+
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void randomBlocksLeaveWhatAModelDoes(long seed) throws SQLException, IOException {

@@ -134,6 +134,24 @@ class SmallWritesTest extends GatewayTest {
   }
 
   @Test
+  void anAnsweredStatementThatReadByAPrefixIsRefusedOnlyIfThoseRowsChange() throws Exception {
+    one.run(
+        "CREATE TABLE #_lines (invoice INT, line INT, amount INT, PRIMARY KEY (invoice, line))");
+    one.run(
+        "SELECT await_applied(%d)".formatted(one.commit("INSERT INTO #_lines VALUES (1, 1, 5)")));
+    String total = "UPSERT INTO # SELECT 1, 'sum', sum(amount) FROM #_lines WHERE invoice = 1";
+    try (SlowPath path = new SlowPath(0)) {
+      Sql flushing = new Sql(path.connect(""), table);
+      path.flushBeforeSync(true);
+      beforeTheNextCommit("UPSERT INTO #_lines VALUES (2, 1, 100)");
+      flushing.run(total);
+      beforeTheNextCommit("UPSERT INTO #_lines VALUES (1, 2, 6)");
+      flushing.refuses(SqlState.TABLE_BUSY, total);
+    }
+    assertThat(two.run("SELECT n FROM # WHERE id = 1")).isEqualTo("5");
+  }
+
+  @Test
   void aSmallStatementFindsTheTableThatHasTakenItsNameMeanwhile() throws SQLException {
     String swap =
         "DROP TABLE #; CREATE TABLE # (id BIGINT PRIMARY KEY, n INT); INSERT INTO # VALUES (1, 50)";

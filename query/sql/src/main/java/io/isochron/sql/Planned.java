@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Planned {
   Plan plan();
 
+  /** The ids of the tables of whose current rows it names {@code sys_from}. */
+  Set<Integer> namesSysFromOf();
+
   /** The type of each parameter. None has a limit on length or digits. */
   List<DataType> parameterTypes();
 
@@ -30,6 +33,7 @@ public sealed interface Planned {
       Plan plan,
       List<String> names,
       @Nullable PointRead pointRead,
+      Set<Integer> namesSysFromOf,
       List<DataType> parameterTypes,
       Map<Tables.Reference, Tables.Relation> resolved)
       implements Planned {
@@ -64,7 +68,6 @@ public sealed interface Planned {
    *     are written, which it reads as the system view {@link #WRITTEN}
    * @param namedKeys for a DELETE whose only condition is that the whole key is among given values,
    *     a plan that gives those keys, present or not, without reading the table
-   * @param reads the ids of the tables that {@code plan} reads
    */
   record Change(
       Statement.Verb verb,
@@ -75,7 +78,7 @@ public sealed interface Planned {
       List<String> returning,
       @Nullable Plan returned,
       @Nullable Plan namedKeys,
-      Set<Integer> reads,
+      Set<Integer> namesSysFromOf,
       List<DataType> parameterTypes,
       Map<Tables.Reference, Tables.Relation> resolved)
       implements Planned {

@@ -34,7 +34,9 @@ public enum SessionFunction {
   CURRENT_USER(TEXT),
   CURRENT_DATABASE(TEXT),
   CURRENT_SCHEMA(TEXT),
-  PG_BACKEND_PID(INTEGER);
+  PG_BACKEND_PID(INTEGER),
+  /** Pools call it to reset a connection, which can hold no such locks. */
+  PG_ADVISORY_UNLOCK_ALL(TEXT);
 
   private final DataType type;
   private final List<DataType> arguments;

@@ -6,6 +6,7 @@ import io.isochron.sql.lex.Lexer;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.statement.Source;
 import io.isochron.sql.statement.Statement;
+import io.isochron.sql.statement.Statements;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -60,7 +61,9 @@ public record Template(String text, List<@Nullable DataType> types, List<String>
     while (token.kind() != Token.Kind.END) {
       Token after = lexer.next();
       boolean last = after.kind() == Token.Kind.END;
-      if (token.isAny(NOT_SIMPLE) || token.kind() == Token.Kind.PARAMETER) {
+      if (token.isAny(NOT_SIMPLE)
+          || token.kind() == Token.Kind.PARAMETER
+          || token.is("for") && Statements.beginsLocking(after)) {
         return null;
       } else if (token.is(";") && !last) {
         return null;

@@ -2,7 +2,8 @@ with recursive x as (select 1) select * from x
 with x as (delete from stock returning *) select 1
 with x as (select 'a' as item) insert into stock select * from x
 select * from t, lateral (select t.a) x
-select * from t for update
+select * from (select * from t for update) u
+select * from t for update skip locked
 select * into copied from t
 select * from t tablesample system (10)
 select array[1.5]

@@ -19,6 +19,7 @@ import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.Shards;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.util.Comparator;
@@ -165,7 +166,10 @@ final class Writes {
   private static boolean hasChanged(Table table, long since, long shards) {
     boolean changed = table.schemas().getLast().since() > since;
     for (long read = shards; read != 0 && !changed; read &= read - 1) {
-      changed = table.shards().get(Long.numberOfTrailingZeros(read)).lastChange() > since;
+      // As in Shards.bit, a bit stands for every 64th shard.
+      for (int shard = Long.numberOfTrailingZeros(read); shard < Shards.COUNT; shard += Long.SIZE) {
+        changed |= table.shards().get(shard).lastChange() > since;
+      }
     }
     return changed;
   }

@@ -5,11 +5,11 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.Shards;
 import io.isochron.core.error.SqlState;
 import io.isochron.nodeapi.StageCalls.Fate;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,7 @@ public final class AutocommitWrite {
   private final CatalogState known;
   private final Duration maxWait;
   private final InlineRows inline;
-  private UnaryOperator<Command> guard = UnaryOperator.identity();
+  private CommitGuard guard = CommitGuard.NONE;
   private long unread = -1;
   private boolean neededLock;
   private @Nullable Write opened;
@@ -71,7 +71,7 @@ public final class AutocommitWrite {
   /** Notes that its statement depends on the rows of some keys. */
   public void hasRead(Table read, BytesVector keys) {
     for (int row = 0; read.id() == table && row < keys.size(); row++) {
-      unread &= ~(1L << read.sharding().of(keys, row));
+      unread &= ~Shards.bit(read.sharding().of(keys, row));
     }
   }
 
@@ -101,7 +101,7 @@ public final class AutocommitWrite {
   }
 
   /** As {@link Write#guardBy}. */
-  public void guardBy(UnaryOperator<Command> condition) {
+  public void guardBy(CommitGuard condition) {
     guard = condition;
   }
 
@@ -115,7 +115,7 @@ public final class AutocommitWrite {
         writes.queues().awaitBriefHolder(table, writes.peers().scheduler().deadline(LONGEST_WAIT));
         return writes.commit(
             List.of(table),
-            _ -> guard.apply(new Command.WriteRows(asOpen(null), rows, fingerprint)),
+            _ -> guard.wrap(new Command.WriteRows(asOpen(null), rows, fingerprint)),
             maxWait);
       }
       Write write = opened != null ? opened : open(label);

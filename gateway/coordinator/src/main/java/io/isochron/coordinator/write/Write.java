@@ -27,7 +27,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +93,7 @@ public final class Write {
 
   private List<Staged> corrections = List.of();
 
-  private UnaryOperator<Command> guard = UnaryOperator.identity();
+  private CommitGuard guard = CommitGuard.NONE;
   private Function<Command, Accepted> sender;
   private final InlineRows inline;
   private final Brevity brevity;
@@ -356,9 +355,17 @@ public final class Write {
    */
   public long commit(@Nullable String fingerprint) {
     try {
-      long delta = commit(writes.stateOf(id), fingerprint);
-      end();
-      return delta;
+      while (true) {
+        try {
+          long delta = commit(writes.stateOf(id), fingerprint);
+          end();
+          return delta;
+        } catch (IsochronException e) {
+          if (e.state() != SqlState.TABLE_BUSY || !guard.renew()) {
+            throw e;
+          }
+        }
+      }
     } finally {
       // After an unknown outcome this races with the commit in the same log, so exactly one wins.
       rollBack();
@@ -376,7 +383,7 @@ public final class Write {
     List<Command.Rows> few = shared ? null : inline.forCommit(state);
     if (few != null) {
       return writes.commit(
-          tables, _ -> guard.apply(new Command.CommitRows(id, few, fingerprint)), sender, maxWait);
+          tables, _ -> guard.wrap(new Command.CommitRows(id, few, fingerprint)), sender, maxWait);
     }
     List<StagedChunk> unsent = shared ? null : inline.pack(state);
     if (unsent != null) {
@@ -399,14 +406,13 @@ public final class Write {
   private long commit(List<Staged> mine, Sealing sealing, @Nullable String fingerprint) {
     return writes.commit(
         sealing.staged().stream().map(Staged::table).distinct().toList(),
-        deadline ->
-            guard.apply(new Command.Commit(id, mine, sealing.gather(deadline), fingerprint)),
+        deadline -> guard.wrap(new Command.Commit(id, mine, sealing.gather(deadline), fingerprint)),
         sender,
         maxWait);
   }
 
   /** Has its commit wrapped in a command that may refuse it. */
-  public void guardBy(UnaryOperator<Command> condition) {
+  public void guardBy(CommitGuard condition) {
     guard = condition;
   }
 

@@ -24,6 +24,7 @@ import io.isochron.gateway.read.TableAccess;
 import io.isochron.gateway.session.Overlay;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.session.Transaction;
+import io.isochron.gateway.settings.Setting;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.Planned;
@@ -32,11 +33,8 @@ import io.isochron.sql.Tables;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
 import java.util.List;
-import java.util.Locale;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** INSERT, UPSERT, UPDATE, DELETE, TRUNCATE and LOCK TABLE. They block. */
 public final class Changes {
@@ -93,15 +91,15 @@ public final class Changes {
         }
       }
     }
-    lockLatest(session, List.of(name));
+    lockLatest(session, List.of(name), settings);
     return session.definitions().over(catalog.state()).state();
   }
 
-  private static void lockLatest(SessionState session, List<TableName> names) {
+  private static void lockLatest(SessionState session, List<TableName> names, Settings settings) {
     List<Integer> ids = latestIds(session, names);
     while (true) {
       try {
-        session.transaction().lock(ids, session.settings());
+        session.transaction().lock(ids, settings);
         return;
       } catch (IsochronException e) {
         // A name may have passed to another table in the step that dropped it.
@@ -181,13 +179,10 @@ public final class Changes {
               snapshot,
               parameters,
               (it, period) ->
-                  new LockingScans(
-                      it.table().id(),
-                      period == TableRef.Period.HISTORY
-                          ? it
-                          : overlaid(it, overlay, () -> mayReadSysFrom(statement, plan)),
-                      transaction));
-
+                  period == TableRef.Period.HISTORY
+                      ? it
+                      : overlaid(
+                          it, overlay, plan.planned().namesSysFromOf().contains(it.table().id())));
       try (var _ = Queries.holdHistory(session, snapshot, plan)) {
         write(plan, run, writer, returned);
       }
@@ -227,19 +222,9 @@ public final class Changes {
     };
   }
 
-  private static boolean mayReadSysFrom(Statement.Change statement, CompiledPlan plan) {
-    Stream<String> views =
-        plan.planned().resolved().values().stream()
-            .flatMap(
-                it -> it instanceof Tables.View view ? Stream.of(view.query()) : Stream.empty());
-    return Stream.concat(Stream.of(statement.source().text()), views)
-        .anyMatch(text -> text.toLowerCase(Locale.ROOT).contains("sys_from"));
-  }
-
-  private static OpenTable overlaid(
-      TableAccess table, Overlay overlay, BooleanSupplier mayReadSysFrom) {
+  private static OpenTable overlaid(TableAccess table, Overlay overlay, boolean namesSysFrom) {
     OverlaidTable overlaid = OverlaidTable.of(table, overlay);
-    if (!overlaid.staged().isEmpty() && mayReadSysFrom.getAsBoolean()) {
+    if (!overlaid.staged().isEmpty() && namesSysFrom) {
       throw SqlState.NOT_SUPPORTED.error(
           "the staged rows of \"" + table.table().name() + "\" have no sys_from until they commit");
     }
@@ -293,7 +278,7 @@ public final class Changes {
 
   /** Deletes every row, so that the history stays. */
   public static Result truncate(SessionState session, List<TableName> names) {
-    lock(session, names, true);
+    lockLatest(session, names, session.settings());
     for (TableName name : names) {
       Statement.Change delete = Statement.Truncate.delete(name);
       run(
@@ -307,12 +292,40 @@ public final class Changes {
   }
 
   /** Takes all the tables, or none. */
-  public static Result lock(SessionState session, List<TableName> names, boolean inBlock) {
+  public static Result lock(SessionState session, Statement.LockTables statement, boolean inBlock) {
     if (!inBlock && session.settings().write() == null) {
       throw SqlState.NO_ACTIVE_TRANSACTION.error(
           "LOCK TABLE can only be used in transaction blocks");
     }
-    lockLatest(session, names);
+    lockLatest(session, statement.tables(), waiting(session, statement.nowait()));
     return new Result.Completed("LOCK TABLE");
+  }
+
+  /**
+   * Takes the tables whose latest rows a query reads, and then runs it.
+   *
+   * @param alone whether it is its whole transaction, so that the tables would be freed at once
+   */
+  public static Result selectLocking(
+      SessionState session,
+      Statement.LockingQuery statement,
+      boolean alone,
+      Parameters parameters,
+      Function<Tables, CompiledPlan> planner) {
+    Transaction.requireWritable(session.settings());
+    List<TableName> names =
+        planner.apply(new Snapshot(session, parameters)).planned().resolved().entrySet().stream()
+            .filter(it -> it.getKey().isLatest() && it.getValue() instanceof Tables.Stored)
+            .map(it -> it.getKey().name())
+            .toList();
+    if (!alone && !names.isEmpty()) {
+      lockLatest(session, names, waiting(session, statement.nowait()));
+    }
+    Snapshot snapshot = new Snapshot(session, parameters);
+    return new Queries(session, snapshot, parameters).select(planner.apply(snapshot));
+  }
+
+  private static Settings waiting(SessionState session, boolean nowait) {
+    return nowait ? session.settings().with(Setting.LOCK_TIMEOUT, "0") : session.settings();
   }
 }

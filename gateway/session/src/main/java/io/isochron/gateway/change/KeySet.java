@@ -3,40 +3,44 @@ package io.isochron.gateway.change;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
-import java.nio.ByteBuffer;
-import java.util.HashSet;
-import java.util.Set;
+import io.isochron.core.schema.DataType;
+import io.isochron.executor.rows.KeyTable;
+import io.isochron.executor.rows.Rows;
+import java.util.BitSet;
+import java.util.List;
 
 /** The keys that one statement has met, as long as they fit in its memory. */
 final class KeySet {
-  /** Roughly what a key takes in the set beyond its bytes. */
-  private static final int KEY_OVERHEAD = 112;
-
-  private final Set<ByteBuffer> keys = new HashSet<>();
-  private final String wayOut;
+  private final KeyTable numbers = new KeyTable(List.of(DataType.BYTEA));
+  private final BitSet members = new BitSet();
+  private final long maxBytes;
   private final Hold memory;
-  private long bytesLeft;
 
-  KeySet(long maxBytes, Hold memory, String wayOut) {
+  KeySet(long maxBytes, Hold memory) {
+    this.maxBytes = maxBytes;
     this.memory = memory;
-    this.bytesLeft = maxBytes;
-    this.wayOut = wayOut;
+  }
+
+  /** Gives each key the number by which it is added and looked for. */
+  int[] number(BytesVector keys) {
+    int[] numbered = numbers.add(new Rows(keys.size(), keys));
+    if (numbers.byteSize() > maxBytes) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "this statement cannot keep track of %d keys; send whole rows by COPY or UPSERT, or fewer rows"
+              .formatted(numbers.size()));
+    }
+    memory.set(numbers.byteSize());
+    return numbered;
   }
 
   /** Returns whether the key is new. */
-  boolean add(byte[] key) {
-    boolean added = keys.add(ByteBuffer.wrap(key));
-    long bytes = added ? key.length + KEY_OVERHEAD : 0;
-    bytesLeft -= bytes;
-    if (bytesLeft < 0) {
-      throw SqlState.NOT_SUPPORTED.error(
-          "this statement cannot keep track of more than " + keys.size() + " keys; " + wayOut);
-    }
-    memory.add(bytes);
-    return added;
+  boolean add(int number) {
+    boolean isNew = !members.get(number);
+    members.set(number);
+    return isNew;
   }
 
-  boolean contains(BytesVector others, int row) {
-    return !keys.isEmpty() && keys.contains(ByteBuffer.wrap(others.get(row)));
+  boolean contains(int number) {
+    return members.get(number);
   }
 }

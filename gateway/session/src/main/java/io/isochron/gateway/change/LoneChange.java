@@ -122,8 +122,10 @@ public final class LoneChange {
       try {
         others =
             session
-                .transaction()
-                .expectByKey(ReadRules.latest(locked, statement.table()), tries < 2 * MOST_TRIES);
+                    .transaction()
+                    .expectByKey(
+                        ReadRules.latest(locked, statement.table()), tries < 2 * MOST_TRIES)
+                ::quicklyRead;
         Snapshot snapshot = new Snapshot(session, parameters).knowing(locked);
         return Changes.runAndCommit(session, statement, locked, snapshot, parameters, planner);
       } catch (IsochronException e) {

@@ -73,11 +73,7 @@ final class TableWriter {
     committed = new TableAccess(session, locked.readableAt(table, delta), delta, delta, anyEngine);
     keyMemory = session.memory().hold("the keys of a statement");
     rowMemory = session.memory().hold("the rows that a statement replaces");
-    keys =
-        new KeySet(
-            session.cluster().queryMemoryBytes(),
-            keyMemory,
-            "send whole rows by COPY or UPSERT, or fewer rows");
+    keys = new KeySet(session.cluster().queryMemoryBytes(), keyMemory);
   }
 
   long order() {
@@ -141,10 +137,11 @@ final class TableWriter {
             anyUpsert
                 ? lookUp(visible(), changed)
                 : Collections.nCopies(ops.size(), StoredRow.ABSENT));
+    int[] numbers = keys.number(changed);
     for (int row = 0; row < ops.size(); row++) {
       if (ops.get(row) == ColumnIds.DELETE) {
-        keys.add(changed.get(row));
-      } else if (keys.contains(changed, row)) {
+        keys.add(numbers[row]);
+      } else if (keys.contains(numbers[row])) {
         before.set(row, StoredRow.ABSENT);
       }
     }
@@ -167,10 +164,10 @@ final class TableWriter {
   private void insertPiece(Batch changes, ChangeLayout layout) {
     List<StoredRow> before = lookUp(visible(), changes.keys());
     Batch whole = layout.complete(changes, before, ChangeLayout.Locator.NOWHERE);
+    int[] numbers = keys.number(changes.keys());
     for (int row = 0; row < changes.rows(); row++) {
-      byte[] key = changes.keys().get(row);
-      if (before.get(row).exists() || !keys.add(key)) {
-        throw layout.duplicate(key, session.settings().zone());
+      if (before.get(row).exists() || !keys.add(numbers[row])) {
+        throw layout.duplicate(changes.keys().get(row), session.settings().zone());
       }
     }
     rows += changes.rows();
@@ -180,8 +177,9 @@ final class TableWriter {
   /** The places of the keys that have no row, and that this statement has not met before. */
   int[] claimAbsent(BytesVector offered) {
     List<StoredRow> before = lookUp(visible(), offered);
+    int[] numbers = keys.number(offered);
     return IntStream.range(0, offered.size())
-        .filter(row -> !before.get(row).exists() && keys.add(offered.get(row)))
+        .filter(row -> !before.get(row).exists() && keys.add(numbers[row]))
         .toArray();
   }
 
@@ -190,13 +188,14 @@ final class TableWriter {
    */
   int[] claimOnce(BytesVector offered, LongVector wanted) {
     IntStream.Builder places = IntStream.builder();
+    int[] numbers = keys.number(offered);
     for (int row = 0; row < offered.size(); row++) {
-      if (keys.contains(offered, row)) {
+      if (keys.contains(numbers[row])) {
         throw SqlState.CARDINALITY_VIOLATION.error(
             "ON CONFLICT DO UPDATE command cannot affect row a second time; send each key once, or use UPSERT");
       }
       if (!wanted.isNull(row) && wanted.get(row) != 0) {
-        keys.add(offered.get(row));
+        keys.add(numbers[row]);
         places.add(row);
       }
     }
@@ -246,12 +245,13 @@ final class TableWriter {
     List<Fate> fates =
         inSight ? Collections.nCopies(named.size(), Fate.UNTOUCHED) : stream.fates(table(), named);
     List<StoredRow> before = lookUp(inSight ? visible() : committed, named);
+    int[] numbers = keys.number(named);
     for (int row = 0; row < named.size(); row++) {
       boolean exists =
           fates.get(row) == Fate.UNTOUCHED
               ? before.get(row).exists()
               : fates.get(row) == Fate.UPSERTED;
-      rows += exists && keys.add(named.get(row)) ? 1 : 0;
+      rows += exists && keys.add(numbers[row]) ? 1 : 0;
     }
     send(deletes);
   }

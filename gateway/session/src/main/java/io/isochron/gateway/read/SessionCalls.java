@@ -105,6 +105,7 @@ final class SessionCalls {
       case CURRENT_DATABASE -> session.database();
       case CURRENT_SCHEMA -> "public";
       case PG_BACKEND_PID -> session.processId();
+      case PG_ADVISORY_UNLOCK_ALL -> "";
     };
   }
 

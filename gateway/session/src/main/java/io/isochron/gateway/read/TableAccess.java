@@ -20,15 +20,19 @@ import io.isochron.engine.fragment.PageCursor;
 import io.isochron.executor.ShardFragments;
 import io.isochron.executor.context.FewRows;
 import io.isochron.executor.context.OpenTable;
+import io.isochron.gateway.session.ReadSet;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.nodeapi.ShardScan;
 import io.isochron.nodeapi.VersionScan;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +83,45 @@ public record TableAccess(
     if (isPending()) {
       return Collections.nCopies(keys.size(), StoredRow.ABSENT);
     }
-    session.noteLookup(table, last, keys);
+    List<StoredRow> rows = find(keys);
+    ReadSet reads = session.readSet();
+    if (reads != null) {
+      reads.lookedUp(table, last, keys, () -> repeatable(keys, rows));
+    }
+    return rows;
+  }
+
+  private ReadSet.Repeatable repeatable(BytesVector keys, List<StoredRow> found) {
+    BytesVector copy = keys.emptyLike(keys.size());
+    copy.appendRange(keys, 0, keys.size());
+    List<Long> versions = found.stream().map(StoredRow::sysFrom).toList();
+    return (later, delta) ->
+        at(later, delta).find(copy).stream().map(StoredRow::sysFrom).toList().equals(versions);
+  }
+
+  private ReadSet.Repeatable repeatable(FewRows wanted, List<KeyedRow> found) {
+    Map<ByteBuffer, Long> versions = versions(found);
+    return (later, delta) ->
+        at(later, delta).findFew(wanted).map(TableAccess::versions).equals(Optional.of(versions));
+  }
+
+  private static Map<ByteBuffer, Long> versions(List<KeyedRow> rows) {
+    return rows.stream()
+        .collect(Collectors.toMap(it -> ByteBuffer.wrap(it.key()), it -> it.row().sysFrom()));
+  }
+
+  private TableAccess at(Table later, long delta) {
+    return new TableAccess(session, later, delta, delta, options);
+  }
+
+  private void noteScan(int shard) {
+    ReadSet reads = session.readSet();
+    if (reads != null) {
+      reads.scans(table, last, shard);
+    }
+  }
+
+  private List<StoredRow> find(BytesVector keys) {
     try (Hold memory = session.memory().hold("the rows of a list of keys")) {
       return session
           .cancellation()
@@ -102,6 +144,17 @@ public record TableAccess(
     if (isPending()) {
       return Optional.of(List.of());
     }
+    ReadSet reads = session.readSet();
+    if (reads == null) {
+      return findFew(wanted);
+    }
+    reads.asksForFew(table, last, wanted.shards());
+    Optional<List<KeyedRow>> rows = findFew(wanted);
+    rows.ifPresent(found -> reads.foundFew(table, last, () -> repeatable(wanted, found)));
+    return rows;
+  }
+
+  private Optional<List<KeyedRow>> findFew(FewRows wanted) {
     Reads reads = session.cluster().reads();
     Consumer<Node> served = node -> answerers.note(Answerers.Kind.LOOKUP, table.id(), node);
     return session
@@ -114,6 +167,7 @@ public record TableAccess(
     if (isPending()) {
       return run(program, BatchCursor.of(List.of()));
     }
+    noteScan(shard);
     return cancellable(
         () ->
             session.cluster().reads().scan(table, shard, scan, program, options, session.memory()));
@@ -126,6 +180,7 @@ public record TableAccess(
     if (isPending()) {
       return BatchCursor.of(List.of());
     }
+    noteScan(shard);
     return new VersionScan(
         cancellable(
             () ->

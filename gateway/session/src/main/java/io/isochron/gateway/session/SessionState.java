@@ -8,7 +8,6 @@ import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.User;
 import io.isochron.coordinator.write.TableQueues;
 import io.isochron.coordinator.write.WholeRows;
-import io.isochron.core.batch.BytesVector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
@@ -195,11 +194,10 @@ public final class SessionState {
     }
   }
 
-  /** A statement has looked up some keys. */
-  public void noteLookup(Table table, long delta, BytesVector keys) {
-    if (transaction != null) {
-      transaction.hasRead(table, delta, keys);
-    }
+  /** Where the running statement's reads are recorded; null unless it is a change. */
+  public @Nullable ReadSet readSet() {
+    Transaction open = transaction;
+    return open == null ? null : open.readSet();
   }
 
   /** How long the running statement waits for a table that another write holds. */

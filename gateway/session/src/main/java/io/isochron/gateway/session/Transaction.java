@@ -10,6 +10,7 @@ import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.write.AutocommitWrite;
 import io.isochron.coordinator.write.ChangeStream;
+import io.isochron.coordinator.write.CommitGuard;
 import io.isochron.coordinator.write.TableQueues;
 import io.isochron.coordinator.write.WholeRows;
 import io.isochron.coordinator.write.Write;
@@ -24,11 +25,9 @@ import io.isochron.gateway.settings.Settings;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,9 +62,6 @@ public final class Transaction {
 
   private @Nullable Long snapshot;
 
-  /** The delta that the running statement reads, which under READ COMMITTED is its own. */
-  private @Nullable Long statementDelta;
-
   /** The error that failed it, if it had a write and PostgreSQL might have gone on. */
   private @Nullable IsochronException unexpected;
 
@@ -74,7 +70,9 @@ public final class Transaction {
   /** In place of that, while its only statement runs without a lock. */
   private @Nullable AutocommitWrite unlocked;
 
-  private @Nullable SideReads sideReads;
+  /** That of its latest statement, if that is a change. */
+  private volatile @Nullable ReadSet readSet;
+
   private @Nullable Overlay overlay;
   private @Nullable Cursors cursors;
   private @Nullable Savepoints savepoints;
@@ -200,7 +198,10 @@ public final class Transaction {
   /** Fixes the delta of its reads, unless that is fixed. */
   public void readAt(long delta) {
     hasRead = true;
-    statementDelta = statementDelta == null ? delta : statementDelta;
+    ReadSet reads = readSet;
+    if (reads != null) {
+      reads.readsAt(delta);
+    }
     if (snapshot == null && !scopes.current().isReadCommitted()) {
       snapshot = delta;
     }
@@ -210,7 +211,6 @@ public final class Transaction {
   public void forgetSnapshot() {
     hasRead = false;
     snapshot = null;
-    statementDelta = null;
   }
 
   /** Whether it is too late to change its isolation, or to stop being read-only. */
@@ -370,7 +370,7 @@ public final class Transaction {
    * or a later one, and commit before it ends.
    */
   public AutocommitWrite beginUnlocked(Table table, CatalogState known, Settings settings) {
-    sideReads = new SideReads(table.id(), true);
+    readSet = new ReadSet(this, table.id(), ReadSet.Binding.WITH_STAND_INS);
     unlocked = cluster.writes().unlocked(user, table.id(), known, settings.maxWait());
     return unlocked;
   }
@@ -379,11 +379,7 @@ public final class Transaction {
     return unlocked != null;
   }
 
-  void hasRead(Table table, long delta, BytesVector keys) {
-    SideReads noted = sideReads;
-    if (noted != null && Objects.equals(statementDelta, delta)) {
-      noted.add(table, delta, keys);
-    }
+  void lookedUp(Table table, BytesVector keys) {
     if (unlocked != null) {
       unlocked.hasRead(table, keys);
     }
@@ -401,45 +397,43 @@ public final class Transaction {
    * Its only statement holds the lock, and will commit before it answers.
    *
    * @param mayStillLose whether it can afford to run again after a lookup has turned into a scan
-   * @return what gives, afterwards, the other tables that it has read without a scan
    */
-  public Supplier<List<Integer>> expectByKey(Table table, boolean mayStillLose) {
-    SideReads noted = new SideReads(table.id(), mayStillLose);
-    sideReads = noted;
+  public ReadSet expectByKey(Table table, boolean mayStillLose) {
+    ReadSet reads =
+        new ReadSet(
+            this,
+            table.id(),
+            mayStillLose ? ReadSet.Binding.WITH_STAND_INS : ReadSet.Binding.UNLESS_SCANNED);
+    readSet = reads;
     requireNonNull(write).expectByKey();
-    return noted::quicklyRead;
+    return reads;
   }
 
   /** Its first statement holds the lock, and may turn out to be its only one. */
   public void watchReads(Table table) {
-    sideReads = new SideReads(table.id(), false);
+    readSet = new ReadSet(this, table.id(), ReadSet.Binding.ANSWERED);
   }
 
   /** A statement begins, so an earlier one was not alone. */
   void beginsStatement() {
-    statementDelta = snapshot;
-    sideReads = null;
+    readSet = null;
   }
 
-  /** A read of few rows needs the lock, since it may turn into a scan. */
-  public void beginsFewRows(int table, long delta, List<Integer> shards) {
-    SideReads noted = sideReads;
-    if (noted != null) {
-      noted.addFew(table, delta, shards);
-    }
-    mayTakeLong();
+  @Nullable ReadSet readSet() {
+    return readSet;
   }
 
-  public void beginsScan(int table, long delta, int shard) {
-    SideReads noted = sideReads;
-    if (noted != null && !noted.addStandIn(table, delta, shard)) {
-      sideReads = null;
-    }
-    mayTakeLong();
+  /** As {@link io.isochron.coordinator.write.Writes#holdStill}. */
+  Runnable holdStill(List<Integer> tables) {
+    return cluster.writes().holdStill(user, tables, scopes.current().maxWait());
+  }
+
+  CatalogState freshState() {
+    return Futures.join(cluster.fresh(scopes.current()));
   }
 
   /** It needs the lock, and others should not wait for its end. */
-  private void mayTakeLong() {
+  void mayTakeLong() {
     takeLock();
     if (write != null) {
       write.beginsScan();
@@ -456,6 +450,9 @@ public final class Transaction {
 
   /** Takes a table, and begins a statement that changes it. */
   public ChangeStream stream(int table, Settings settings) {
+    if (readSet == null) {
+      readSet = new ReadSet(this, table, ReadSet.Binding.NONE);
+    }
     if (unlocked != null) {
       return unlocked.stream();
     }
@@ -466,7 +463,9 @@ public final class Transaction {
     long before = cluster.catalog().state().lastDelta();
     ChangeStream stream =
         inTurn(
-            List.of(), () -> cluster.writes().join(id, user, table, snapshot, settings.maxWait()));
+            List.of(),
+            settings,
+            () -> cluster.writes().join(id, user, table, snapshot, settings.maxWait()));
     joinedAfter = before;
     try {
       requireLabelOfJoined(settings);
@@ -491,8 +490,11 @@ public final class Transaction {
     }
   }
 
-  private <T> T inTurn(List<Integer> tables, Supplier<T> attempt) {
-    return cluster.writes().queues().inTurn(tables, patience.get(), attempt);
+  private <T> T inTurn(List<Integer> tables, Settings settings, Supplier<T> attempt) {
+    TableQueues.Patience wait =
+        new TableQueues.Patience(
+            settings.lockTimeout(), settings.maxWait(), patience.get().cancellation());
+    return cluster.writes().queues().inTurn(tables, wait, attempt);
   }
 
   /** Has the commit of its write, which it opens if need be, recorded as an event. */
@@ -541,7 +543,7 @@ public final class Transaction {
     Command.Claim claim =
         new Command.Claim(List.of(), snapshot, settings.ifSet(Setting.LABEL), false);
     Command.Open open = new Command.Open(user, claim, false, newTables, false);
-    write = inTurn(List.of(), () -> cluster.writes().open(open, settings.maxWait()));
+    write = inTurn(List.of(), settings, () -> cluster.writes().open(open, settings.maxWait()));
     return write;
   }
 
@@ -550,10 +552,10 @@ public final class Transaction {
         new Command.Claim(tables, snapshot, settings.ifSet(Setting.LABEL), shared);
     if (write == null) {
       Command.Open open = new Command.Open(user, claim, !explicit && !shared);
-      write = inTurn(tables, () -> cluster.writes().open(open, settings.maxWait()));
+      write = inTurn(tables, settings, () -> cluster.writes().open(open, settings.maxWait()));
     } else {
       Write held = write;
-      inTurn(held.lacking(tables), Futures.asSupplier(() -> held.extend(claim)));
+      inTurn(held.lacking(tables), settings, Futures.asSupplier(() -> held.extend(claim)));
     }
     return write;
   }
@@ -600,10 +602,9 @@ public final class Transaction {
     if (!holdsWrite()) {
       return null;
     }
-    try {
+    try (ReadSet reads = readSet) {
       String fingerprint = settings.ifSet(Setting.FINGERPRINT);
-      UnaryOperator<Command> guard =
-          sideReads == null ? UnaryOperator.identity() : sideReads::guard;
+      CommitGuard guard = reads == null ? CommitGuard.NONE : reads;
       if (unlocked != null && settings.ifSet(Setting.LABEL) == null) {
         unlocked.guardBy(guard);
         return unlocked.commit(null, fingerprint);
@@ -642,7 +643,7 @@ public final class Transaction {
     }
     write = null;
     unlocked = null;
-    sideReads = null;
+    readSet = null;
     dropOverlay();
   }
 

@@ -39,6 +39,7 @@ public enum Setting {
   BYTEA_OUTPUT("bytea_output", "hex", SettingValues.only("hex", "hex")),
   SEARCH_PATH("search_path", "public", SettingValues.only(".*\\bpublic\\b.*", "public")),
   SYNCHRONOUS_COMMIT("synchronous_commit", "on", _ -> "on"),
+  JIT("jit", "off", _ -> "off"),
   CLIENT_MIN_MESSAGES("client_min_messages", "notice", SettingValues::shortText),
   PASSWORD_ENCRYPTION(
       "password_encryption", "scram-sha-256", SettingValues.only("scram-sha-256", "scram-sha-256")),

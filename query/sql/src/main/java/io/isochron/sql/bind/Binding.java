@@ -19,8 +19,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +31,6 @@ public final class Binding {
   private final ColumnUses uses = new ColumnUses();
   private final Tables tables;
   private final Map<Tables.Reference, Tables.Relation> resolved = new LinkedHashMap<>();
-  private final Set<Integer> reads = new TreeSet<>();
   private final ParameterTypes parameters;
   private int depth;
   private long expandedBytes;
@@ -71,14 +68,6 @@ public final class Binding {
 
   Map<Tables.Reference, Tables.Relation> resolved() {
     return Collections.unmodifiableMap(resolved);
-  }
-
-  void noteRead(int table) {
-    reads.add(table);
-  }
-
-  Set<Integer> reads() {
-    return Set.copyOf(reads);
   }
 
   /** Binds something that lies one level deeper. */

@@ -87,7 +87,7 @@ public final class Changes {
         returning,
         returned,
         namedKeys,
-        binding.reads(),
+        binding.uses().namedSysFroms(),
         binding.parameterTypes(),
         binding.resolved());
   }

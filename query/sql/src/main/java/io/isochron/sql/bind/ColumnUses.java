@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Which columns of its tables a statement names. A view depends on those, needed or not. */
 public final class ColumnUses {
@@ -18,6 +20,19 @@ public final class ColumnUses {
 
   private final Map<Expr.Input, String> missing = new HashMap<>();
   private final List<Origin> named = new ArrayList<>();
+
+  /** Each column that is the {@code sys_from} of a table's current rows, with the table's id. */
+  private final Map<Expr.Input, Integer> sysFroms = new HashMap<>();
+
+  private final Set<Integer> namedSysFroms = new TreeSet<>();
+
+  void watchSysFrom(Expr.Input column, int table) {
+    sysFroms.put(column, table);
+  }
+
+  Set<Integer> namedSysFroms() {
+    return Set.copyOf(namedSysFroms);
+  }
 
   /** The fields begin with the table's columns, in their order. */
   void watch(Tables.Stored table, List<Scope.Field> fields) {
@@ -39,6 +54,10 @@ public final class ColumnUses {
       throw SqlState.UNDEFINED_COLUMN.error(
           "a view needs the column \"%s\", which its table did not have at this delta"
               .formatted(missing.get(column)));
+    }
+    Integer table = sysFroms.get(column);
+    if (table != null) {
+      namedSysFroms.add(table);
     }
     Origin origin = watched.remove(column);
     if (origin != null) {

@@ -34,6 +34,7 @@ public final class Selects {
         plan,
         query.names(),
         viaView ? null : pointRead(plan),
+        binding.uses().namedSysFroms(),
         binding.parameterTypes(),
         binding.resolved());
   }

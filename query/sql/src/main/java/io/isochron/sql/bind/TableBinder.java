@@ -192,7 +192,6 @@ final class TableBinder {
 
   /** A scan of the table's columns, in their order, and then of the hidden ones. */
   From stored(String alias, TableRef table) {
-    queries.binding.noteRead(table.id());
     List<ScanColumn> scanned = new ArrayList<>();
     List<String> names = new ArrayList<>();
     for (Column column : table.schema().columns()) {
@@ -210,6 +209,12 @@ final class TableBinder {
     hidden.forEach(it -> names.add(it.name().toLowerCase(Locale.ROOT)));
     Plan scan = new Plan.TableScan(table, scanned);
     List<Expr.Input> columns = queries.newColumns(scan.types());
+    if (table.period() == Period.CURRENT) {
+      queries
+          .binding
+          .uses()
+          .watchSysFrom(columns.get(scanned.indexOf(Hidden.SYS_FROM)), table.id());
+    }
     List<Field> fields = FromBinder.fields(names, columns);
     List<Expr.Input> key =
         table.period() == Period.HISTORY

@@ -49,6 +49,10 @@ final class SessionStatements {
       tokens.accept("prepare");
       return new Statement.Deallocate(tokens.accept("all") ? null : tokens.name());
     }
+    if (tokens.accept("unlisten")) {
+      var _ = tokens.accept("*") ? "*" : tokens.name();
+      return new Statement.Unlisten();
+    }
     if (tokens.accept("discard")) {
       boolean all = tokens.accept("all");
       if (!all && !tokens.acceptAny("plans", "sequences", "temp", "temporary")) {
@@ -115,6 +119,9 @@ final class SessionStatements {
   private static Statement set(Tokens tokens) {
     if (tokens.accept("session", "characteristics", "as", "transaction")) {
       return new Statement.SetTransaction(true, modes(tokens));
+    }
+    if (tokens.accept("session", "authorization", "default")) {
+      return new Statement.SetSetting("session_authorization", null, false);
     }
     boolean local = !tokens.accept("session") && tokens.accept("local");
     if (tokens.at("role")

@@ -14,6 +14,9 @@ public sealed interface Statement {
   /** SELECT, VALUES, TABLE or WITH. */
   record Query(Source source) implements Plannable {}
 
+  /** A query that ends in FOR UPDATE, FOR SHARE or the like. */
+  record LockingQuery(Query query, boolean nowait) implements Statement {}
+
   /** The statements that change rows. */
   enum Verb {
     INSERT,
@@ -202,6 +205,9 @@ public sealed interface Statement {
 
   /** DISCARD. Unless it is of ALL, there is nothing to discard. */
   record Discard(boolean all) implements Statement {}
+
+  /** UNLISTEN, which pools send to reset a connection. Nothing can be listened to. */
+  record Unlisten() implements Statement {}
 
   /** A name as SQL text that means exactly that name. */
   static String quoted(String name) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts what a client sent into statements, and recognises each. */
@@ -23,10 +24,12 @@ public final class Statements {
       Keywords.of(
           """
           alter analyse analyze call checkpoint cluster comment create do drop execute import listen
-          load merge notify prepare reassign refresh reindex security unlisten vacuum\
+          load merge notify prepare reassign refresh reindex security vacuum\
           """);
 
   private static final Set<String> QUERY = Set.of("select", "values", "with", "table", "(");
+
+  private static final Set<String> LOCKS = Keywords.of("update share no key");
 
   private final Tokens tokens;
 
@@ -83,7 +86,7 @@ public final class Statements {
   }
 
   private Statement statement() {
-    Statement statement = plannable();
+    Statement statement = tokens.peek().isAny(QUERY) ? perhapsLocking() : plannable();
     if (statement == null) {
       statement = SessionStatements.read(tokens);
     }
@@ -147,9 +150,47 @@ public final class Statements {
     return new Statement.Query(rest(tokens.peek().start()));
   }
 
-  /** The text up to the statement's end, or to a parenthesis that it did not open. */
+  private Statement perhapsLocking() {
+    Statement.Query query = new Statement.Query(rest(tokens.peek().start(), this::atLocking));
+    if (!atLocking()) {
+      return query;
+    }
+    boolean nowait = false;
+    while (tokens.accept("for")) {
+      if (!tokens.acceptAny("update", "share") && !tokens.accept("key", "share")) {
+        tokens.expect("no", "key", "update");
+      }
+      if (tokens.accept("of")) {
+        var _ = tokens.list(tokens::name);
+      }
+      if (tokens.at("skip", "locked")) {
+        throw tokens.unsupported("SKIP LOCKED, since a lock is on a whole table,");
+      }
+      nowait |= tokens.accept("nowait");
+    }
+    if (tokens.peek().isAny(Set.of("limit", "offset", "fetch"))) {
+      throw tokens.unsupported("a limit after the locking clause, and not before it,");
+    }
+    return new Statement.LockingQuery(query, nowait);
+  }
+
+  private boolean atLocking() {
+    return tokens.peek().is("for") && beginsLocking(tokens.peek(1));
+  }
+
+  /** Whether a word after FOR makes it a locking clause. */
+  public static boolean beginsLocking(Token token) {
+    return token.isAny(LOCKS);
+  }
+
   private Source rest(int start) {
-    for (int depth = 0; !tokens.atEnd() && (depth > 0 || !tokens.peek().is(")")); ) {
+    return rest(start, () -> false);
+  }
+
+  /** The text up to the statement's end, a parenthesis that it did not open, or another end. */
+  private Source rest(int start, BooleanSupplier ends) {
+    for (int depth = 0;
+        !tokens.atEnd() && (depth > 0 || !(tokens.peek().is(")") || ends.getAsBoolean())); ) {
       Token token = tokens.next();
       depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
     }

@@ -4,6 +4,7 @@ import io.isochron.sql.lex.Keywords;
 import io.isochron.sql.lex.Lexer;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
+import io.isochron.sql.statement.Statements;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,10 @@ final class Unsupported {
 
       case "recursive" -> when(last.equals("with"), "WITH RECURSIVE");
 
-      case "for" -> when(next.isAny(Keywords.of("update share no key")), "locking rows");
+      case "for" ->
+          when(
+              Statements.beginsLocking(next),
+              "a locking clause anywhere but at the end of a query that is a whole statement");
       case "with" -> when(next.is("ties") || next.is("ordinality"), "WITH " + upper(next.text()));
       case "row" -> when(next.is("("), "ROW");
       case "groups", "exclude" ->
