@@ -32,6 +32,7 @@
     <module>engines/row</module>
     <module>engines/sorted-runs</module>
     <module>engines/valkey</module>
+    <module>engines/clickhouse</module>
     <module>query/executor</module>
     <module>query/sql</module>
     <module>query/sql-parser</module>
@@ -131,6 +132,11 @@
       <dependency>
         <groupId>io.isochron</groupId>
         <artifactId>isochron-engine-valkey</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isochron</groupId>
+        <artifactId>isochron-engine-clickhouse</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -65,5 +65,10 @@
       <artifactId>isochron-engine-valkey</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-engine-clickhouse</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

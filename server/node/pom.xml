@@ -68,6 +68,10 @@
     </dependency>
     <dependency>
       <groupId>io.isochron</groupId>
+      <artifactId>isochron-engine-clickhouse</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
       <artifactId>isochron-testkit</artifactId>
       <scope>test</scope>
     </dependency>

@@ -51,7 +51,7 @@ public record Servers(Secrets secrets) {
     if (areBehind(node.role()) == (url == null)) {
       throw SqlState.INVALID_PARAMETER.error(
           "--url goes with the roles %s, and only with those"
-              .formatted(String.join(" and ", roles())));
+              .formatted(String.join(", ", roles())));
     }
     if (url != null) {
       try (Server server = client(node, url, "isochron_trial")) {

@@ -68,7 +68,7 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"row", "column", "memory", "analytic", "postgres", "valkey"})
+  @CsvSource({"row", "column", "memory", "analytic", "postgres", "valkey", "clickhouse"})
   void anEngineIsKnownOnlyThroughTheInterface(String engine) {
     String[] own = packages("engine." + engine);
     classes()

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.isochron.oracle.Findings;
 import io.isochron.oracle.Round;
 import io.isochron.testkit.postgres.PostgresServer;
+import io.isochron.testkit.tools.ClickHouseServer;
 import io.isochron.testkit.tools.ValkeyServer;
 import java.io.IOException;
 import java.net.URI;
@@ -23,18 +24,24 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
 
-/** Tables in a real PostgreSQL and a real Valkey, beside the built-in engines. */
+/** Tables in every kind of real server, beside the built-in engines. */
 class RealEnginesTest extends OnCluster {
-  private static final List<String> ENGINES = List.of("postgres", "valkey", "row", "column");
+  private static final List<String> ENGINES =
+      List.of("postgres", "valkey", "clickhouse", "row", "column");
   private static final String IN_THEM = " WITH (engines = '" + String.join(",", ENGINES) + "')";
 
   private PostgresServer postgres;
   private ValkeyServer valkey;
+  private ClickHouseServer clickHouse;
 
   @BeforeAll
   void addServers() throws IOException {
     postgres = new PostgresServer(0, List.of());
     valkey = new ValkeyServer(0);
+    clickHouse =
+        new ClickHouseServer(
+            0, ClickHouseServer.Build.valueOf(System.getProperty("clickhouse", "DEBIAN")));
+    cluster.add("clickhouse", clickHouse.url(), node -> node.withMemoryMb(600));
     cluster.add("postgres", postgres.url(), node -> node.withMemoryMb(600));
     cluster.add("valkey", valkey.url(), node -> node.withMemoryMb(600));
   }
@@ -43,10 +50,11 @@ class RealEnginesTest extends OnCluster {
   void stopServers() {
     postgres.close();
     valkey.close();
+    clickHouse.close();
   }
 
   @Test
-  void bothAnswerAsTheOracleDoes() throws SQLException {
+  void allAnswerAsTheOracleDoes() throws SQLException {
     long firstSeed = Long.getLong("seed", new Random().nextLong(1, 1_000_000_000));
     System.out.println("seed " + firstSeed);
     Findings findings = new Findings();
@@ -165,9 +173,10 @@ class RealEnginesTest extends OnCluster {
   }
 
   @Test
-  void valkeyIsNotOneOfATablesTwoDisks() throws SQLException {
+  void aServerThatDoesNotSyncIsNotOneOfATablesTwoDisks() throws SQLException {
     first.refusal(
-        "55000", "CREATE TABLE frail (id INTEGER PRIMARY KEY) WITH (engines = 'postgres,valkey')");
+        "55000",
+        "CREATE TABLE frail (id INTEGER PRIMARY KEY) WITH (engines = 'postgres,valkey,clickhouse')");
     first.run("CREATE TABLE usual (id INTEGER PRIMARY KEY)");
     assertThat(first.rows("SELECT DISTINCT engine FROM sys.shards WHERE table_name = 'usual'"))
         .containsExactlyInAnyOrderElementsOf(Client.ENGINES);

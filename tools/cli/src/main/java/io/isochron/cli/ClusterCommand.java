@@ -204,7 +204,7 @@ final class ClusterCommand {
               names = "--url",
               paramLabel = "URL",
               description =
-                  "The server of a postgres or valkey node. With -, it is read from standard input.")
+                  "The server of a node that keeps its copies in one. With -, it is read from standard input.")
           @Nullable String given) {
     String url = "-".equals(given) ? IO.readln() : given;
     UnaryOperator<NodeConfig> zoned = node -> zone == null ? node : node.inZone(zone);

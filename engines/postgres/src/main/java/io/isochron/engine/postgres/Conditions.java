@@ -2,6 +2,7 @@ package io.isochron.engine.postgres;
 
 import io.isochron.core.batch.KeyRange;
 import io.isochron.engine.Scan;
+import io.isochron.engine.server.Layout;
 import java.util.HexFormat;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -40,7 +41,7 @@ final class Conditions {
   }
 
   private static String onLongs(Layout.Field field, long min, long max) {
-    String column = field.quoted();
+    String column = Columns.quoted(field.name());
     String number =
         switch (field.type().kind()) {
           case SMALLINT, INTEGER, BIGINT -> column;
@@ -55,9 +56,9 @@ final class Conditions {
   private static String onBytes(Layout.Field field, byte[] min, byte @Nullable [] max) {
     String bytes =
         switch (field.type().kind()) {
-          case BYTEA -> field.quoted();
-          case VARCHAR, TEXT -> "textsend(" + field.quoted() + ")";
-          case UUID -> "uuid_send(" + field.quoted() + ")";
+          case BYTEA -> Columns.quoted(field.name());
+          case VARCHAR, TEXT -> "textsend(" + Columns.quoted(field.name()) + ")";
+          case UUID -> "uuid_send(" + Columns.quoted(field.name()) + ")";
           default -> null;
         };
     return bytes == null ? "true" : between(bytes, min, "<=", max);

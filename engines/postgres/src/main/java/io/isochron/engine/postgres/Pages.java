@@ -8,6 +8,7 @@ import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.engine.Scan;
+import io.isochron.engine.server.Layout;
 import io.isochron.engine.server.Mark;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;

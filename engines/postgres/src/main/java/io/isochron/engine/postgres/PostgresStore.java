@@ -13,6 +13,7 @@ import io.isochron.engine.Copy;
 import io.isochron.engine.DeltaGroup;
 import io.isochron.engine.Scan;
 import io.isochron.engine.Snapshot;
+import io.isochron.engine.server.Layout;
 import io.isochron.engine.server.Mark;
 import io.isochron.engine.server.Store;
 import java.sql.SQLException;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * for each batch moves the replaced rows to the history and copies the new ones in.
  */
 final class PostgresStore implements Store {
+  private static final String LAYOUT_KIND = "PGLA";
   private static final int ROWS_A_PURGE = 20_000;
 
   private static final String UNPUBLISHABLE =
@@ -51,7 +53,7 @@ final class PostgresStore implements Store {
   static Store create(Sessions sessions, Tables tables, WriterToken writer, Schema schema) {
     Layout layout = Layout.of(schema);
     String typed =
-        layout.fields().stream().map(Layout.Field::definition).collect(Collectors.joining(", "));
+        layout.fields().stream().map(Columns::definition).collect(Collectors.joining(", "));
     // The index is not unique, since that check would visit each replaced row a second time.
     String script =
         """
@@ -86,7 +88,7 @@ final class PostgresStore implements Store {
             return tables;
           });
     }
-    Layout layout = Layout.decode(found.getFirst());
+    Layout layout = Layout.decode(LAYOUT_KIND, found.getFirst());
     sessions.read(Retyped.of(tables, layout)::requireNone);
     return new PostgresStore(sessions, tables, writer, layout);
   }
@@ -174,7 +176,7 @@ final class PostgresStore implements Store {
         WITH replaced AS (DELETE FROM %s WHERE sys_key = ANY (?) RETURNING %s)
         INSERT INTO %s (%2$s, sys_to) SELECT replaced.*, %4$s
         """
-        .formatted(tables.current(), layout.columns(), tables.history(), ends);
+        .formatted(tables.current(), Columns.shared(layout), tables.history(), ends);
   }
 
   private void addUpserts(Session session, Batch changes) throws SQLException {
@@ -188,7 +190,7 @@ final class PostgresStore implements Store {
         wider.values().subList(layout.values().size(), wider.values().size());
     for (String table : tables.both()) {
       for (Layout.Field field : added) {
-        session.execute("ALTER TABLE " + table + " ADD COLUMN " + field.definition());
+        session.execute("ALTER TABLE " + table + " ADD COLUMN " + Columns.definition(field));
       }
     }
     save(session, wider, applied);
@@ -197,7 +199,7 @@ final class PostgresStore implements Store {
 
   @Override
   public int[] typedColumns() {
-    return layout.values().stream().mapToInt(Layout.Field::id).toArray();
+    return layout.typedIds();
   }
 
   @Override
@@ -226,8 +228,8 @@ final class PostgresStore implements Store {
     if (versions.rows() > 0) {
       String target =
           versions.has(ColumnIds.SYS_TO)
-              ? tables.history() + " (" + layout.columns() + ", sys_to)"
-              : tables.current() + " (" + layout.columns() + ")";
+              ? tables.history() + " (" + Columns.shared(layout) + ", sys_to)"
+              : tables.current() + " (" + Columns.shared(layout) + ")";
       session.copyIn(target, versions.rows(), new TupleWriter(layout, versions));
     }
   }
@@ -275,7 +277,7 @@ final class PostgresStore implements Store {
   }
 
   private void save(Session session, Layout saved, long applied) throws SQLException {
-    setMark(session, tables.current(), "sys_rest = ?", saved.encode(), "=", applied);
+    setMark(session, tables.current(), "sys_rest = ?", saved.encode(LAYOUT_KIND), "=", applied);
   }
 
   private static void advance(Session session, String table, long previous, long delta)

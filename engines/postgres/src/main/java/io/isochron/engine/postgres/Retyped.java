@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
+import io.isochron.engine.server.Layout;
 import java.sql.SQLException;
 import java.util.HexFormat;
 import java.util.Map;

@@ -1,6 +1,7 @@
 package io.isochron.engine.postgres;
 
 import io.isochron.engine.server.Generation;
+import io.isochron.engine.server.Layout;
 import java.util.List;
 
 /**

@@ -9,6 +9,7 @@ import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
+import io.isochron.engine.server.Layout;
 import io.isochron.pgvalues.ValueFormat;
 import io.isochron.pgvalues.ValueFormats;
 import java.nio.ByteBuffer;

@@ -8,12 +8,13 @@ import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.schema.DataType;
+import io.isochron.engine.server.Layout;
 import io.isochron.pgvalues.ValueFormat;
 import io.isochron.pgvalues.ValueFormats;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A batch of versions as binary COPY tuples: {@link Layout#columns}, then any SYS_TO. */
+/** A batch of versions as binary COPY tuples: {@link Columns#shared}, then any SYS_TO. */
 final class TupleWriter implements Session.Tuples {
   private static final int NULL = -1;
 

@@ -3,6 +3,7 @@ package io.isochron.engine.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.engine.server.Layout;
 import io.isochron.engine.server.Mark;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
@@ -50,11 +51,11 @@ record VersionQuery(
   }
 
   private String sql(String condition, String token) {
-    String fields = Layout.names(layout.fields());
+    String fields = Columns.names(layout.fields());
     String mark = "sys_key, " + token + ", sys_from::bigint, " + fields;
     String row =
         layout.restIds().length > 0
-            ? layout.columns()
+            ? Columns.shared(layout)
             : "sys_key, NULL::bytea, sys_from, " + fields;
     // A read of the latest delta leaves the history alone, however large it is.
     return String.format(

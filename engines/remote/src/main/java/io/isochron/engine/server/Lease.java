@@ -6,6 +6,7 @@ import io.isochron.core.error.SqlState;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * token of each run. So an earlier one of its own, in a server that was set back, is told from any
  * that the other node has made since they parted.
  */
-final class Lease {
+public final class Lease {
   private static final String TOKEN = "\\d{1,18}\\.[0-9a-f]{16}";
 
   /** With a token, the name of an empty file. */
@@ -46,6 +47,17 @@ final class Lease {
     own = noted();
     kept = disk.list().contains(KEPT);
     isNew = own.isEmpty() && new Claims(disk).copies().isEmpty();
+  }
+
+  /**
+   * The token of a server that cannot swap one atomically, and so may be left with several. Tokens
+   * of one run stand for their latest. Any others stand for a text that is no node's token.
+   */
+  public static Optional<String> standingFor(List<String> tokens) {
+    if (tokens.stream().allMatch(it -> it.matches(TOKEN) && sameRun(it, tokens.getFirst()))) {
+      return tokens.stream().max(Comparator.comparingLong(Lease::count));
+    }
+    return Optional.of(String.join("+", tokens.stream().sorted().toList()));
   }
 
   boolean isHeldIn(Server server) {

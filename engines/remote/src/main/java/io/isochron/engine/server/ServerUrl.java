@@ -81,6 +81,19 @@ public record ServerUrl(
     return host.matches("localhost|\\[::1]|127(\\.\\d{1,3}){3}");
   }
 
+  /**
+   * For a server whose URL has no option but {@code tls=off}: whether to encrypt the connection.
+   *
+   * @param secureSchemes those that ask for it even on loopback
+   */
+  public boolean isEncrypted(String... secureSchemes) {
+    boolean waived = options.equals(Map.of("tls", "off"));
+    if (!waived && !options.isEmpty()) {
+      throw SqlState.BAD_CONFIGURATION.error("this URL's only option is tls=off");
+    }
+    return !waived && (!isLoopback() || List.of(secureSchemes).contains(scheme));
+  }
+
   @Override
   public String toString() {
     return scheme + "://" + host + (port < 0 ? "" : ":" + port) + "/" + database;

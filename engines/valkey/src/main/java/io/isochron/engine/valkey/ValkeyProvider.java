@@ -4,8 +4,6 @@ import io.isochron.core.error.SqlState;
 import io.isochron.engine.server.Server;
 import io.isochron.engine.server.ServerProvider;
 import io.isochron.engine.server.ServerUrl;
-import java.util.Map;
-import java.util.Set;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.SslOptions;
@@ -37,18 +35,10 @@ public final class ValkeyProvider implements ServerProvider {
             .password(url.password())
             .database(Integer.parseInt("0" + url.database()))
             .timeoutMillis((int) Connections.PATIENCE.toMillis());
-    if (isEncrypted(url)) {
+    if (url.isEncrypted("valkeys", "rediss")) {
       config.sslOptions(SslOptions.defaults());
     }
     HostAndPort address = new HostAndPort(url.host(), url.port() < 0 ? USUAL_PORT : url.port());
     return new Keyspace(new Connections(address, config.build(), url.toString()), namespace);
-  }
-
-  private static boolean isEncrypted(ServerUrl url) {
-    boolean waived = url.options().equals(Map.of("tls", "off"));
-    if (!waived && !url.options().isEmpty()) {
-      throw SqlState.BAD_CONFIGURATION.error("a Valkey URL's only option is tls=off");
-    }
-    return !waived && (!url.isLoopback() || Set.of("valkeys", "rediss").contains(url.scheme()));
   }
 }

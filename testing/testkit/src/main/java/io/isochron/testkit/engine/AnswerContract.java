@@ -49,6 +49,11 @@ abstract class AnswerContract {
     return asked;
   }
 
+  /** How many deltas of one row a copy must take without piling up files. */
+  protected int tinyDeltas() {
+    return 2000;
+  }
+
   final void seeds(int count, LongConsumer test) {
     for (long seed = FIRST_SEED; seed < FIRST_SEED + seedCount(count); seed++) {
       try {
@@ -286,7 +291,7 @@ abstract class AnswerContract {
     trials(
         1,
         trial -> {
-          for (int round = 1; round <= 2000; round++) {
+          for (int round = 1; round <= tinyDeltas(); round++) {
             trial.apply(1);
             if (round % 10 == 0) {
               trial.checkpoint();

@@ -47,7 +47,7 @@ import org.junit.jupiter.api.Test;
  */
 public abstract class ServerContract extends EngineContract {
   /** A server is slow, so a test gets only some of its seeds unless this is set. */
-  private static final boolean ALL_SEEDS = Boolean.getBoolean("isochron.contract.full");
+  protected static final boolean ALL_SEEDS = Boolean.getBoolean("isochron.contract.full");
 
   /** The plug-in under test. */
   protected abstract ServerProvider plugin();

@@ -1,4 +1,4 @@
-package io.isochron.engine.postgres;
+package io.isochron.engine.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -18,21 +18,18 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Which columns a copy's tables have. It only ever grows.
+ * Which columns a copy has in a server that stores typed rows. It only ever grows.
  *
  * @param keys the primary key's columns, in its order
  * @param values the other typed columns, in order of id, under the names that they were given here
- * @param restIds the columns that lie together in {@code sys_rest}: those for which a PostgreSQL
- *     row has no room, and those that were dropped before the copy was built
+ * @param restIds the columns that lie together in {@code sys_rest}: those past the most that are
+ *     typed, and those that were dropped before the copy was built
  */
-record Layout(List<Field> keys, List<Field> values, int[] restIds) {
-  private static final String KIND = "PGLA";
-
+public record Layout(List<Field> keys, List<Field> values, int[] restIds) {
   /** Even at their widest, this many columns fit in the 8 kB that PostgreSQL allows a row. */
   private static final int MOST_TYPED = 200;
 
@@ -41,27 +38,16 @@ record Layout(List<Field> keys, List<Field> values, int[] restIds) {
       Set.of("tableoid", "xmin", "cmin", "xmax", "cmax", "ctid");
 
   /** A typed column. */
-  record Field(int id, String name, DataType type) {
-    /** The name as SQL, in which only a double quote means anything. */
-    String quoted() {
-      return '"' + name.replace("\"", "\"\"") + '"';
-    }
+  public record Field(int id, String name, DataType type) {}
 
-    /** Text is compared by its bytes, whatever the database's locale. */
-    String definition() {
-      boolean isText = type.kind() == DataType.Kind.TEXT || type.kind() == DataType.Kind.VARCHAR;
-      return quoted() + " " + type + (isText ? " COLLATE \"C\"" : "");
-    }
-  }
-
-  static Layout of(Schema schema) {
+  public static Layout of(Schema schema) {
     List<Field> keys = new ArrayList<>();
     schema.keyColumns().forEach(column -> keys.add(field(column, keys)));
     return new Layout(keys, List.of(), new int[0]).with(schema);
   }
 
   /** This layout, with any columns of a schema that it lacks. */
-  Layout with(Schema schema) {
+  public Layout with(Schema schema) {
     List<Field> all = new ArrayList<>(fields());
     for (int id : lacking(schema.valueIds())) {
       if (all.size() < MOST_TYPED) {
@@ -73,12 +59,12 @@ record Layout(List<Field> keys, List<Field> values, int[] restIds) {
   }
 
   /** This layout, with any of these ids that it lacks in {@code sys_rest}. */
-  Layout withRest(int[] ids) {
+  public Layout withRest(int[] ids) {
     return new Layout(keys, List.copyOf(values), ColumnIds.union(restIds, lacking(ids)));
   }
 
   /** The value columns among these ids that have no place yet. */
-  int[] lacking(int[] ids) {
+  public int[] lacking(int[] ids) {
     int[] known = valueIds();
     return IntStream.of(ids)
         .filter(id -> id >= ColumnIds.FIRST_VALUE && Arrays.binarySearch(known, id) < 0)
@@ -98,7 +84,7 @@ record Layout(List<Field> keys, List<Field> values, int[] restIds) {
   }
 
   /** Only those value columns that are among these ascending ids. */
-  Layout only(int[] ids) {
+  public Layout only(int[] ids) {
     IntPredicate wanted = id -> Arrays.binarySearch(ids, id) >= 0;
     return new Layout(
         keys,
@@ -106,43 +92,39 @@ record Layout(List<Field> keys, List<Field> values, int[] restIds) {
         IntStream.of(restIds).filter(wanted).toArray());
   }
 
-  List<Field> fields() {
+  public List<Field> fields() {
     return Stream.concat(keys.stream(), values.stream()).toList();
   }
 
-  int[] valueIds() {
+  /** The ids of the typed value columns. */
+  public int[] typedIds() {
+    return values.stream().mapToInt(Field::id).toArray();
+  }
+
+  public int[] valueIds() {
     return ColumnIds.union(restIds, values.stream().mapToInt(Field::id).sorted().toArray());
   }
 
-  KeyCodec keyCodec() {
+  public KeyCodec keyCodec() {
     return new KeyCodec(keys.stream().map(Field::type).toList());
-  }
-
-  /** The columns that the two tables share, as tuples have them. */
-  String columns() {
-    return "sys_key, sys_rest, sys_from, " + names(fields());
-  }
-
-  static String names(List<Field> fields) {
-    return fields.stream().map(Field::quoted).collect(Collectors.joining(", "));
   }
 
   private record Stored(String kind, int format, Layout layout) {}
 
-  /** Its kind, its version and itself, after a checksum of those. */
-  byte[] encode() {
-    byte[] body = Codec.of(Stored.class).encode(new Stored(KIND, Format.CURRENT, this));
+  /** A kind of four letters, the format and itself, after a checksum of those. */
+  public byte[] encode(String kind) {
+    byte[] body = Codec.of(Stored.class).encode(new Stored(kind, Format.CURRENT, this));
     ByteSink out = new ByteSink();
     out.writeLong(Hash.of(body));
     out.write(body);
     return out.toArray();
   }
 
-  static Layout decode(byte[] bytes) {
+  public static Layout decode(String kind, byte[] bytes) {
     ByteSource in = new ByteSource(bytes);
     if (bytes.length < Long.BYTES
         || in.readLong() != Hash.of(bytes, in.position(), in.remaining())
-        || !in.readString().equals(KIND)) {
+        || !in.readString().equals(kind)) {
       throw SqlState.DAMAGED.error("its server holds a damaged list of columns");
     }
     in.inFormat(Format.requireKnown((int) in.readSigned(), "its server's list of columns"));

@@ -1,0 +1,284 @@
+package io.isochron.engine.clickhouse;
+
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.KeyRange;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.run.Locks;
+import io.isochron.core.schema.Schema;
+import io.isochron.engine.Copy;
+import io.isochron.engine.Scan;
+import io.isochron.engine.Snapshot;
+import io.isochron.engine.server.ChangeLog;
+import io.isochron.engine.server.Layout;
+import io.isochron.engine.server.Mark;
+import io.isochron.engine.server.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** One copy, as a {@link Table} to which every write is a chain of inserts. */
+final class ClickHouseStore implements Store {
+  /** The size of an insert. Each is a part for the server to merge, and 32 are made at once. */
+  private static final long BLOCK_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 256, 1 << 20, 32 << 20);
+
+  /** Well below the 1,048,576 at which a server may split an insert. */
+  private static final int BLOCK_ROWS = 500_000;
+
+  /** Well below the 256 KiB that a server allows a statement. */
+  private static final int MOST_KEY_TEXT = 100_000;
+
+  private static final byte[] PURGE_GOES_ON = {1};
+
+  private final Table table;
+
+  /** Held from reading {@link #head} until the insert that replaces it is done. */
+  private final ReentrantLock chain = new ReentrantLock();
+
+  /** What the server has, unless it has lost something. */
+  private volatile Head head;
+
+  // Used by one purge at a time.
+  private @Nullable Pages purging;
+
+  private ClickHouseStore(Table table, Head head) {
+    this.table = table;
+    this.head = head;
+  }
+
+  static Store create(Table table, Schema schema) {
+    Head origin = Head.origin(Layout.of(schema));
+    Head first = origin.applied(0);
+    Rows rows = new Rows(origin.layout());
+    rows.add(origin, 1);
+    rows.add(first, 1);
+    table.create(origin.layout());
+    table.insert(rows);
+    return new ClickHouseStore(table, first);
+  }
+
+  static Store open(Table table) {
+    return new ClickHouseStore(table, table.head());
+  }
+
+  @Override
+  public Mark mark() {
+    return table.head().mark();
+  }
+
+  @Override
+  public Store reportingWriter(Consumer<@Nullable String> seen) {
+    return new ClickHouseStore(new Table(table.http(), table.name(), table.writers(), seen), head);
+  }
+
+  @Override
+  public void apply(long previous, long delta, Schema schema, BatchCursor changes) {
+    prepare(previous, schema);
+    add(changes.map(batch -> ChangeLog.at(delta, batch)), last -> last.applied(delta));
+  }
+
+  /** One insert, however many the deltas are. */
+  @Override
+  public void applyAll(long previous, Schema schema, List<Copy.Delta> deltas) {
+    prepare(previous, schema);
+    long delta = deltas.getLast().delta();
+    add(BatchCursor.of(List.of(ChangeLog.of(deltas))), last -> last.applied(delta));
+  }
+
+  private void prepare(long previous, Schema schema) {
+    requireUnmoved();
+    if (head.mark().applied() != previous) {
+      throw Mark.moved();
+    }
+    if (head.unfinished()) {
+      // The unfinished delta may be one that a recovery of the catalog has since lost.
+      changes("sys_from > " + previous).forEach(page -> cancel(page, Head::applying));
+      insert(new Rows(head.layout()), Head::undone);
+    }
+    Layout layout = head.layout();
+    if (layout.lacking(schema.valueIds()).length > 0) {
+      Layout wider = layout.with(schema);
+      if (wider.values().size() > layout.values().size()) {
+        table.widen(wider.values().subList(layout.values().size(), wider.values().size()));
+      }
+      insert(new Rows(layout), last -> last.with(wider));
+    }
+  }
+
+  /** An insert into a table that was set back would break its chain, and so cost a rebuild. */
+  private void requireUnmoved() {
+    Locks.holding(
+        chain,
+        () -> {
+          if (!table.head().isSameAs(head)) {
+            throw Mark.moved();
+          }
+        });
+  }
+
+  /** Adds changes, of which the last go in one insert with the step that shows them all. */
+  private void add(BatchCursor changes, UnaryOperator<Head> finish) {
+    Rows rows = new Rows(head.layout());
+    for (Batch batch = changes.next(); batch != null; batch = changes.next()) {
+      if (rows.bytes() >= BLOCK_BYTES || rows.count() >= BLOCK_ROWS) {
+        insert(rows, Head::applying);
+        rows = new Rows(head.layout());
+      }
+      rows.add(batch.with(Table.TRY, LongVector.filled(head.attempt(), batch.rows())), 1);
+    }
+    insert(rows, finish);
+  }
+
+  private void cancel(Batch changes, UnaryOperator<Head> step) {
+    Rows rows = new Rows(head.layout());
+    rows.add(changes, -1);
+    insert(rows, step);
+  }
+
+  private void insert(Rows rows, UnaryOperator<Head> step) {
+    Locks.holding(
+        chain,
+        () -> {
+          Head next = step.apply(head);
+          rows.add(head, -1);
+          rows.add(next, 1);
+          table.insert(rows);
+          head = next;
+        });
+  }
+
+  /** Changes without their values, for a write that rests on them. */
+  private Pages changes(String deltas) {
+    Mark needed = new Mark(head.mark().applied(), Long.MAX_VALUE);
+    return new Pages(
+        table,
+        head.layout().only(new int[0]),
+        KeyRange.ALL,
+        deltas,
+        seen -> seen.mark().require(needed));
+  }
+
+  @Override
+  public int[] typedColumns() {
+    return head.layout().typedIds();
+  }
+
+  @Override
+  public void fill(Snapshot snapshot, BatchCursor versions) {
+    Layout[] layout = {head.layout()};
+    long floor = snapshot.historyFloor();
+    add(
+        ChangeLog.leaving(versions)
+            .map(
+                batch -> {
+                  layout[0] = layout[0].withRest(batch.ids());
+                  return batch;
+                }),
+        last -> last.with(layout[0]).applied(snapshot.delta()).purging(floor, floor));
+    requireUnmoved();
+  }
+
+  @Override
+  public List<StoredRow> lookup(Mark needed, long delta, BytesVector keys) {
+    List<StoredRow> rows = new ArrayList<>();
+    while (rows.size() < keys.size()) {
+      StringBuilder among = new StringBuilder();
+      int end = rows.size();
+      while (end < keys.size() && among.length() < MOST_KEY_TEXT) {
+        among.append(among.isEmpty() ? "" : ",").append(Sql.literal(keys.get(end++)));
+      }
+      Table.Reading found =
+          table.read(
+              head.layout(),
+              "sys_key IN (%s) AND sys_from <= %s".formatted(among, delta),
+              ", sys_from DESC LIMIT 1 BY sys_key, if(%s, sys_try, 0)".formatted(Table.IS_HEAD),
+              Http.BRIEF);
+      found.head().mark().require(needed);
+      while (rows.size() < end) {
+        rows.add(rowOf(keys.get(rows.size()), found.changes()));
+      }
+    }
+    return rows;
+  }
+
+  private static StoredRow rowOf(byte[] key, Batch latest) {
+    int row = latest.keys().lowerBound(key);
+    return row < latest.rows()
+            && latest.keys().compare(row, key) == 0
+            && latest.longs(ColumnIds.OP).get(row) == ColumnIds.UPSERT
+        ? StoredRow.of(latest.longs(ColumnIds.SYS_FROM).get(row), latest, row)
+        : StoredRow.ABSENT;
+  }
+
+  @Override
+  public BatchCursor scan(Mark needed, Scan scan) {
+    Pages pages =
+        new Pages(
+            table,
+            head.layout().only(scan.columns()),
+            scan.keys(),
+            "sys_from <= " + scan.last(),
+            seen -> seen.mark().require(needed));
+    return new BatchCursor() {
+      private @Nullable Batch page;
+      private int given;
+      private boolean ended;
+
+      @Override
+      public @Nullable Batch next() {
+        while (!ended && (page == null || given == page.rows())) {
+          Batch changes = pages.next();
+          page = changes == null ? null : ChangeLog.versions(scan, changes.without(Table.TRY));
+          given = 0;
+          ended = changes == null;
+          if (ended) {
+            mark().require(needed);
+          }
+        }
+        if (page == null) {
+          return null;
+        }
+        int from = given;
+        given = Math.min(page.rows(), from + Batch.ROWS);
+        return page.slice(from, given);
+      }
+    };
+  }
+
+  /**
+   * Pages go oldest first along one chain, so a delete is never gone while the version that it
+   * ended is still there.
+   */
+  @Override
+  public byte @Nullable [] purge(long floor, byte[] from) {
+    if (floor <= head.purged()) {
+      return null;
+    }
+    requireUnmoved();
+    if (from.length == 0 || purging == null) {
+      purging = changes("sys_from <= " + floor);
+    }
+    Batch page = purging.next();
+    if (page != null) {
+      Batch passed = ChangeLog.passedBy(floor, page);
+      if (passed.rows() > 0) {
+        cancel(passed, last -> last.purging(floor, 0));
+      }
+      return PURGE_GOES_ON;
+    }
+    purging = null;
+    if (head.mark().floor() > head.purged()) {
+      // The server might otherwise never merge a large part with the rows that cancel its own.
+      table.http().execute("OPTIMIZE TABLE " + table.name() + " FINAL");
+    }
+    insert(new Rows(head.layout()), last -> last.purging(floor, floor));
+    return null;
+  }
+}

@@ -1,0 +1,138 @@
+package io.isochron.engine.clickhouse;
+
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Schema;
+import io.isochron.engine.server.Generation;
+import io.isochron.engine.server.Server;
+import io.isochron.engine.server.Store;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The tables that a node has in a database: one for each copy, all with the same prefix. */
+final class Namespace implements Server {
+  private static final String WRITER = "writer";
+  private static final int MOST_LISTINGS = 20;
+
+  private final Http http;
+  private final String database;
+  private final String prefix;
+  private final Writers writers;
+
+  Namespace(Http http, String database, String namespace) {
+    this.http = http;
+    this.database = database;
+    prefix = namespace + "_";
+    writers = new Writers(http, qualified(WRITER));
+  }
+
+  private String qualified(String suffix) {
+    return Sql.name(database) + "." + Sql.name(prefix + suffix);
+  }
+
+  /** Only a trial shows what a user may do, so this makes a table and drops it again. */
+  @Override
+  public void check() {
+    http.texts("SELECT version()");
+    String trial = qualified("trial_" + Long.toHexString(new SecureRandom().nextLong()));
+    try {
+      createDatabaseIfMissing();
+      Writers table = new Writers(http, trial);
+      table.createIfMissing();
+      try {
+        table.replace(null, "trial");
+        http.execute("ALTER TABLE " + trial + " ADD COLUMN added Int8");
+        http.execute("OPTIMIZE TABLE " + trial + " FINAL");
+      } finally {
+        http.execute("DROP TABLE " + trial);
+      }
+    } catch (IsochronException e) {
+      throw SqlState.BAD_CONFIGURATION.error("the server is unfit: " + e.getMessage(), e);
+    }
+  }
+
+  private void createDatabaseIfMissing() {
+    if (http.texts("SELECT name FROM system.databases WHERE name = " + Sql.literal(database))
+        .isEmpty()) {
+      http.execute("CREATE DATABASE IF NOT EXISTS " + Sql.name(database));
+    }
+  }
+
+  /** The names of the tables, less the prefix. An old server fails if any is dropped meanwhile. */
+  private List<String> suffixes() {
+    String sql =
+        "SELECT name FROM system.tables WHERE database = %s AND startsWith(name, %s)"
+            .formatted(Sql.literal(database), Sql.literal(prefix));
+    for (int tries = 1; ; tries++) {
+      try {
+        return http.texts(sql).stream().map(name -> name.substring(prefix.length())).toList();
+      } catch (IsochronException e) {
+        if (e.state() != SqlState.DAMAGED) {
+          throw e;
+        }
+        if (tries == MOST_LISTINGS) {
+          throw SqlState.NODE_UNREACHABLE.error("its server cannot list its tables", e);
+        }
+      }
+    }
+  }
+
+  @Override
+  public List<Generation> list() {
+    return suffixes().stream().flatMap(name -> Generation.parse(name).stream()).toList();
+  }
+
+  @Override
+  public Store create(Generation generation, Schema schema) {
+    createWritersIfMissing();
+    return ClickHouseStore.create(table(generation), schema);
+  }
+
+  private void createWritersIfMissing() {
+    if (writer().isEmpty()) {
+      createDatabaseIfMissing();
+      writers.createIfMissing();
+    }
+  }
+
+  @Override
+  public Store open(Generation generation) {
+    return ClickHouseStore.open(table(generation));
+  }
+
+  private Table table(Generation generation) {
+    return new Table(http, qualified(generation.toString()), writers, _ -> {});
+  }
+
+  @Override
+  public void drop(Generation generation) {
+    http.execute("DROP TABLE IF EXISTS " + qualified(generation.toString()));
+  }
+
+  @Override
+  public Optional<String> writer() {
+    try {
+      return writers.read();
+    } catch (IsochronException e) {
+      if (e.state() == SqlState.DAMAGED && !suffixes().contains(WRITER)) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public boolean replaceWriter(@Nullable String expected, String next) {
+    if (expected == null) {
+      createWritersIfMissing();
+    }
+    return writers.replace(expected, next);
+  }
+
+  @Override
+  public void close() {
+    http.close();
+  }
+}

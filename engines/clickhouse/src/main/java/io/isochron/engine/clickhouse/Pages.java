@@ -1,0 +1,134 @@
+package io.isochron.engine.clickhouse;
+
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.KeyRange;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.Vector;
+import io.isochron.engine.server.ChangeLog;
+import io.isochron.engine.server.Layout;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table's changes in order, each with its SYS_TO, as one statement for each page. Changes never
+ * change, so the pages agree without a shared snapshot.
+ *
+ * <p>A server may have to sort all that is left in order to give the next rows. So the pages' ends
+ * are chosen beforehand, from a sample in which a row's chance goes by its size.
+ */
+final class Pages implements BatchCursor {
+  private static final int SAMPLES_A_PAGE = 16;
+  private static final int SAMPLE_BYTES = Batch.BYTES / SAMPLES_A_PAGE;
+
+  /** A place in the order of the changes. */
+  private record Place(byte[] key, long delta) {
+    String andAfter() {
+      return "sys_key >= %1$s AND (sys_key > %1$s OR sys_from >= %2$s)"
+          .formatted(Sql.literal(key), delta);
+    }
+
+    String before() {
+      return "sys_key <= %1$s AND (sys_key < %1$s OR sys_from < %2$s)"
+          .formatted(Sql.literal(key), delta);
+    }
+  }
+
+  private final Table table;
+  private final Layout wanted;
+  private final String condition;
+  private final Consumer<Head> check;
+
+  /** Where the pages that are left end, but for the last; null until they are chosen. */
+  private @Nullable Deque<Place> ends;
+
+  private @Nullable Place start;
+  private boolean done;
+
+  /**
+   * The changes in a range of keys.
+   *
+   * @param deltas a condition on {@code sys_from}
+   * @param check is given the head beside each page
+   */
+  Pages(Table table, Layout wanted, KeyRange keys, String deltas, Consumer<Head> check) {
+    this.table = table;
+    this.wanted = wanted;
+    this.check = check;
+    condition =
+        "sys_key >= %s%s AND %s"
+            .formatted(
+                Sql.literal(keys.from().length == 0 ? new byte[] {0} : keys.from()),
+                keys.to() == null ? "" : " AND sys_key < " + Sql.literal(keys.to()),
+                deltas);
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    if (ends == null) {
+      ends = chooseEnds();
+    }
+    while (!done) {
+      Batch page = read(ends.poll());
+      if (page.rows() > 0) {
+        return page;
+      }
+    }
+    return null;
+  }
+
+  private Batch read(@Nullable Place end) {
+    String within =
+        condition
+            + (start == null ? "" : " AND " + start.andAfter())
+            + (end == null ? "" : " AND " + end.before());
+    Table.Reading page = table.read(wanted, within, ", sys_from", Http.LONG);
+    check.accept(page.head());
+    Batch changes = ChangeLog.withEnds(page.changes());
+    done = end == null;
+    if (done || changes.rows() == 0) {
+      start = end;
+      return changes;
+    }
+    // The last change has to be seen with its successor, so it begins the next page.
+    int last = changes.rows() - 1;
+    start = new Place(changes.keys().get(last), changes.longs(ColumnIds.SYS_FROM).get(last));
+    return changes.slice(0, last);
+  }
+
+  private Deque<Place> chooseEnds() {
+    String size =
+        wanted.values().stream()
+                .filter(field -> WireType.of(field.type()).equals(WireType.STRING))
+                .map(field -> " + ifNull(length(%s), 0)".formatted(Table.value(field).name()))
+                .collect(Collectors.joining("", "length(sys_key) + length(sys_rest)", " + "))
+            + Long.BYTES * (4 + wanted.values().size());
+    String sql =
+        """
+        SELECT sys_key, sys_from, toInt64(%s) AS size FROM %s
+        WHERE %s AND cityHash64(sys_key, sys_from) %% %s < size ORDER BY sys_key, sys_from
+        """
+            .formatted(size, table.name(), condition, SAMPLE_BYTES);
+    Vector[] sample =
+        table
+            .http()
+            .query(sql, List.of(WireType.STRING, WireType.INT64, WireType.INT64), Http.LONG);
+    Deque<Place> chosen = new ArrayDeque<>();
+    long bytes = 0;
+    for (int row = 0; row < sample[0].size(); row++) {
+      if (bytes >= Batch.BYTES) {
+        chosen.add(
+            new Place(((BytesVector) sample[0]).get(row), ((LongVector) sample[1]).get(row)));
+        bytes = 0;
+      }
+      bytes += Math.max(SAMPLE_BYTES, ((LongVector) sample[2]).get(row));
+    }
+    return chosen;
+  }
+}

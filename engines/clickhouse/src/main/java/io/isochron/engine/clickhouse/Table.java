@@ -1,0 +1,170 @@
+package io.isochron.engine.clickhouse;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.RowCodec;
+import io.isochron.core.batch.Vector;
+import io.isochron.core.bytes.ByteSource;
+import io.isochron.core.error.SqlState;
+import io.isochron.engine.clickhouse.Block.Column;
+import io.isochron.engine.server.Layout;
+import io.isochron.engine.server.Mark;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One copy's table: its changes, ordered by key and delta, and its {@link Head}. Rows are only
+ * added. One is removed by adding its like with the sign -1, and the server's merges drop both.
+ *
+ * @param name qualified
+ * @param writerSeen is told the namespace's token at each read
+ */
+record Table(Http http, String name, Writers writers, Consumer<@Nullable String> writerSeen) {
+  /** In a batch, the id of {@code sys_try}, which is a change's attempt or a head's id. */
+  static final int TRY = -2;
+
+  static final String IS_HEAD = "sys_key = ''";
+
+  /**
+   * Small granules, for lookups and pages. Merged parts go soon, since small commits make many. A
+   * table opens however many of its parts a power loss broke: its head shows what is missing.
+   */
+  static final String SETTINGS =
+      "index_granularity = 1024, old_parts_lifetime = 10, max_suspicious_broken_parts = 1000000";
+
+  private static final List<Column> SYSTEM =
+      List.of(
+          new Column("sys_key", WireType.STRING),
+          new Column("sys_from", WireType.INT64),
+          new Column("sys_try", WireType.INT32),
+          new Column("sys_op", WireType.INT8),
+          new Column("sys_rest", WireType.STRING));
+  private static final Column SIGN = new Column("sys_sign", WireType.INT8);
+
+  /** The changes that one statement found, and the head that it saw beside them. */
+  record Reading(Head head, Batch changes) {}
+
+  /** Columns are named by their ids, so that no name of a user's is ever in these statements. */
+  static Column key(Layout.Field field) {
+    return new Column("c" + field.id(), WireType.of(field.type()));
+  }
+
+  static Column value(Layout.Field field) {
+    return new Column("c" + field.id(), WireType.of(field.type()).orNull());
+  }
+
+  static List<Column> columns(Layout layout) {
+    List<Column> columns = new ArrayList<>(SYSTEM);
+    columns.add(SIGN);
+    layout.keys().forEach(field -> columns.add(key(field)));
+    layout.values().forEach(field -> columns.add(value(field)));
+    return columns;
+  }
+
+  /** Makes it anew, since an earlier try may have left it half made. */
+  void create(Layout layout) {
+    http.execute("DROP TABLE IF EXISTS " + name);
+    http.execute(
+        """
+        CREATE TABLE %s (%s) ENGINE = VersionedCollapsingMergeTree(sys_sign, sys_try)
+        ORDER BY (sys_key, sys_from) SETTINGS %s
+        """
+            .formatted(
+                name,
+                columns(layout).stream().map(Column::definition).collect(Collectors.joining(", ")),
+                SETTINGS));
+  }
+
+  /** Adds typed columns. An earlier try may have left any of them, empty and of any type. */
+  void widen(List<Layout.Field> added) {
+    List<String> present = http.firstFields("DESCRIBE TABLE " + name);
+    List<Column> columns = added.stream().map(Table::value).toList();
+    for (Column column : columns) {
+      if (present.contains(column.name())) {
+        http.execute("ALTER TABLE " + name + " DROP COLUMN " + column.name());
+      }
+    }
+    http.execute(
+        columns.stream()
+            .map(column -> " ADD COLUMN " + column.definition())
+            .collect(Collectors.joining(",", "ALTER TABLE " + name, "")));
+  }
+
+  void insert(Rows rows) {
+    http.insert(name, rows.block());
+  }
+
+  Head head() {
+    return read(new Layout(List.of(), List.of(), new int[0]), "0", "", Http.BRIEF).head();
+  }
+
+  /**
+   * The changes that pass a condition on the sorting key, with the values in a layout. They are
+   * read from the same set of parts as the head.
+   *
+   * @param order what follows {@code ORDER BY sys_key}
+   */
+  Reading read(Layout wanted, String condition, String order, Duration patience) {
+    List<Column> columns = new ArrayList<>(SYSTEM);
+    wanted.values().forEach(field -> columns.add(value(field)));
+    columns.add(
+        new Column("if(%s, %s, '')".formatted(IS_HEAD, writers.expression()), WireType.STRING));
+    String sql =
+        "SELECT %s FROM %s FINAL WHERE %s OR (%s) ORDER BY sys_key%s"
+            .formatted(
+                columns.stream().map(Column::name).collect(Collectors.joining(", ")),
+                name,
+                IS_HEAD,
+                condition,
+                order);
+    Vector[] vectors = http.query(sql, columns.stream().map(Column::type).toList(), patience);
+    Batch rows =
+        new Batch(
+            vectors[0].size(),
+            new int[] {TRY, ColumnIds.SYS_FROM, ColumnIds.KEY, ColumnIds.OP},
+            new Vector[] {vectors[2], vectors[1], vectors[0], vectors[3]});
+    BytesVector rest = (BytesVector) vectors[4];
+    Head head = head(rows, rest);
+    writerSeen.accept(
+        Writers.parse(new String(((BytesVector) vectors[vectors.length - 1]).get(0), UTF_8)));
+    for (int i = 0; i < wanted.values().size(); i++) {
+      rows = rows.with(wanted.values().get(i).id(), vectors[SYSTEM.size() + i]);
+    }
+    return new Reading(head, unpackRest(rows.slice(2, rows.rows()), rest, wanted.restIds()));
+  }
+
+  /** The rows with an empty key come first, and must be the origin and one head. */
+  private static Head head(Batch rows, BytesVector rest) {
+    LongVector ids = rows.longs(TRY);
+    int heads = rows.keys().lowerBound(new byte[] {0});
+    if (heads == 0) {
+      throw Mark.lost();
+    }
+    if (heads != 2 || (ids.get(0) == 0) == (ids.get(1) == 0)) {
+      throw SqlState.DAMAGED.error(
+          "its server has lost a part of the copy, or has taken an insert that was given up on");
+    }
+    int row = ids.get(0) == 0 ? 1 : 0;
+    return Head.of((int) ids.get(row), rows.longs(ColumnIds.SYS_FROM).get(row), rest.get(row));
+  }
+
+  /** {@code rest} has two rows more than the changes, at its start. */
+  private static Batch unpackRest(Batch changes, BytesVector rest, int[] ids) {
+    Vector[] vectors = Batch.newVectors(ids, changes.rows());
+    for (int row = 2; ids.length > 0 && row < rest.size(); row++) {
+      RowCodec.decode(new ByteSource(rest.data(), rest.start(row), rest.end(row)), ids, vectors);
+    }
+    for (int i = 0; i < ids.length; i++) {
+      changes = changes.with(ids[i], vectors[i]);
+    }
+    return changes;
+  }
+}

@@ -1,0 +1,140 @@
+package io.isochron.engine.clickhouse;
+
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.Vector;
+import io.isochron.core.bytes.ByteSink;
+import io.isochron.core.bytes.ByteSource;
+import io.isochron.core.bytes.Bytes;
+import io.isochron.core.schema.DataType;
+
+/**
+ * A type of ClickHouse's, and how its values lie in the format {@code Native}.
+ *
+ * @param base its name, less any {@code Nullable}
+ * @param width the bytes of one value, unless it is a string
+ */
+record WireType(String base, Form form, int width, boolean nullable) {
+  /** How a value is turned into bytes. */
+  enum Form {
+    /** Little-endian and signed. */
+    LONG,
+    STRING,
+    /** Two little-endian halves, the high one first. */
+    UUID,
+    /** One little-endian number in two's complement. */
+    WIDE_DECIMAL
+  }
+
+  static final WireType STRING = new WireType("String", Form.STRING, 0, false);
+  static final WireType INT8 = number("Int8", 1);
+  static final WireType INT32 = number("Int32", 4);
+  static final WireType INT64 = number("Int64", 8);
+
+  private static final int MOST_DIGITS_IN_32_BITS = 9;
+
+  /** Dates and times are numbers, since ClickHouse's own types silently cut off their range. */
+  static WireType of(DataType type) {
+    return switch (type.kind()) {
+      case BOOLEAN -> number("UInt8", 1);
+      case SMALLINT -> number("Int16", 2);
+      case INTEGER, DATE -> INT32;
+      case BIGINT, TIMESTAMP, TIMESTAMPTZ -> INT64;
+      case DOUBLE -> number("Float64", 8);
+      case VARCHAR, TEXT, BYTEA -> STRING;
+      case UUID -> new WireType("UUID", Form.UUID, 16, false);
+      case DECIMAL -> {
+        String name = "Decimal(%s, %s)".formatted(type.precision(), type.scale());
+        yield type.holdsBytes()
+            ? new WireType(name, Form.WIDE_DECIMAL, 16, false)
+            : number(name, type.precision() <= MOST_DIGITS_IN_32_BITS ? 4 : 8);
+      }
+      default -> throw new IllegalArgumentException("no column has the type " + type);
+    };
+  }
+
+  private static WireType number(String name, int width) {
+    return new WireType(name, Form.LONG, width, false);
+  }
+
+  WireType orNull() {
+    return new WireType(base, form, width, true);
+  }
+
+  String name() {
+    return nullable ? "Nullable(" + base + ")" : base;
+  }
+
+  Vector newVector() {
+    return form == Form.LONG ? new LongVector(0) : new BytesVector(0);
+  }
+
+  /** Writes the values, in which a NULL is zero or empty. */
+  void write(Vector vector, ByteSink out) {
+    switch (vector) {
+      case LongVector longs -> writeLongs(longs.values(), longs.size(), out);
+      case BytesVector strings -> {
+        for (int row = 0; row < strings.size(); row++) {
+          writeBytes(strings.data(), strings.start(row), strings.length(row), out);
+        }
+      }
+    }
+  }
+
+  /** Each value is written as a whole word, whose high bytes the next one overwrites. */
+  private void writeLongs(long[] values, int count, ByteSink out) {
+    int at = out.extend(count * width + Long.BYTES);
+    byte[] bytes = out.array();
+    for (int row = 0; row < count; row++, at += width) {
+      Bytes.setLong(bytes, at, values[row]);
+    }
+    out.truncate(at);
+  }
+
+  private void writeBytes(byte[] data, int start, int length, ByteSink out) {
+    if (form == Form.STRING) {
+      out.writeUnsigned(length);
+      out.write(data, start, length);
+      return;
+    }
+    long high = length == 0 ? 0 : Bytes.getBigEndian(data, start);
+    long low = length == 0 ? 0 : Bytes.getBigEndian(data, start + Long.BYTES);
+    out.writeLong(form == Form.UUID ? high : low);
+    out.writeLong(form == Form.UUID ? low : length == 0 ? 0 : high ^ Long.MIN_VALUE);
+  }
+
+  /** Appends one column of a block to a vector. */
+  void read(ByteSource in, int rows, Vector out) {
+    byte[] bytes = in.array();
+    int flags = nullable ? in.skip(rows) : -1;
+    for (int row = 0; row < rows; row++) {
+      int length = form == Form.STRING ? in.readCount() : width;
+      int at = in.skip(length);
+      if (nullable && bytes[flags + row] != 0) {
+        out.appendNull();
+      } else if (out instanceof LongVector longs) {
+        longs.append(readLong(bytes, at));
+      } else if (form == Form.STRING) {
+        ((BytesVector) out).append(bytes, at, length);
+      } else {
+        readHalves(Bytes.getLong(bytes, at), Bytes.getLong(bytes, at + Long.BYTES), out);
+      }
+    }
+  }
+
+  private long readLong(byte[] bytes, int at) {
+    return switch (width) {
+      case 1 -> bytes[at];
+      case 2 -> bytes[at + 1] << 8 | bytes[at] & 0xFF;
+      case 4 -> Bytes.getInt(bytes, at);
+      default -> Bytes.getLong(bytes, at);
+    };
+  }
+
+  private void readHalves(long first, long second, Vector vector) {
+    BytesVector out = (BytesVector) vector;
+    int at = out.appendRoom(width);
+    Bytes.setBigEndian(out.data(), at, form == Form.UUID ? first : second ^ Long.MIN_VALUE);
+    Bytes.setBigEndian(out.data(), at + Long.BYTES, form == Form.UUID ? second : first);
+  }
+}

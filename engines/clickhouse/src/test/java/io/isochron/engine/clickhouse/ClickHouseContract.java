@@ -1,0 +1,226 @@
+package io.isochron.engine.clickhouse;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.engine.Copy;
+import io.isochron.engine.CopyId;
+import io.isochron.engine.Scan;
+import io.isochron.engine.server.Server;
+import io.isochron.engine.server.ServerEngine;
+import io.isochron.engine.server.ServerProvider;
+import io.isochron.engine.server.ServerUrl;
+import io.isochron.testkit.engine.NumberedRows;
+import io.isochron.testkit.engine.ServerContract;
+import io.isochron.testkit.sim.SimDisk;
+import io.isochron.testkit.tools.ClickHouseServer;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+
+/** What holds in every build of ClickHouse. */
+abstract class ClickHouseContract extends ServerContract {
+  private static final CopyId ID = new CopyId(1, 0);
+
+  abstract ClickHouseServer server();
+
+  @Override
+  protected ServerProvider plugin() {
+    return new ClickHouseProvider();
+  }
+
+  @Override
+  protected String url() {
+    return server().url();
+  }
+
+  /** Each is a part. These are more than an old server takes without merging them. */
+  @Override
+  protected int tinyDeltas() {
+    return ALL_SEEDS ? super.tinyDeltas() : 350;
+  }
+
+  @Override
+  protected List<Consumer<String>> losses() {
+    return List.of(
+        namespace -> copies(namespace).forEach(table -> server().run("DROP TABLE " + table)),
+        namespace -> copies(namespace).forEach(table -> server().run("TRUNCATE TABLE " + table)));
+  }
+
+  @Override
+  protected Runnable backUp(String namespace) {
+    String backup = "backup_" + UUID.randomUUID().toString().replace("-", "");
+    server().run("CREATE DATABASE " + backup);
+    List<String> saved = tables(namespace);
+    saved.forEach(table -> copy(table, table.replace("kestrel", backup)));
+    return () -> {
+      tables(namespace).forEach(table -> server().run("DROP TABLE " + table));
+      saved.forEach(table -> copy(table.replace("kestrel", backup), table));
+    };
+  }
+
+  private void copy(String from, String to) {
+    server().run("CREATE TABLE " + to + " AS " + from);
+    server().run("INSERT INTO " + to + " SELECT * FROM " + from);
+  }
+
+  private List<String> tables(String namespace) {
+    String prefix = "kestrel." + namespace + "_";
+    try (Server client = client(namespace)) {
+      return Stream.concat(client.list().stream(), Stream.of("writer"))
+          .map(suffix -> prefix + suffix)
+          .toList();
+    }
+  }
+
+  private List<String> copies(String namespace) {
+    return tables(namespace).stream().filter(table -> !table.endsWith("_writer")).toList();
+  }
+
+  private Server client(String namespace) {
+    return plugin().client(ServerUrl.parse(url()), namespace);
+  }
+
+  /** Runs a test on a new engine, which is given with its namespace. */
+  private void withEngine(BiConsumer<ServerEngine, String> test) {
+    String namespace = ServerEngine.namespace(UUID.randomUUID(), "own");
+    try (ServerEngine engine = new ServerEngine(client(namespace), new SimDisk(0).mount())) {
+      test.accept(engine, namespace);
+    }
+  }
+
+  private static void apply(Copy copy, long from, long to) {
+    NumberedRows.apply(copy, NumberedRows.upserts(LongStream.range(from, to)));
+  }
+
+  private static void assertDamaged(ThrowingCallable read) {
+    assertThatThrownBy(read)
+        .isInstanceOfSatisfying(
+            IsochronException.class, e -> assertThat(e.state()).isEqualTo(SqlState.DAMAGED));
+  }
+
+  @Test
+  void aServerIsFit() {
+    try (Server trial = client("isochron_fit")) {
+      assertThatCode(trial::check).doesNotThrowAnyException();
+    }
+    try (Server stranger = plugin().client(ServerUrl.parse(url().replace("@", "x@")), "fit")) {
+      assertThatThrownBy(stranger::check).hasMessageContaining("Code: ");
+    }
+  }
+
+  /** A power loss may take any part, since none is synced. */
+  @Test
+  void anInsertThatIsLostFromTheMiddleOfTheChainIsNoticed() {
+    withEngine(
+        (engine, namespace) -> {
+          try (Copy copy = engine.open(ID)) {
+            apply(copy, 0, 10);
+            Runnable beforeSecond = backUp(namespace);
+            apply(copy, 10, 20);
+            BatchCursor third =
+                NumberedRows.upserts(LongStream.range(20, 30))
+                    .map(
+                        batch -> {
+                          beforeSecond.run();
+                          return batch;
+                        });
+            NumberedRows.apply(copy, third);
+            assertDamaged(() -> NumberedRows.writers(copy, 3, 15));
+            assertDamaged(() -> NumberedRows.count(copy, Scan.at(3)));
+          }
+          assertDamaged(() -> engine.open(ID));
+        });
+  }
+
+  /** A paused server takes a request long after the node has given up on it, and tried again. */
+  @Test
+  void anInsertThatArrivesAfterItsSuccessorIsNoticed() {
+    withEngine(
+        (engine, _) -> {
+          try (Copy copy = engine.open(ID)) {
+            apply(copy, 0, 10);
+            BatchCursor late =
+                NumberedRows.upserts(LongStream.range(10, 20))
+                    .map(
+                        batch -> {
+                          try (Copy reopened = engine.open(ID)) {
+                            apply(reopened, 20, 30);
+                          }
+                          return batch;
+                        });
+            NumberedRows.apply(copy, late);
+            assertDamaged(() -> NumberedRows.count(copy, Scan.at(2)));
+          }
+        });
+  }
+
+  @Test
+  void theBlocksOfAnApplyThatBrokeOffAreTakenBack() {
+    withEngine(
+        (engine, namespace) -> {
+          try (Copy copy = engine.open(ID)) {
+            apply(copy, 0, 10);
+            BatchCursor endless =
+                NumberedRows.upserts(LongStream.range(0, 600_000))
+                    .map(
+                        batch -> {
+                          String count =
+                              "SELECT count() > 100 FROM " + copies(namespace).getFirst();
+                          if (server().run(count).contains("1")) {
+                            throw SqlState.NODE_UNREACHABLE.error("the peer is gone");
+                          }
+                          return batch;
+                        });
+            assertThatThrownBy(() -> NumberedRows.apply(copy, endless))
+                .hasMessage("the peer is gone");
+          }
+          try (Copy copy = engine.open(ID)) {
+            apply(copy, 5, 20);
+            assertThat(NumberedRows.count(copy, Scan.at(2))).isEqualTo(20);
+            assertThat(NumberedRows.count(copy, Scan.history(0, 2))).isEqualTo(25);
+          }
+        });
+  }
+
+  @Test
+  void purgedVersionsLeaveTheServersParts() {
+    withEngine(
+        (engine, namespace) -> {
+          try (Copy copy = engine.open(ID)) {
+            apply(copy, 0, 100_000);
+            apply(copy, 0, 100_000);
+            copy.dropHistory(2);
+            NumberedRows.settle(copy);
+            assertThat(NumberedRows.count(copy, Scan.at(2))).isEqualTo(100_000);
+            String rows =
+                "SELECT count() FROM " + copies(namespace).getFirst() + " WHERE sys_key != ''";
+            assertThat(server().run(rows)).containsExactly("100000");
+          }
+        });
+  }
+
+  @Test
+  void theWriterIsReplacedOnlyByOneWhoKnowsIt() {
+    try (Server tables = client("isochron_writer")) {
+      assertThat(tables.writer()).isEmpty();
+      assertThat(tables.replaceWriter(null, "a")).isTrue();
+      assertThat(tables.replaceWriter(null, "b")).isFalse();
+      assertThat(tables.replaceWriter("b", "c")).isFalse();
+      assertThat(tables.replaceWriter("a", "d")).isTrue();
+      assertThat(tables.writer()).contains("d");
+      server().run("INSERT INTO kestrel.isochron_writer_writer VALUES ('raced', 1, 0)");
+      assertThat(tables.writer()).contains("d+raced");
+      assertThat(tables.list()).isEmpty();
+    }
+  }
+}
