@@ -1,5 +1,6 @@
 package io.isochron.catalog;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.Node;
@@ -59,6 +60,10 @@ public final class Placement {
     return !node.leaving() && !excluded.contains(node.name());
   }
 
+  public boolean isExcluded(Node node) {
+    return excluded.contains(node.name());
+  }
+
   /** The nodes of an engine that may get copies. */
   public List<Node> usable(String engine) {
     return usable.getOrDefault(engine, List.of());
@@ -70,7 +75,7 @@ public final class Placement {
 
   /** The present holders that would stay if no other node could be had. */
   public List<Node> kept(List<String> copies, List<String> present) {
-    Choice choice = new Choice(copies, present);
+    Choice choice = new Choice(copies, present, _ -> true);
     choice.keepSpares();
     choice.keepLastResorts();
     return choice.chosen;
@@ -81,13 +86,19 @@ public final class Placement {
    * zones. Present holders stay where they can, in their order. New ones follow, and are added to
    * the loads.
    *
-   * <p>A node that is not usable keeps its copy only if its engine would otherwise have none, or
+   * <p>An excluded node keeps a copy that no other can take. A leaving one does so only if its engine would otherwise have none or has no room, or
    * the shard would be in one failure domain.
    *
    * @param copies an engine's name for each copy that it should have
    */
   public List<String> wanted(int table, List<String> copies, List<String> present, Loads loads) {
-    Choice choice = new Choice(copies, present);
+    return wanted(table, copies, present, loads, _ -> true);
+  }
+
+  /** The same, where only some nodes may take a new copy. */
+  public List<String> wanted(
+      int table, List<String> copies, List<String> present, Loads loads, Predicate<Node> mayTake) {
+    Choice choice = new Choice(copies, present, mayTake);
     choice.fillEngines(table, loads);
     choice.keepSpares();
     choice.addMachines(table, loads);
@@ -100,7 +111,7 @@ public final class Placement {
     }
     nodes(order.subList(present.size(), order.size())).forEach(node -> loads.add(node, table));
     // A node that was added for its machine may make an earlier one of its engine needless.
-    return wanted(table, copies, order, loads);
+    return wanted(table, copies, order, loads, mayTake);
   }
 
   /** A node that could take a copy, with what speaks for and against it. */
@@ -127,8 +138,10 @@ public final class Placement {
     private final List<String> copies;
     private final List<String> engines;
     private final List<Node> latestFirst;
+    private final Predicate<Node> mayTake;
 
-    Choice(List<String> copies, List<String> present) {
+    Choice(List<String> copies, List<String> present, Predicate<Node> mayTake) {
+      this.mayTake = mayTake;
       this.copies = copies;
       engines = copies.stream().distinct().toList();
       latestFirst =
@@ -165,7 +178,7 @@ public final class Placement {
     void keepSpares() {
       for (Node node : latestFirst) {
         boolean irreplaceable = usable(node.role()).isEmpty() && chosenIn(node.role()) == 0;
-        if (irreplaceable) {
+        if (irreplaceable && !isExcluded(node)) {
           chosen.add(node);
         }
       }
@@ -189,6 +202,12 @@ public final class Placement {
     }
 
     void keepLastResorts() {
+      for (Node node : latestFirst) {
+        boolean findsNoRoom = usable(node.role()).size() > chosenIn(node.role());
+        if (lacking(node.role()) > 0 && !chosen.contains(node) && (isExcluded(node) || findsNoRoom)) {
+          chosen.add(node);
+        }
+      }
       keepUpTo(FEWEST_MACHINES, latestFirst);
       keepSecondDomain(latestFirst);
     }
@@ -226,7 +245,7 @@ public final class Placement {
       Set<String> machines =
           chosen.stream().filter(Node::durable).map(Node::machine).collect(Collectors.toSet());
       return candidates
-          .filter(node -> !chosen.contains(node))
+          .filter(node -> !chosen.contains(node) && mayTake.test(node))
           .map(
               node -> {
                 with.add(node);

@@ -1,5 +1,7 @@
 package io.isochron.supervisor;
 
+import io.isochron.engine.CopyId;
+import io.isochron.coordinator.capacity.Room;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.Loads;
 import io.isochron.catalog.Placement;
@@ -15,7 +17,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Finds the moves that even out one engine's nodes. No move brings a shard's copies closer
+ * Finds the moves that even out one engine's nodes. No move goes where there is no room, or brings a shard's copies closer
  * together, and each does one of three things, none of which a later one can undo:
  *
  * <ol>
@@ -31,6 +33,10 @@ final class Balance {
 
   /** A shard that has just the holders that it should, all of them up. */
   record Settled(Table table, int shard) {
+    CopyId id() {
+      return new CopyId(table.id(), shard);
+    }
+
     List<String> holders() {
       return table.shards().get(shard).holders();
     }
@@ -39,12 +45,14 @@ final class Balance {
   private final String engine;
   private final Placement placement;
   private final Loads loads;
+  private final Room room;
   private final MoveRateLimit pace;
   private final List<Node> nodes;
   private final long meanBytes;
   private final Separation widest;
 
-  Balance(String engine, Placement placement, Loads loads, MoveRateLimit pace) {
+  Balance(String engine, Placement placement, Loads loads, Room room, MoveRateLimit pace) {
+    this.room = room;
     this.engine = engine;
     this.placement = placement;
     this.loads = loads;
@@ -108,10 +116,11 @@ final class Balance {
       for (Node from : holders) {
         if (from.role().equals(engine) && placement.isUsable(from)) {
           Optional<Node> to =
-              receivers(holders, from).filter(node -> staysAfter(shard, from, node)).findFirst();
+              receivers(holders, from).filter(node -> room.fits(node, shard.id()) && staysAfter(shard, from, node)).findFirst();
           if (to.isPresent()) {
             loads.remove(from, table);
             loads.add(to.get(), table);
+            room.take(to.get(), shard.id());
             pace.begin(to.get(), weight);
             return Optional.of(
                 new Command.Move(

@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Limits how fast each node is given copies that nobody needs urgently. */
+/** Limits how fast each node is given copies. */
 final class MoveRateLimit {
   /** A node that has had nothing for a while may be given this long's worth at once. */
   private static final Duration BURST = Duration.ofSeconds(1);

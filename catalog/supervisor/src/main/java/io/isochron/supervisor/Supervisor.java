@@ -1,5 +1,6 @@
 package io.isochron.supervisor;
 
+import io.isochron.coordinator.capacity.Sizes;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.client.Detours;
@@ -55,13 +56,8 @@ public final class Supervisor {
     Watch watch = new Watch(anyWay);
     Consumer<Command> submit = command -> catalog.submit(command, scheduler.deadline(PATIENCE));
     Releases releases = new Releases(settings, scheduler, watch);
-    Sizes sizes = new Sizes(anyWay);
-    Repairs repairs =
-        new Repairs(
-            settings.replaceAfter(),
-            watch,
-            sizes,
-            new MoveRateLimit(scheduler, settings.moveBytesPerSecond()));
+    Sizes sizes = new Sizes(anyWay, Duration.ofMinutes(1));
+    Repairs repairs = new Repairs(settings, scheduler, watch, sizes);
     Scrub scrub = new Scrub(peers);
     Policies.start(peers, clock, isLeader);
 
@@ -96,6 +92,8 @@ public final class Supervisor {
         () -> {
           if (isLeader.getAsBoolean()) {
             sizes.refresh(catalog.state().nodes());
+          } else {
+            sizes.forget();
           }
         });
     RetryingTask.repeat(

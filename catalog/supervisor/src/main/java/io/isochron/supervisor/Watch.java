@@ -36,6 +36,9 @@ final class Watch {
     HealthCalls.@Nullable Report report;
     int failures;
     long firstFailureAt;
+
+    /** When the first poll was sent that has not been answered. */
+    long askedAt;
   }
 
   private final Peers peers;
@@ -57,6 +60,9 @@ final class Watch {
         continue;
       }
       contact.polling = true;
+      if (contact.failures == 0) {
+        contact.askedAt = peers.scheduler().nanoTime();
+      }
       if (node.isEngine()) {
         Futures.when(
             peers.call(node, HealthCalls.REPORT, Done.DONE, TIMEOUT),
@@ -88,11 +94,20 @@ final class Watch {
     return copy != null && copy.condition() == HealthCalls.Condition.SERVING ? copy : null;
   }
 
-  synchronized boolean hasBeenSilentFor(Node node, Duration span) {
+  private boolean hasBeenSilentFor(Node node, Duration span) {
     Contact contact = contacts.get(node.currentBoot());
     return contact != null
         && contact.failures >= FAILURES_TO_BELIEVE
         && peers.scheduler().nanoTime() - contact.firstFailureAt >= span.toNanos();
+  }
+
+  /** The same, counted from before the first poll's timeout, for a node that is marked down. */
+  synchronized boolean hasBeenAwayFor(Node node, Duration span) {
+    Contact contact = contacts.get(node.currentBoot());
+    return !node.up()
+        && contact != null
+        && contact.failures >= FAILURES_TO_BELIEVE
+        && peers.scheduler().nanoTime() - contact.askedAt >= span.toNanos();
   }
 
   /** The commands that bring the catalog's view of who is up in line with the polls. */

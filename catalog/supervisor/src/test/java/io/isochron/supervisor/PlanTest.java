@@ -1,5 +1,14 @@
 package io.isochron.supervisor;
 
+import java.util.function.Predicate;
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.HashMap;
+import io.isochron.nodeapi.HealthCalls;
+import io.isochron.engine.CopyId;
+import io.isochron.coordinator.capacity.SizeSurvey;
+import io.isochron.coordinator.capacity.Room;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Command;
@@ -33,7 +42,9 @@ class PlanTest {
   private static final long UNLIMITED = 1L << 50;
 
   /** A cluster whose copies are built the moment that they are registered. */
-  private static final class Model {
+  private static final class Model implements Plan.Copies {
+    final Set<String> lost = new TreeSet<>();
+    final Map<String, Long> diskBytes = new TreeMap<>();
     final Map<String, Node> nodes = new TreeMap<>();
     final Map<Integer, Table> tables = new TreeMap<>();
     final Map<Integer, Long> shardBytes = new TreeMap<>();
@@ -60,7 +71,7 @@ class PlanTest {
     void create(List<String> copies, long bytes) {
       int id = tables.size() + 1;
       Loads loads = loads(Loads.Weights.EQUAL);
-      Placement placement = new Placement(nodes, FailureDomains.MACHINES);
+      Placement placement = new Placement(nodes, domains());
       List<Shard> shards =
           Stream.generate(
                   () -> new Shard(placement.wanted(id, copies, List.of(), loads), 0, List.of()))
@@ -92,19 +103,68 @@ class PlanTest {
       return tables.values().stream().flatMap(this::holders);
     }
 
+    private FailureDomains domains() {
+      return FailureDomains.ZONES.areSpread(List.copyOf(nodes.values())) ? FailureDomains.ZONES : FailureDomains.MACHINES;
+    }
+
+    void lose(Predicate<Node> which) {
+      nodes.values().stream().filter(which).forEach(node -> lost.add(node.name()));
+      nodes.replaceAll((name, node) -> node.withRun(1, !lost.contains(name)));
+    }
+
+    long bytesOn(String machine) {
+      Loads loads = loads(this::weight);
+      return nodes.values().stream().filter(it -> it.machine().equals(machine)).mapToLong(loads::bytes).sum();
+    }
+
+    private SizeSurvey survey() {
+      Map<String, Map<CopyId, Long>> held = new HashMap<>();
+      tables.forEach(
+          (id, table) -> {
+            for (int shard = 0; shard < Shards.COUNT; shard++) {
+              for (String holder : table.shards().get(shard).holders()) {
+                held.computeIfAbsent(holder, _ -> new HashMap<>()).put(new CopyId(id, shard), weight(id, ""));
+              }
+            }
+          });
+      Map<Node, HealthCalls.Sizes> answers = new LinkedHashMap<>();
+      for (Node node : nodes.values()) {
+        Long disk = diskBytes.get(node.machine());
+        long free = disk == null ? UNLIMITED : disk - bytesOn(node.machine());
+        if (node.up()) {
+          answers.put(node, new HealthCalls.Sizes(held.getOrDefault(node.name(), Map.of()), free, null));
+        }
+      }
+      return new SizeSurvey(answers);
+    }
+
+    @Override
+    public boolean isBuilt(Table table, int shard, Node holder) {
+      return true;
+    }
+
+    @Override
+    public boolean canStandAlone(Table table, int shard, List<Node> staying) {
+      return true;
+    }
+
     /** Follows plans, one a second, until none is left. */
     void settle(long bytesPerSecond) {
-      MoveRateLimit pace = new MoveRateLimit(clock, bytesPerSecond);
+      Plan.Paces paces = new Plan.Paces(new MoveRateLimit(clock, bytesPerSecond), new MoveRateLimit(clock, bytesPerSecond));
       movedBytes = 0;
       for (seconds = 0; ; seconds++) {
         assertThat(seconds).as("plans come to an end").isLessThan(1000);
+        SizeSurvey sizes = survey();
         Plan plan =
             new Plan(
                 tables.values(),
-                new Placement(nodes, FailureDomains.MACHINES),
-                this::weight,
-                pace,
-                (_, _, _) -> true);
+                new Placement(nodes, domains(), lost, lost),
+                sizes,
+                new Room(sizes, nodes, tables.values()),
+                paces,
+                this);
+        plan.heal(Map.of());
+        plan.balance();
         if (plan.isFinal()) {
           return;
         }
@@ -183,6 +243,55 @@ class PlanTest {
           model.settle(10 * MB);
           assertThat(model.movedBytes).isBetween(4 * 7 * 100 * MB, 4 * 12 * 100 * MB);
           assertThat(model.seconds).isBetween(60, 120);
+        });
+  }
+
+  private static void loseOneOfFourMachines(Model model) {
+    for (int machine = 0; machine < 4; machine++) {
+      model.addMachine(machine, 1);
+    }
+    model.create(ENGINES, 100 * MB);
+    model.settle(UNLIMITED);
+    model.lose(node -> node.machine().equals("m0"));
+  }
+
+  @Test
+  void aLostMachinesCopiesAreSharedAmongTheOthersAtThePace() {
+    play(
+        model -> {
+          loseOneOfFourMachines(model);
+          model.settle(10 * MB);
+
+          assertThat(model.bytesOn("m0")).isZero();
+          assertThat(List.of("m1", "m2", "m3")).allMatch(it -> model.bytesOn(it) <= 4 * 22 * 100 * MB);
+          assertThat(model.seconds).isBetween(40, 90);
+        });
+  }
+
+  @Test
+  void healingPassesOverASurvivorWithLittleRoom() {
+    play(
+        model -> {
+          loseOneOfFourMachines(model);
+          model.diskBytes.put("m1", 9000 * MB);
+          model.settle(UNLIMITED);
+
+          assertThat(model.bytesOn("m0")).isZero();
+          assertThat(model.bytesOn("m1")).isBetween(6400 * MB, 9000 * MB * 3 / 4);
+        });
+  }
+
+  @Test
+  void copiesThatFitNowhereStayWithTheLostMachine() {
+    play(
+        model -> {
+          loseOneOfFourMachines(model);
+          List.of("m1", "m2", "m3").forEach(it -> model.diskBytes.put(it, 10_000 * MB));
+          model.settle(UNLIMITED);
+
+          assertThat(model.bytesOn("m0")).isBetween(3100 * MB, 3500 * MB);
+          assertThat(model.holders()).allMatch(holders -> holders.stream().map(Node::role).toList().containsAll(ENGINES));
+          assertThat(List.of("m1", "m2", "m3")).allMatch(it -> model.bytesOn(it) <= 7500 * MB);
         });
   }
 

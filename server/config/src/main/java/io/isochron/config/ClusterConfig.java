@@ -22,10 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tls whether every connection is encrypted, as it must be off loopback
  * @param cold where cold history goes, if anywhere
- * @param moveMbPerSecond how fast one node is given copies that only move; 0 for the default
  */
 public record ClusterConfig(
-    boolean tls, @Nullable ColdConfig cold, long moveMbPerSecond, List<NodeConfig> nodes) {
+    boolean tls, @Nullable ColdConfig cold, CopyPace pace, List<NodeConfig> nodes) {
   private static final String LOOPBACK = "127.0.0.1";
   private static final Pattern HOST = Pattern.compile("[A-Za-z0-9:][A-Za-z0-9_.:-]{0,252}");
   private static final Pattern LOOPBACK_HOSTS =
@@ -36,7 +35,7 @@ public record ClusterConfig(
   }
 
   public ClusterConfig(boolean tls, @Nullable ColdConfig cold, List<NodeConfig> nodes) {
-    this(tls, cold, 0, nodes);
+    this(tls, cold, CopyPace.DEFAULT, nodes);
   }
 
   /** A cluster on this machine, whose gateways take clients on the first ports. */
@@ -207,14 +206,14 @@ public record ClusterConfig(
     Map<String, NodeConfig> byName = new LinkedHashMap<>();
     nodes.forEach(old -> byName.put(old.name(), old));
     byName.put(node.name(), node);
-    return new ClusterConfig(tls, cold, moveMbPerSecond, List.copyOf(byName.values()));
+    return new ClusterConfig(tls, cold, pace, List.copyOf(byName.values()));
   }
 
   public ClusterConfig without(String name) {
     return new ClusterConfig(
         tls,
         cold,
-        moveMbPerSecond,
+        pace,
         nodes.stream().filter(node -> !node.name().equals(name)).toList());
   }
 

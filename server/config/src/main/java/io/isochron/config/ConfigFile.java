@@ -62,7 +62,7 @@ public record ConfigFile(Path path) {
         new ClusterConfig(
             top.flag("tls"),
             top.has("cold") ? cold(top.section("cold")) : null,
-            top.number("move_mb_per_second", 1, 1_000_000),
+            CopyPace.read(top),
             nodes.names().stream().map(name -> node(name, nodes.section(name))).toList());
     top.finish();
     config.check();
@@ -120,9 +120,7 @@ public record ConfigFile(Path path) {
     if (config.cold() != null) {
       top.put("cold", config.cold().keys());
     }
-    if (config.moveMbPerSecond() != 0) {
-      top.put("move_mb_per_second", config.moveMbPerSecond());
-    }
+    top.putAll(config.pace().keys());
     top.put("nodes", nodes);
     String text =
         new Dump(DumpSettings.builder().setDefaultFlowStyle(FlowStyle.BLOCK).build())

@@ -1,5 +1,6 @@
 package io.isochron.node;
 
+import io.isochron.config.CopyPace;
 import io.isochron.backup.BackupCatalogServer;
 import io.isochron.backup.Encoder;
 import io.isochron.backup.Receiver;
@@ -278,9 +279,10 @@ public final class Wiring {
   }
 
   private SupervisorSettings supervision() {
-    return config.moveMbPerSecond() == 0
-        ? SupervisorSettings.STANDARD
-        : SupervisorSettings.STANDARD.withMoveBytesPerSecond(config.moveMbPerSecond() * 1_000_000);
+    CopyPace pace = config.pace();
+    return SupervisorSettings.STANDARD
+        .withRates(pace.moveMbPerSecond() * 1_000_000, pace.healMbPerSecond() * 1_000_000)
+        .healingBetween(Duration.ofSeconds(pace.healAfterMinSeconds()), Duration.ofSeconds(pace.healAfterMaxSeconds()));
   }
 
   /** A new catalog member is admitted only once it runs and has caught up, so it waits for that. */

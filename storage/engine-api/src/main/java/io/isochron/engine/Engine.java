@@ -18,6 +18,18 @@ public interface Engine extends AutoCloseable {
     return Map.of();
   }
 
+  /**
+   * The memory of an engine that keeps its rows there.
+   *
+   * @param isFull some rows do not fit
+   */
+  record Memory(long budgetBytes, long usedBytes, boolean isFull) {}
+
+  /** By this, a node is given no copy that it has no memory for. It may overlap any other call. */
+  default Optional<Memory> memory() {
+    return Optional.empty();
+  }
+
   /** What it is short of, and the way out, while that makes it slower than it should be. */
   default Optional<String> shortage() {
     return Optional.empty();

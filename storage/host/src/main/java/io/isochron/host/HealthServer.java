@@ -1,5 +1,10 @@
 package io.isochron.host;
 
+import io.isochron.engine.CopyId;
+import java.util.function.LongSupplier;
+import java.util.TreeMap;
+import java.util.Map;
+import io.isochron.engine.server.ServerEngine;
 import io.isochron.catalog.Catalog;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
@@ -24,8 +29,10 @@ final class HealthServer {
   private final Copies copies;
   private final Stages stages;
   private final Engine engine;
+  private final LongSupplier spareDisk;
 
-  HealthServer(Catalog catalog, Scheduler scheduler, Copies copies, Stages stages, Engine engine) {
+  HealthServer(Catalog catalog, Scheduler scheduler, Copies copies, Stages stages, Engine engine, LongSupplier spareDisk) {
+    this.spareDisk = spareDisk;
     this.engine = engine;
     this.catalog = catalog;
     this.scheduler = scheduler;
@@ -38,7 +45,7 @@ final class HealthServer {
     network.serve(HealthCalls.REPORT, _ -> scheduler.spawn(this::report));
     network.serve(HealthCalls.STATUS, request -> scheduler.spawn(() -> status(request)));
     network.serve(
-        HealthCalls.SIZES, _ -> scheduler.spawn(() -> new HealthCalls.Sizes(copies.sizes())));
+        HealthCalls.SIZES, _ -> scheduler.spawn(this::sizes));
     network.serve(HealthCalls.AWAIT_APPLIED, request -> scheduler.spawn(() -> await(request)));
     network.serve(
         HealthCalls.FENCE,
@@ -55,6 +62,21 @@ final class HealthServer {
         copies.report(),
         copies.holdUp().orElse(null),
         engine.shortage().orElse(null));
+  }
+
+  private HealthCalls.Sizes sizes() {
+    Map<CopyId, HealthCalls.CopyReport> reports = copies.report();
+    Map<CopyId, Long> stored = copies.sizes();
+    Map<CopyId, Long> built = new TreeMap<>();
+    reports.forEach(
+        (id, copy) -> {
+          if (copy.applied() > 0) {
+            built.put(id, stored.getOrDefault(id, 0L));
+          }
+        });
+    // A server's copies are on a disk of its own, of which nothing is known here.
+    long free = engine instanceof ServerEngine ? Long.MAX_VALUE : spareDisk.getAsLong();
+    return new HealthCalls.Sizes(built, free, engine.memory().orElse(null));
   }
 
   private HealthCalls.Report status(HealthCalls.AwaitApplied request) {

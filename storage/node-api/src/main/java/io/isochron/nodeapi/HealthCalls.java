@@ -1,5 +1,6 @@
 package io.isochron.nodeapi;
 
+import io.isochron.engine.Engine;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.Boot;
 import io.isochron.core.run.Done;
@@ -62,8 +63,14 @@ public final class HealthCalls {
       @Nullable String holdUp,
       @Nullable String shortage) {}
 
-  /** About how many bytes each of a node's copies takes. */
-  public record Sizes(Map<CopyId, Long> bytes) {}
+  /**
+   * What a node holds, and its room for more.
+   *
+   * @param bytes about what each copy takes, but for those that are yet to be built
+   * @param freeBytes the disk that more copies could use
+   * @param memory null unless its engine keeps rows in memory
+   */
+  public record Sizes(Map<CopyId, Long> bytes, long freeBytes, Engine.@Nullable Memory memory) {}
 
   /** How far one copy has got. Both deltas are 0 unless it is serving. */
   public record CopyReport(Condition condition, long applied, long durable) {}

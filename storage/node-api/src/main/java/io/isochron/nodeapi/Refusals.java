@@ -40,11 +40,15 @@ public final class Refusals {
 
   /** Whether waiting is no use: each of these nodes that is up has refused for a lasting reason. */
   public boolean areFinal(List<Node> candidates) {
-    return last.values().stream().anyMatch(Refusals::isLasting)
+    return last.values().stream().anyMatch(Refusals::willRecur)
         && candidates.stream()
             .filter(Node::up)
             .map(node -> last.get(node.name()))
-            .allMatch(failure -> failure != null && isLasting(failure));
+            .allMatch(failure -> failure != null && willRecur(failure));
+  }
+
+  private static boolean willRecur(Throwable failure) {
+    return isLasting(failure) || Peers.is(SqlState.OUT_OF_MEMORY, failure);
   }
 
   private boolean blameColdStore() {
@@ -60,6 +64,10 @@ public final class Refusals {
     if (last.values().stream().anyMatch(failure -> Peers.is(SqlState.INTERNAL, failure))) {
       return SqlState.INTERNAL.error(
           "no engine could serve shard %d (%s)".formatted(copy.shard(), reasons));
+    }
+    if (last.values().stream().anyMatch(failure -> Peers.is(SqlState.OUT_OF_MEMORY, failure))) {
+      return SqlState.OUT_OF_MEMORY.error(
+          "no engine had the memory to serve shard %d (%s)".formatted(copy.shard(), reasons));
     }
     if (blameColdStore()) {
       return SqlState.IO_ERROR.error(

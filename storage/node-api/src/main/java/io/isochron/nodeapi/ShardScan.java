@@ -225,7 +225,7 @@ public final class ShardScan implements PageCursor {
                 refusals.include(node) ? deadline : peers.scheduler().deadline(route.maxWait());
           }
           abandonSource();
-          if (!Refusals.isRefusal(e)) {
+          if (!Refusals.isRefusal(e) && !isTooSmallForPlainRows(e)) {
             throw e;
           }
           if (refusals.add(node, e) && peers.scheduler().nanoTime() - began >= timeout.toNanos()) {
@@ -242,6 +242,11 @@ public final class ShardScan implements PageCursor {
       peers.scheduler().sleep(pauses.next());
     }
     throw abandoned();
+  }
+
+  /** Where a scan computes nothing, the memory that it needs depends on the engine and the node. */
+  private boolean isTooSmallForPlainRows(IsochronException failure) {
+    return failure.state() == SqlState.OUT_OF_MEMORY && rest.ordered() && program instanceof Program.Versions;
   }
 
   private List<Page> readFrom(Node node) {

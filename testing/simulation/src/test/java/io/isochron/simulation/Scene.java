@@ -65,7 +65,7 @@ final class Scene {
   static final Duration WAIT = Duration.ofSeconds(30);
   private static final SupervisorSettings SUPERVISION =
       new SupervisorSettings(
-          Duration.ofMinutes(10),
+          new SupervisorSettings.Healing(Duration.ofMinutes(10), Duration.ofMinutes(10), 50_000_000),
           Duration.ofMinutes(2),
           20_000,
           Duration.ofMillis(200),
@@ -123,14 +123,18 @@ final class Scene {
 
   /** The same, with a zone for each node's name. */
   static void play(List<String> engines, UnaryOperator<String> zones, Consumer<Scene> test) {
+    play(engines, zones, SUPERVISION, test);
+  }
+
+  static void play(List<String> engines, UnaryOperator<String> zones, SupervisorSettings supervision, Consumer<Scene> test) {
     SimWorld world = new SimWorld(1);
     world.run(
         Duration.ofHours(1),
-        clock -> test.accept(new Scene(world, (SimProcess) clock, engines, zones)));
+        clock -> test.accept(new Scene(world, (SimProcess) clock, engines, zones, supervision)));
   }
 
   private Scene(
-      SimWorld world, SimProcess gateway, List<String> engines, UnaryOperator<String> zones) {
+      SimWorld world, SimProcess gateway, List<String> engines, UnaryOperator<String> zones, SupervisorSettings supervision) {
     this.world = world;
     this.zones = zones;
     clock = gateway;
@@ -154,7 +158,7 @@ final class Scene {
         () -> {
           MemoryLog.serve("catalog", leaderEnd, leader, new SimDisk(0).mount(), members);
           Supervisor.start(
-              SUPERVISION,
+              supervision,
               CatalogClient.join(leaderEnd, leader, CATALOG, "catalog", null),
               leaderEnd,
               leader,

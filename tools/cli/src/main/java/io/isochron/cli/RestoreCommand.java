@@ -97,7 +97,7 @@ final class RestoreCommand implements Runnable {
     return !isShaped || addresses(asked).equals(addresses(earlier))
         ? earlier
         : new ClusterConfig(
-            earlier.tls(), earlier.cold(), earlier.moveMbPerSecond(), asked.nodes());
+            earlier.tls(), earlier.cold(), earlier.pace(), asked.nodes());
   }
 
   private static Map<String, Address> addresses(ClusterConfig config) {

@@ -48,6 +48,11 @@ public final class MemoryEngine extends FolderEngine {
   }
 
   @Override
+  public Optional<Memory> memory() {
+    return Optional.of(new Memory(residents.memory.budget(), usedBytes(), shortage().isPresent()));
+  }
+
+  @Override
   public Optional<String> shortage() {
     return residents.shortage();
   }

@@ -1,5 +1,8 @@
 package io.isochron.coordinator.read;
 
+import io.isochron.catalog.state.Shard;
+import io.isochron.catalog.state.Table;
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.CatalogState;
@@ -87,6 +90,7 @@ final class NodeSurvey {
     if (answer == null) {
       standing = NodeState.DOWN;
       troubles.add(cause == null ? "it does not answer this gateway" : "it is starting");
+      healing(node).ifPresent(troubles::add);
     } else if (!node.isEngine() && answer(unfit.get(node.name())).orElse(cause != null)) {
       standing = NodeState.DOWN;
       troubles.add("it runs, but does not serve");
@@ -103,6 +107,33 @@ final class NodeSurvey {
       }
     }
     return new NodeStatus(node, standing, votes, troubles, cause);
+  }
+
+  /** How many of an absent node's copies have been given a successor. */
+  private Optional<String> healing(Node absent) {
+    int held = 0;
+    int replaced = 0;
+    for (Table table : state.tables().values()) {
+      int wanted = Collections.frequency(table.copies(), absent.role());
+      for (Shard shard : table.shards()) {
+        if (shard.holders().contains(absent.name())) {
+          long others =
+              shard.holders().stream()
+                  .map(state.nodes()::get)
+                  .filter(it -> it != null && it.up() && it.role().equals(absent.role()) && !it.equals(absent))
+                  .count();
+          held++;
+          replaced += others >= wanted ? 1 : 0;
+        }
+      }
+    }
+    if (held == 0) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        replaced > 0
+            ? "healing: %d of the %d copies that it still has are being made again on other nodes".formatted(replaced, held)
+            : "its %d copies are made again if it stays away, as far as other %s nodes have room".formatted(held, absent.role()));
   }
 
   private String leaving(Node node) {

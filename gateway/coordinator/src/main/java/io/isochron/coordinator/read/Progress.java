@@ -1,5 +1,7 @@
 package io.isochron.coordinator.read;
 
+import io.isochron.coordinator.capacity.Resilience;
+import io.isochron.coordinator.capacity.Sizes;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Change;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** How far the copies have got, asked of the engine nodes themselves. Its calls block. */
 public final class Progress {
   static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration SIZES_SHELF_LIFE = Duration.ofSeconds(5);
   private static final Duration AWAIT_TIMEOUT = Duration.ofSeconds(3);
 
   /** The {@code state} of {@code sys.shards}. */
@@ -68,9 +71,16 @@ public final class Progress {
       Node node, NodeState state, boolean votes, List<String> troubles, @Nullable String cause) {}
 
   private final Peers peers;
+  private final Sizes sizes;
 
   public Progress(Catalog catalog, Network network, Scheduler scheduler) {
     peers = new Peers(catalog, network, scheduler);
+    sizes = new Sizes(peers, SIZES_SHELF_LIFE);
+  }
+
+  /** What losing each zone and each machine would do. */
+  public List<Resilience.Verdict> resilience(CatalogState state) {
+    return new Resilience(state, sizes.refresh(state.nodes())).verdicts();
   }
 
   /** Waits until every copy has applied a delta that {@code state} has. Skips none. */

@@ -1,0 +1,174 @@
+package io.isochron.coordinator.capacity;
+
+import io.isochron.catalog.FailureDomains;
+import io.isochron.catalog.Loads;
+import io.isochron.catalog.LogZones;
+import io.isochron.catalog.Placement;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.Shards;
+import io.isochron.engine.CopyId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** What would follow if a machine or a zone were lost now, beside the nodes that are down. */
+public final class Resilience {
+  /**
+   * A row of {@code sys.failure_domains}.
+   *
+   * @param kind "machine" or "zone"
+   * @param bytes about what its copies take
+   * @param outages why reads or writes would stop, if they would
+   * @param shortfalls why some of its copies could not be made again, if they could not
+   */
+  public record Verdict(
+      String kind,
+      String name,
+      int nodes,
+      long bytes,
+      List<String> outages,
+      List<String> shortfalls) {}
+
+  private record Placed(Table table, CopyId id, List<Node> holders) {}
+
+  private final CatalogState state;
+  private final SizeSurvey sizes;
+  private final FailureDomains domains;
+  private final Room room;
+  private final List<Placed> shards = new ArrayList<>();
+
+  public Resilience(CatalogState state, SizeSurvey sizes) {
+    this.state = state;
+    this.sizes = sizes;
+    domains = FailureDomains.of(state);
+    room = new Room(sizes, state.nodes(), state.tables().values());
+    Placement placement = new Placement(state.nodes(), domains);
+    for (Table table : state.tables().values()) {
+      for (int shard = 0; shard < Shards.COUNT; shard++) {
+        List<Node> holders = placement.nodes(table.shards().get(shard).holders());
+        shards.add(new Placed(table, new CopyId(table.id(), shard), holders));
+      }
+    }
+  }
+
+  /** One for each zone, and then for each machine. */
+  public List<Verdict> verdicts() {
+    return Stream.concat(verdicts("zone", Node::zone), verdicts("machine", Node::machine)).toList();
+  }
+
+  private Stream<Verdict> verdicts(String kind, Function<Node, String> nameOf) {
+    Map<String, List<Node>> groups =
+        state.nodes().values().stream()
+            .filter(node -> !nameOf.apply(node).isEmpty())
+            .collect(Collectors.groupingBy(nameOf, TreeMap::new, Collectors.toList()));
+    return groups.entrySet().stream()
+        .map(
+            group -> {
+              Predicate<Node> inside = node -> nameOf.apply(node).equals(group.getKey());
+              Predicate<Node> left = node -> node.up() && !inside.test(node);
+              return new Verdict(
+                  kind,
+                  group.getKey(),
+                  group.getValue().size(),
+                  bytesOn(inside),
+                  outages(left),
+                  shortfalls(left));
+            });
+  }
+
+  private long bytesOn(Predicate<Node> inside) {
+    long bytes = 0;
+    for (Placed shard : shards) {
+      for (Node holder : shard.holders) {
+        bytes += inside.test(holder) ? sizes.bytes(shard.id, holder.role()) : 0;
+      }
+    }
+    return bytes;
+  }
+
+  private List<String> outages(Predicate<Node> left) {
+    List<String> outages = new ArrayList<>();
+    List<Node> members = withRole(Node.CATALOG);
+    long staying = members.stream().filter(left).count();
+    if (2 * staying <= members.size()) {
+      outages.add("%d of %d catalog members are no majority".formatted(staying, members.size()));
+    } else if (!LogZones.of(state).areEnough(left)) {
+      outages.add("the catalog members that are left are in one zone, and a commit needs two");
+    }
+    if (withRole(Node.GATEWAY).stream().noneMatch(left)) {
+      outages.add("no gateway is left");
+    }
+    List<Node> engines = state.nodes().values().stream().filter(Node::isEngine).toList();
+    if (!domains.areSpread(engines.stream().filter(left).toList())) {
+      outages.add("a commit needs engine nodes in two " + domains.plural(engines));
+    }
+    long bare = shards.stream().filter(it -> !hasCopyLeft(it, left)).count();
+    if (bare > 0) {
+      outages.add("%d shards have no other copy".formatted(bare));
+    }
+    return outages;
+  }
+
+  /** A copy that is still being built is none. */
+  private boolean hasCopyLeft(Placed shard, Predicate<Node> left) {
+    boolean isEmpty = shard.table.shards().get(shard.id.shard()).released() == 0;
+    return shard.holders.stream()
+        .anyMatch(node -> left.test(node) && (isEmpty || sizes.wasBuilt(node, shard.id)));
+  }
+
+  private List<Node> withRole(String role) {
+    return state.nodes().values().stream().filter(node -> node.role().equals(role)).toList();
+  }
+
+  /** Places the lost copies as the supervisor would, and counts those that find no place. */
+  private List<String> shortfalls(Predicate<Node> left) {
+    Set<String> gone =
+        state.nodes().values().stream()
+            .filter(left.negate())
+            .map(Node::name)
+            .collect(Collectors.toSet());
+    Placement placement = new Placement(state.nodes(), domains, gone, Set.of());
+    Loads loads = new Loads(sizes);
+    Room trial = room.copy();
+    Map<String, Integer> homeless = new TreeMap<>();
+    Set<String> full = new TreeSet<>();
+    for (Placed shard : shards) {
+      if (shard.holders.stream().allMatch(left)) {
+        continue;
+      }
+      List<String> present = shard.holders.stream().map(Node::name).toList();
+      List<Node> wanted =
+          placement.nodes(
+              placement.wanted(
+                  shard.id.table(), shard.table.copies(), present, loads, it -> trial.fits(it, shard.id)));
+      for (Node node : wanted) {
+        if (!left.test(node)) {
+          homeless.merge(node.role(), 1, Integer::sum);
+          if (!wanted.containsAll(placement.usable(node.role()))) {
+            full.add(node.role());
+          }
+        } else if (!shard.holders.contains(node)) {
+          trial.take(node, shard.id);
+        }
+      }
+    }
+    return homeless.entrySet().stream()
+        .map(
+            it ->
+                "no other %s node %s %d copies"
+                    .formatted(
+                        it.getKey(),
+                        full.contains(it.getKey()) ? "has room for" : "could take",
+                        it.getValue()))
+        .toList();
+  }
+}
