@@ -1,6 +1,5 @@
 package io.isochron.catalog;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.Node;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -86,8 +86,8 @@ public final class Placement {
    * zones. Present holders stay where they can, in their order. New ones follow, and are added to
    * the loads.
    *
-   * <p>An excluded node keeps a copy that no other can take. A leaving one does so only if its engine would otherwise have none or has no room, or
-   * the shard would be in one failure domain.
+   * <p>An excluded node keeps a copy that no other can take. A leaving one does so only if its
+   * engine would otherwise have none or has no room, or the shard would be in one failure domain.
    *
    * @param copies an engine's name for each copy that it should have
    */
@@ -204,7 +204,9 @@ public final class Placement {
     void keepLastResorts() {
       for (Node node : latestFirst) {
         boolean findsNoRoom = usable(node.role()).size() > chosenIn(node.role());
-        if (lacking(node.role()) > 0 && !chosen.contains(node) && (isExcluded(node) || findsNoRoom)) {
+        if (lacking(node.role()) > 0
+            && !chosen.contains(node)
+            && (isExcluded(node) || findsNoRoom)) {
           chosen.add(node);
         }
       }

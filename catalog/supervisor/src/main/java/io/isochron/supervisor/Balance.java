@@ -1,13 +1,13 @@
 package io.isochron.supervisor;
 
-import io.isochron.engine.CopyId;
-import io.isochron.coordinator.capacity.Room;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.Loads;
 import io.isochron.catalog.Placement;
 import io.isochron.catalog.Separation;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.capacity.Room;
+import io.isochron.engine.CopyId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,8 +17,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Finds the moves that even out one engine's nodes. No move goes where there is no room, or brings a shard's copies closer
- * together, and each does one of three things, none of which a later one can undo:
+ * Finds the moves that even out one engine's nodes. No move goes where there is no room, or brings
+ * a shard's copies closer together, and each does one of three things, none of which a later one
+ * can undo:
  *
  * <ol>
  *   <li>It takes them further apart.
@@ -116,7 +117,9 @@ final class Balance {
       for (Node from : holders) {
         if (from.role().equals(engine) && placement.isUsable(from)) {
           Optional<Node> to =
-              receivers(holders, from).filter(node -> room.fits(node, shard.id()) && staysAfter(shard, from, node)).findFirst();
+              receivers(holders, from)
+                  .filter(node -> room.fits(node, shard.id()) && staysAfter(shard, from, node))
+                  .findFirst();
           if (to.isPresent()) {
             loads.remove(from, table);
             loads.add(to.get(), table);

@@ -19,8 +19,8 @@ final class Handovers implements Plan.Copies {
   /**
    * How things stood when a shard was first seen with these holders, some of them to spare.
    *
-   * @param lastChange those that stay must get this far; under steady writes they would
-   *     never be quite level with the catalog
+   * @param lastChange those that stay must get this far; under steady writes they would never be
+   *     quite level with the catalog
    * @param index and must have followed the catalog this far; one that held the shard before may
    *     otherwise report a copy that it has yet to drop
    */
@@ -62,7 +62,8 @@ final class Handovers implements Plan.Copies {
     List<Node> holders = Peers.holders(state, id);
     List<Node> going = holders.stream().filter(node -> !staying.contains(node)).toList();
     // Checkpoints give way to large writes, so they are waited for only if one is being given up.
-    boolean losesACheckpoint = going.stream().anyMatch(node -> mayHaveCheckpointed(node, id, shard));
+    boolean losesACheckpoint =
+        going.stream().anyMatch(node -> mayHaveCheckpointed(node, id, shard));
     long durable = Math.max(shard.released(), losesACheckpoint ? mark.lastChange : 0);
     List<Node> ready = new ArrayList<>();
     for (Node node : staying) {
@@ -72,7 +73,7 @@ final class Handovers implements Plan.Copies {
           && report.index() >= mark.index
           && copy != null
           && copy.applied() >= mark.lastChange
- && copy.durable() >= durable) {
+          && copy.durable() >= durable) {
         ready.add(node);
       } else if (node.up()) {
         return false;

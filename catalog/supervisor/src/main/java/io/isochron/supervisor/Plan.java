@@ -1,6 +1,5 @@
 package io.isochron.supervisor;
 
-import java.util.LinkedHashSet;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.Loads;
 import io.isochron.catalog.Placement;
@@ -15,6 +14,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -210,8 +210,11 @@ final class Plan {
     placement.nodes(returned).forEach(node -> toBalance.remove(node.role()));
     List<String> returnedLast =
         shard.holders.stream()
-            .sorted(Comparator.<Node, Boolean>comparing(node -> returned.contains(node.name())).thenComparing(node -> copies.isBuilt(shard.table, shard.shard, node)))
-            .map(Node::name).toList();
+            .sorted(
+                Comparator.<Node, Boolean>comparing(node -> returned.contains(node.name()))
+                    .thenComparing(node -> copies.isBuilt(shard.table, shard.shard, node)))
+            .map(Node::name)
+            .toList();
     List<String> staying = wanted(shard, returnedLast, new Loads(sizes), _ -> false);
     return staying.size() < returnedLast.size() && handOver(shard, staying);
   }

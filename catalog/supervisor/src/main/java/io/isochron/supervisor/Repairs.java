@@ -89,6 +89,10 @@ final class Repairs {
       table.shards().forEach(shard -> layout.add(shard.holders()));
     }
     return new Inputs(
-        state.nodes(), absences.lost(state, survey), survey, sizes.isCurrent(state.nodes()), layout);
+        state.nodes(),
+        absences.lost(state, survey),
+        survey,
+        sizes.isCurrent(state.nodes()),
+        layout);
   }
 }

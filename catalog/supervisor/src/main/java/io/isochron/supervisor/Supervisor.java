@@ -1,11 +1,11 @@
 package io.isochron.supervisor;
 
-import io.isochron.coordinator.capacity.Sizes;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.client.Detours;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.coordinator.capacity.Sizes;
 import io.isochron.coordinator.history.Policies;
 import io.isochron.coordinator.read.Scrub;
 import io.isochron.core.run.RetryingTask;

@@ -1,8 +1,8 @@
 package io.isochron.supervisor;
 
-import java.util.List;
-import java.util.Collections;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * How patient the supervisor is.
@@ -38,14 +38,18 @@ public record SupervisorSettings(
   /** These settings with other bytes a second for moving and for healing, unless they are 0. */
   public SupervisorSettings withRates(long moving, long healingRate) {
     return with(
-        new Healing(healing.earliest, healing.latest, healingRate == 0 ? healing.bytesPerSecond : healingRate),
+        new Healing(
+            healing.earliest,
+            healing.latest,
+            healingRate == 0 ? healing.bytesPerSecond : healingRate),
         moving == 0 ? moveBytesPerSecond : moving);
   }
 
   /** These settings with other bounds. One that is zero stays, as far as the other allows. */
   public SupervisorSettings healingBetween(Duration earliest, Duration latest) {
     Duration most = latest.isZero() ? Collections.max(List.of(earliest, healing.latest)) : latest;
-    Duration least = earliest.isZero() ? Collections.min(List.of(most, healing.earliest)) : earliest;
+    Duration least =
+        earliest.isZero() ? Collections.min(List.of(most, healing.earliest)) : earliest;
     return with(new Healing(least, most, healing.bytesPerSecond), moveBytesPerSecond);
   }
 

@@ -1,14 +1,5 @@
 package io.isochron.supervisor;
 
-import java.util.function.Predicate;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import io.isochron.nodeapi.HealthCalls;
-import io.isochron.engine.CopyId;
-import io.isochron.coordinator.capacity.SizeSurvey;
-import io.isochron.coordinator.capacity.Room;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Command;
@@ -20,17 +11,26 @@ import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
+import io.isochron.coordinator.capacity.Room;
+import io.isochron.coordinator.capacity.SizeSurvey;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.run.Scheduler;
+import io.isochron.engine.CopyId;
+import io.isochron.nodeapi.HealthCalls;
 import io.isochron.testkit.sim.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,7 +104,9 @@ class PlanTest {
     }
 
     private FailureDomains domains() {
-      return FailureDomains.ZONES.areSpread(List.copyOf(nodes.values())) ? FailureDomains.ZONES : FailureDomains.MACHINES;
+      return FailureDomains.ZONES.areSpread(List.copyOf(nodes.values()))
+          ? FailureDomains.ZONES
+          : FailureDomains.MACHINES;
     }
 
     void lose(Predicate<Node> which) {
@@ -114,7 +116,10 @@ class PlanTest {
 
     long bytesOn(String machine) {
       Loads loads = loads(this::weight);
-      return nodes.values().stream().filter(it -> it.machine().equals(machine)).mapToLong(loads::bytes).sum();
+      return nodes.values().stream()
+          .filter(it -> it.machine().equals(machine))
+          .mapToLong(loads::bytes)
+          .sum();
     }
 
     private SizeSurvey survey() {
@@ -123,7 +128,8 @@ class PlanTest {
           (id, table) -> {
             for (int shard = 0; shard < Shards.COUNT; shard++) {
               for (String holder : table.shards().get(shard).holders()) {
-                held.computeIfAbsent(holder, _ -> new HashMap<>()).put(new CopyId(id, shard), weight(id, ""));
+                held.computeIfAbsent(holder, _ -> new HashMap<>())
+                    .put(new CopyId(id, shard), weight(id, ""));
               }
             }
           });
@@ -132,7 +138,8 @@ class PlanTest {
         Long disk = diskBytes.get(node.machine());
         long free = disk == null ? UNLIMITED : disk - bytesOn(node.machine());
         if (node.up()) {
-          answers.put(node, new HealthCalls.Sizes(held.getOrDefault(node.name(), Map.of()), free, null));
+          answers.put(
+              node, new HealthCalls.Sizes(held.getOrDefault(node.name(), Map.of()), free, null));
         }
       }
       return new SizeSurvey(answers);
@@ -150,7 +157,9 @@ class PlanTest {
 
     /** Follows plans, one a second, until none is left. */
     void settle(long bytesPerSecond) {
-      Plan.Paces paces = new Plan.Paces(new MoveRateLimit(clock, bytesPerSecond), new MoveRateLimit(clock, bytesPerSecond));
+      Plan.Paces paces =
+          new Plan.Paces(
+              new MoveRateLimit(clock, bytesPerSecond), new MoveRateLimit(clock, bytesPerSecond));
       movedBytes = 0;
       for (seconds = 0; ; seconds++) {
         assertThat(seconds).as("plans come to an end").isLessThan(1000);
@@ -263,7 +272,8 @@ class PlanTest {
           model.settle(10 * MB);
 
           assertThat(model.bytesOn("m0")).isZero();
-          assertThat(List.of("m1", "m2", "m3")).allMatch(it -> model.bytesOn(it) <= 4 * 22 * 100 * MB);
+          assertThat(List.of("m1", "m2", "m3"))
+              .allMatch(it -> model.bytesOn(it) <= 4 * 22 * 100 * MB);
           assertThat(model.seconds).isBetween(40, 90);
         });
   }
@@ -290,7 +300,8 @@ class PlanTest {
           model.settle(UNLIMITED);
 
           assertThat(model.bytesOn("m0")).isBetween(3100 * MB, 3500 * MB);
-          assertThat(model.holders()).allMatch(holders -> holders.stream().map(Node::role).toList().containsAll(ENGINES));
+          assertThat(model.holders())
+              .allMatch(holders -> holders.stream().map(Node::role).toList().containsAll(ENGINES));
           assertThat(List.of("m1", "m2", "m3")).allMatch(it -> model.bytesOn(it) <= 7500 * MB);
         });
   }

@@ -211,10 +211,7 @@ public record ClusterConfig(
 
   public ClusterConfig without(String name) {
     return new ClusterConfig(
-        tls,
-        cold,
-        pace,
-        nodes.stream().filter(node -> !node.name().equals(name)).toList());
+        tls, cold, pace, nodes.stream().filter(node -> !node.name().equals(name)).toList());
   }
 
   /** Refuses a cluster that could not work, or would not be safe. */

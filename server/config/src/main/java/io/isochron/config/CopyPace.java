@@ -12,7 +12,10 @@ import java.util.Map;
  * @param healAfterMaxSeconds the most
  */
 public record CopyPace(
-    long moveMbPerSecond, long healMbPerSecond, long healAfterMinSeconds, long healAfterMaxSeconds) {
+    long moveMbPerSecond,
+    long healMbPerSecond,
+    long healAfterMinSeconds,
+    long healAfterMaxSeconds) {
   public static final CopyPace DEFAULT = new CopyPace(0, 0, 0, 0);
 
   private static final String MOVE_RATE = "move_mb_per_second";

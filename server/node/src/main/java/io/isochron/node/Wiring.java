@@ -1,6 +1,5 @@
 package io.isochron.node;
 
-import io.isochron.config.CopyPace;
 import io.isochron.backup.BackupCatalogServer;
 import io.isochron.backup.Encoder;
 import io.isochron.backup.Receiver;
@@ -18,6 +17,7 @@ import io.isochron.client.OperatorMethods;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.config.ClusterConfig;
 import io.isochron.config.ConfigFile;
+import io.isochron.config.CopyPace;
 import io.isochron.config.NodeConfig;
 import io.isochron.config.Roles;
 import io.isochron.config.Secrets;
@@ -282,7 +282,9 @@ public final class Wiring {
     CopyPace pace = config.pace();
     return SupervisorSettings.STANDARD
         .withRates(pace.moveMbPerSecond() * 1_000_000, pace.healMbPerSecond() * 1_000_000)
-        .healingBetween(Duration.ofSeconds(pace.healAfterMinSeconds()), Duration.ofSeconds(pace.healAfterMaxSeconds()));
+        .healingBetween(
+            Duration.ofSeconds(pace.healAfterMinSeconds()),
+            Duration.ofSeconds(pace.healAfterMaxSeconds()));
   }
 
   /** A new catalog member is admitted only once it runs and has caught up, so it waits for that. */

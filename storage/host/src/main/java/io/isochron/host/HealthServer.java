@@ -1,22 +1,22 @@
 package io.isochron.host;
 
-import io.isochron.engine.CopyId;
-import java.util.function.LongSupplier;
-import java.util.TreeMap;
-import java.util.Map;
-import io.isochron.engine.server.ServerEngine;
 import io.isochron.catalog.Catalog;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
+import io.isochron.engine.CopyId;
 import io.isochron.engine.Engine;
+import io.isochron.engine.server.ServerEngine;
 import io.isochron.host.copy.Copies;
 import io.isochron.host.stage.Stages;
 import io.isochron.nodeapi.HealthCalls;
 import io.isochron.rpc.Network;
 import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /** Tells others how far this node's copies have got. */
 final class HealthServer {
@@ -31,7 +31,13 @@ final class HealthServer {
   private final Engine engine;
   private final LongSupplier spareDisk;
 
-  HealthServer(Catalog catalog, Scheduler scheduler, Copies copies, Stages stages, Engine engine, LongSupplier spareDisk) {
+  HealthServer(
+      Catalog catalog,
+      Scheduler scheduler,
+      Copies copies,
+      Stages stages,
+      Engine engine,
+      LongSupplier spareDisk) {
     this.spareDisk = spareDisk;
     this.engine = engine;
     this.catalog = catalog;
@@ -44,8 +50,7 @@ final class HealthServer {
     HealthCalls.answerPings(network, catalog);
     network.serve(HealthCalls.REPORT, _ -> scheduler.spawn(this::report));
     network.serve(HealthCalls.STATUS, request -> scheduler.spawn(() -> status(request)));
-    network.serve(
-        HealthCalls.SIZES, _ -> scheduler.spawn(this::sizes));
+    network.serve(HealthCalls.SIZES, _ -> scheduler.spawn(this::sizes));
     network.serve(HealthCalls.AWAIT_APPLIED, request -> scheduler.spawn(() -> await(request)));
     network.serve(
         HealthCalls.FENCE,

@@ -151,7 +151,14 @@ public final class Host {
     Sweeper.start(catalog, scheduler, coldStore, ownership, duty, settings.coldNamesAtOnce());
     Lister.start(peers, network, coldStore, ownership, duty, settings.unlistedBytes());
     ColdScrub.start(catalog, scheduler, coldStore, ownership, duty, settings.coldNamesAtOnce());
-    HealthServer health = new HealthServer(catalog, scheduler, copies, stages, engine, () -> disk.freeBytes() - 2 * settings.stage().reserveBytes());
+    HealthServer health =
+        new HealthServer(
+            catalog,
+            scheduler,
+            copies,
+            stages,
+            engine,
+            () -> disk.freeBytes() - 2 * settings.stage().reserveBytes());
     health.serve(network);
     return health::report;
   }

@@ -1,10 +1,10 @@
 package io.isochron.nodeapi;
 
-import io.isochron.engine.Engine;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.Boot;
 import io.isochron.core.run.Done;
 import io.isochron.engine.CopyId;
+import io.isochron.engine.Engine;
 import io.isochron.rpc.Lane;
 import io.isochron.rpc.Method;
 import io.isochron.rpc.Network;

@@ -246,7 +246,9 @@ public final class ShardScan implements PageCursor {
 
   /** Where a scan computes nothing, the memory that it needs depends on the engine and the node. */
   private boolean isTooSmallForPlainRows(IsochronException failure) {
-    return failure.state() == SqlState.OUT_OF_MEMORY && rest.ordered() && program instanceof Program.Versions;
+    return failure.state() == SqlState.OUT_OF_MEMORY
+        && rest.ordered()
+        && program instanceof Program.Versions;
   }
 
   private List<Page> readFrom(Node node) {

@@ -1,23 +1,22 @@
 package io.isochron.simulation;
 
-import io.isochron.testkit.sim.SimProcess;
-import io.isochron.rpc.Network;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
-import io.isochron.nodeapi.HealthCalls;
-import io.isochron.catalog.state.Node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
 import io.isochron.coordinator.capacity.Resilience;
 import io.isochron.core.error.SqlState;
+import io.isochron.nodeapi.HealthCalls;
 import io.isochron.nodeapi.ReadCalls;
+import io.isochron.rpc.Network;
 import io.isochron.supervisor.SupervisorSettings;
+import io.isochron.testkit.sim.SimProcess;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,7 +28,8 @@ class LostNodeTest {
   private static final SupervisorSettings USUAL = SupervisorSettings.STANDARD;
 
   /** Shard 0 has a megabyte, and its stage has been released. */
-  private static void play(List<String> engines, SupervisorSettings settings, Consumer<Scene> test) {
+  private static void play(
+      List<String> engines, SupervisorSettings settings, Consumer<Scene> test) {
     Scene.play(
         engines,
         _ -> "",
@@ -53,7 +53,9 @@ class LostNodeTest {
           scene.awaitApplied();
 
           assertThat(scene.catalog.state().copiesOn(lost)).isZero();
-          assertThat(scene.versions("column", true)).hasSize(1001).contains(KEYS.getFirst() + "@" + delta);
+          assertThat(scene.versions("column", true))
+              .hasSize(1001)
+              .contains(KEYS.getFirst() + "@" + delta);
         });
   }
 
@@ -69,7 +71,8 @@ class LostNodeTest {
           scene.kill(scene.holder("column"));
           scene.await(() -> !layout(scene).equals(before));
 
-          assertThat((scene.clock.nanoTime() - began) / 1e9).isBetween(expected - 1.0, expected * 1.2);
+          assertThat((scene.clock.nanoTime() - began) / 1e9)
+              .isBetween(expected - 1.0, expected * 1.2);
         });
   }
 
@@ -134,7 +137,8 @@ class LostNodeTest {
           String lost = scene.holder("memory");
           scene.restart(other(lost), new Scene.Setup(1 << 20, 0, Plant.NONE));
           scene.clock.sleep(Duration.ofSeconds(2));
-          assertThat(verdict(scene, lost).shortfalls()).containsExactly("no other memory node has room for 1 copies");
+          assertThat(verdict(scene, lost).shortfalls())
+              .containsExactly("no other memory node has room for 1 copies");
           assertThat(verdict(scene, scene.holder("row")).shortfalls()).isEmpty();
 
           scene.kill(lost);
@@ -171,9 +175,12 @@ class LostNodeTest {
         SimCluster.ENGINES,
         node -> node.contains("-") ? (node.startsWith("row") ? "a" : "b") : "c",
         scene -> {
-          assertThat(verdict(scene, "a").outages()).containsExactly("a commit needs engine nodes in two zones");
-          assertThat(verdict(scene, "a").shortfalls()).containsExactly("no other row node could take 64 copies");
-          assertThat(verdict(scene, "c").outages()).containsExactly("0 of 1 catalog members are no majority", "no gateway is left");
+          assertThat(verdict(scene, "a").outages())
+              .containsExactly("a commit needs engine nodes in two zones");
+          assertThat(verdict(scene, "a").shortfalls())
+              .containsExactly("no other row node could take 64 copies");
+          assertThat(verdict(scene, "c").outages())
+              .containsExactly("0 of 1 catalog members are no majority", "no gateway is left");
           assertThat(verdict(scene, "row-1").outages()).isEmpty();
           assertThat(verdict(scene, "row-1").shortfalls()).isEmpty();
         });
@@ -189,7 +196,8 @@ class LostNodeTest {
           Node kin = scene.catalog.state().nodes().get(scene.holder("analytic"));
           AtomicInteger refusals = new AtomicInteger();
           Network impostor = scene.network.attach((SimProcess) scene.clock, kin.address());
-          HealthCalls.Report alive = new HealthCalls.Report(kin.currentBoot(), 0, false, Map.of(), null, null);
+          HealthCalls.Report alive =
+              new HealthCalls.Report(kin.currentBoot(), 0, false, Map.of(), null, null);
           impostor.serve(HealthCalls.REPORT, _ -> CompletableFuture.completedFuture(alive));
           impostor.serve(
               ReadCalls.OPEN_SCAN,

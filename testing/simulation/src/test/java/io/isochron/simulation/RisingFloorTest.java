@@ -21,7 +21,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A policy raises the floor on time, and cuts off no read or rebuild that has begun. */
 class RisingFloorTest {
@@ -135,7 +134,6 @@ class RisingFloorTest {
   }
 
   @Test
-  @ExpectedToFail("its copy is as of a delta that is no longer kept, so it cannot catch up")
   void aShardThatLayStillWhileItsHistoryExpiredIsRebuiltOnlyOnce() {
     String elsewhere =
         Stream.of("a", "b", "c").filter(key -> Rows.shard(key) != 0).findFirst().orElseThrow();

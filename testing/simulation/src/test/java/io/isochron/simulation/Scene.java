@@ -65,7 +65,8 @@ final class Scene {
   static final Duration WAIT = Duration.ofSeconds(30);
   private static final SupervisorSettings SUPERVISION =
       new SupervisorSettings(
-          new SupervisorSettings.Healing(Duration.ofMinutes(10), Duration.ofMinutes(10), 50_000_000),
+          new SupervisorSettings.Healing(
+              Duration.ofMinutes(10), Duration.ofMinutes(10), 50_000_000),
           Duration.ofMinutes(2),
           20_000,
           Duration.ofMillis(200),
@@ -126,7 +127,11 @@ final class Scene {
     play(engines, zones, SUPERVISION, test);
   }
 
-  static void play(List<String> engines, UnaryOperator<String> zones, SupervisorSettings supervision, Consumer<Scene> test) {
+  static void play(
+      List<String> engines,
+      UnaryOperator<String> zones,
+      SupervisorSettings supervision,
+      Consumer<Scene> test) {
     SimWorld world = new SimWorld(1);
     world.run(
         Duration.ofHours(1),
@@ -134,7 +139,11 @@ final class Scene {
   }
 
   private Scene(
-      SimWorld world, SimProcess gateway, List<String> engines, UnaryOperator<String> zones, SupervisorSettings supervision) {
+      SimWorld world,
+      SimProcess gateway,
+      List<String> engines,
+      UnaryOperator<String> zones,
+      SupervisorSettings supervision) {
     this.world = world;
     this.zones = zones;
     clock = gateway;

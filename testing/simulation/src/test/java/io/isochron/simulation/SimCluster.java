@@ -76,7 +76,10 @@ final class SimCluster {
     // Limits so small that what takes hours and gigabytes in service happens in many runs.
     supervision =
         new SupervisorSettings(
-            new SupervisorSettings.Healing(Duration.ofSeconds(random.nextBoolean() ? 3 : 600), Duration.ofSeconds(600), 50_000_000),
+            new SupervisorSettings.Healing(
+                Duration.ofSeconds(random.nextBoolean() ? 3 : 600),
+                Duration.ofSeconds(600),
+                50_000_000),
             Duration.ofSeconds(random.nextBoolean() ? 1 : 60),
             random.nextBoolean() ? 5 : 20_000,
             Duration.ofMillis(300),

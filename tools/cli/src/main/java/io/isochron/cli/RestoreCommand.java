@@ -96,8 +96,7 @@ final class RestoreCommand implements Runnable {
     ClusterConfig earlier = target.file().read();
     return !isShaped || addresses(asked).equals(addresses(earlier))
         ? earlier
-        : new ClusterConfig(
-            earlier.tls(), earlier.cold(), earlier.pace(), asked.nodes());
+        : new ClusterConfig(earlier.tls(), earlier.cold(), earlier.pace(), asked.nodes());
   }
 
   private static Map<String, Address> addresses(ClusterConfig config) {

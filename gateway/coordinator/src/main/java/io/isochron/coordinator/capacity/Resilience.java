@@ -149,7 +149,11 @@ public final class Resilience {
       List<Node> wanted =
           placement.nodes(
               placement.wanted(
-                  shard.id.table(), shard.table.copies(), present, loads, it -> trial.fits(it, shard.id)));
+                  shard.id.table(),
+                  shard.table.copies(),
+                  present,
+                  loads,
+                  it -> trial.fits(it, shard.id)));
       for (Node node : wanted) {
         if (!left.test(node)) {
           homeless.merge(node.role(), 1, Integer::sum);

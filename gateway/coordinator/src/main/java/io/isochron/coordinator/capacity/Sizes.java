@@ -83,7 +83,9 @@ public final class Sizes {
     SizeSurvey survey = new SizeSurvey(answers);
     last =
         new Result(
-            asked, survey, peers.scheduler().deadline(isCalm ? shelfLife : shelfLife.dividedBy(HASTE)));
+            asked,
+            survey,
+            peers.scheduler().deadline(isCalm ? shelfLife : shelfLife.dividedBy(HASTE)));
     return survey;
   }
 

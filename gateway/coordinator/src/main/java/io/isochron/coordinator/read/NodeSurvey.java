@@ -1,12 +1,11 @@
 package io.isochron.coordinator.read;
 
-import io.isochron.catalog.state.Shard;
-import io.isochron.catalog.state.Table;
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Shard;
+import io.isochron.catalog.state.Table;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.Standing;
 import io.isochron.coordinator.read.Progress.CopyStatus;
@@ -17,6 +16,7 @@ import io.isochron.nodeapi.HealthCalls;
 import io.isochron.nodeapi.Peers;
 import io.isochron.rpc.Method;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -120,7 +120,12 @@ final class NodeSurvey {
           long others =
               shard.holders().stream()
                   .map(state.nodes()::get)
-                  .filter(it -> it != null && it.up() && it.role().equals(absent.role()) && !it.equals(absent))
+                  .filter(
+                      it ->
+                          it != null
+                              && it.up()
+                              && it.role().equals(absent.role())
+                              && !it.equals(absent))
                   .count();
           held++;
           replaced += others >= wanted ? 1 : 0;
@@ -132,8 +137,10 @@ final class NodeSurvey {
     }
     return Optional.of(
         replaced > 0
-            ? "healing: %d of the %d copies that it still has are being made again on other nodes".formatted(replaced, held)
-            : "its %d copies are made again if it stays away, as far as other %s nodes have room".formatted(held, absent.role()));
+            ? "healing: %d of the %d copies that it still has are being made again on other nodes"
+                .formatted(replaced, held)
+            : "its %d copies are made again if it stays away, as far as other %s nodes have room"
+                .formatted(held, absent.role()));
   }
 
   private String leaving(Node node) {

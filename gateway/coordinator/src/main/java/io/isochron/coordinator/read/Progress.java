@@ -1,13 +1,13 @@
 package io.isochron.coordinator.read;
 
-import io.isochron.coordinator.capacity.Resilience;
-import io.isochron.coordinator.capacity.Sizes;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.capacity.Resilience;
+import io.isochron.coordinator.capacity.Sizes;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;

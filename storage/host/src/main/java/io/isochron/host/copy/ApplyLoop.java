@@ -50,6 +50,11 @@ final class ApplyLoop {
   private Deadline nextLook;
   private HistoryHolds.@Nullable Held held;
 
+  /** From the change that the copy was last rebuilt as of, to the delta before the shard's next. */
+  private record Lull(long lastChange, long through) {}
+
+  private Lull lull = new Lull(0, 0);
+
   ApplyLoop(HostServices context, CopyId id, Signal advanced, Runnable onPurged) {
     this.context = context;
     this.id = id;
@@ -142,7 +147,7 @@ final class ApplyLoop {
 
   private void rebuild(HealthCalls.Condition reason) {
     try {
-      slot.serve(context.rebuilds().rebuild(id, reason, () -> context.tableToApply(id)));
+      slot.serve(context.rebuilds().rebuild(id, reason, this::tableToRebuild));
       upkeep.soon();
     } catch (IsochronException e) {
       if (e.state() != SqlState.UNAVAILABLE || !isWholeAfterAll()) {
@@ -150,6 +155,17 @@ final class ApplyLoop {
       }
       slot.withdraw(HealthCalls.Condition.OPENING);
     }
+  }
+
+  private @Nullable Table tableToRebuild() {
+    long known = context.catalog().state().lastDelta();
+    Table table = context.tableToApply(id);
+    if (table != null) {
+      Shard shard = table.shards().get(id.shard());
+      long through = shard.pending().isEmpty() ? known : shard.pending().getFirst().delta() - 1;
+      lull = new Lull(shard.released(), Math.max(shard.released(), through));
+    }
+    return table;
   }
 
   /** With no peer to rebuild from, these files may be all that is left of the shard. */
@@ -169,7 +185,9 @@ final class ApplyLoop {
 
   /** The stages that follow the applied delta are gone. */
   private void catchUp(long applied) {
-    if (!new CatchUp(context, id, slot, upkeep).from(applied)) {
+    // The history of a lull may have expired, and the copy needs none of it.
+    long level = applied > 0 && applied == lull.lastChange ? lull.through : applied;
+    if (!new CatchUp(context, id, slot, upkeep).from(level)) {
       LOG.info("copy {} is at delta {}, and has to be rebuilt", id, applied);
       slot.withdraw(HealthCalls.Condition.REBUILDING);
     }
