@@ -18,7 +18,17 @@ record Run(int exit, String output) {
   /** The same, as the arguments of another program. */
   static Run within(List<String> program, Path folder, String dir, String... arguments)
       throws Exception {
-    List<String> command = new ArrayList<>(program);
+    ProcessBuilder builder = builder(folder, dir, arguments);
+    builder.command().addAll(0, program);
+    Process process = builder.start();
+    // This would never end if a node had inherited the stream.
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    return new Run(process.waitFor(), output);
+  }
+
+  /** For a command that stays running. */
+  static ProcessBuilder builder(Path folder, String dir, String... arguments) {
+    List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(
         List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"));
@@ -30,11 +40,7 @@ record Run(int exit, String output) {
             Main.class.getName()));
     command.addAll(List.of(arguments));
     command.addAll(List.of("--dir", dir));
-    Process process =
-        new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true).start();
-    // This would never end if a node had inherited the stream.
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    return new Run(process.waitFor(), output);
+    return new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true);
   }
 
   String succeeded() {

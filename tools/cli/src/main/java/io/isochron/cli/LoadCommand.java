@@ -9,6 +9,7 @@ import io.isochron.core.run.Cores;
 import io.isochron.loader.input.Dialect;
 import io.isochron.loader.load.Load;
 import io.isochron.loader.load.Loader;
+import io.isochron.loader.watch.Watcher;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -33,9 +34,14 @@ final class LoadCommand {
   private static final String HELP =
       """
       Usage: isochron load TABLE FILE... [OPTION]...
+             isochron load TABLE --watch FOLDER [OPTION]...
       %s
         FILE...            For one key in two files, the later wins. - is standard input.
         --dir DIR          The cluster's folder. Without it, the PG variables count.
+        --config FILE      Its cluster.yaml, in place of --dir.
+        --watch FOLDER     Stays running. Each file, or folder of files, that is renamed into FOLDER
+                           becomes one delta, in the order of their names and exactly once, and
+                           moves to _loaded. A bad one moves to _failed, and later ones wait.
         --label L          A label commits at most once. The default is a new one.
         --wait TIME        How long to retry while the table is busy, such as 30s.
         --replace          Makes the table equal to the files, storing only the differences.
@@ -66,6 +72,7 @@ final class LoadCommand {
   private final ArrayDeque<String> arguments;
   private final List<String> operands = new ArrayList<>();
   private final Target target = new Target();
+  private @Nullable Path watched;
   private @Nullable String label;
   private int streams;
   private boolean replace;
@@ -115,6 +122,8 @@ final class LoadCommand {
   private void optionWithValue(String[] parts) {
     switch (parts[0]) {
       case "--dir" -> target.folder = Path.of(value(parts));
+      case "--config" -> target.config = Path.of(value(parts));
+      case "--watch" -> watched = Path.of(value(parts));
       case "--label" -> label = value(parts);
       case "--wait" -> patience = TimeSpan.parse(value(parts));
       case "--streams" ->
@@ -189,7 +198,10 @@ final class LoadCommand {
   }
 
   Load load() {
-    if (operands.size() < 2) {
+    if (watched != null && (operands.size() != 1 || deltaBytes > 0)) {
+      throw misuse("--watch takes a table, and neither files nor --delta-size");
+    }
+    if (watched == null && operands.size() < 2) {
       throw misuse("name a table and at least one file");
     }
     return new Load(
@@ -227,6 +239,10 @@ final class LoadCommand {
       // The first system call is slow to link, and the load need not wait for it.
       Thread.ofPlatform().daemon().start(() -> Cores.keepOff(spared));
     }
-    System.out.println("delta " + Loader.load(settings, load, Main::tell));
+    if (watched != null) {
+      new Watcher(target::settings, watched, load, System.out::println, Main::tell).run();
+    } else {
+      System.out.println("delta " + Loader.load(settings, load, Main::tell));
+    }
   }
 }

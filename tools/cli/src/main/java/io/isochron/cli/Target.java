@@ -3,6 +3,7 @@ package io.isochron.cli;
 import io.isochron.cli.cluster.OwnGateways;
 import io.isochron.client.ConnectionSettings;
 import io.isochron.client.Gateways;
+import io.isochron.core.error.SqlState;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -19,7 +20,14 @@ final class Target {
       description = "The cluster's folder. Without it, PGHOST and the other PG variables count.")
   @Nullable Path folder;
 
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "Its cluster.yaml, in place of --dir.")
+  @Nullable Path config;
+
   ConnectionSettings settings() {
+    Path folder = config == null ? this.folder : folderOf(config);
     if (folder != null) {
       return OwnGateways.require(folder, ConnectionSettings.read(folder));
     }
@@ -31,6 +39,15 @@ final class Target {
             && ConnectionSettings.read(Path.of(home)).gateways().containsAll(sourced.gateways())
         ? OwnGateways.require(Path.of(home), sourced)
         : sourced;
+  }
+
+  /** The file {@code env} is written beside it. */
+  private @Nullable Path folderOf(Path file) {
+    if (folder != null || !Files.isRegularFile(file)) {
+      throw SqlState.INVALID_PARAMETER.error(
+          folder != null ? "give --dir or --config, not both" : file + " is not a file");
+    }
+    return file.toAbsolutePath().getParent();
   }
 
   Connection connect() throws SQLException {

@@ -7,10 +7,21 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Temporary files in a private folder under TMPDIR, made when first needed. Thread-safe. */
 public final class Scratch implements AutoCloseable {
+  /** One hook for all, since a process that watches a folder makes them without end. */
+  private static final class Open {
+    static final Set<Scratch> ALL = ConcurrentHashMap.newKeySet();
+
+    static {
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> ALL.forEach(Scratch::close)));
+    }
+  }
+
   private @Nullable Path folder;
   private long files;
 
@@ -26,7 +37,7 @@ public final class Scratch implements AutoCloseable {
       } catch (IOException e) {
         throw TextFiles.failure("create a folder in", parent, e);
       }
-      Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+      Open.ALL.add(this);
     }
     return folder.resolve(String.valueOf(files++));
   }
@@ -50,6 +61,7 @@ public final class Scratch implements AutoCloseable {
         System.err.println("isochron: " + e.getMessage());
       }
       folder = null;
+      Open.ALL.remove(this);
     }
   }
 }

@@ -69,8 +69,10 @@ final class Attempt implements AutoCloseable {
    *
    * @param tidy whether to read every CSV file cell by cell
    * @param twin a label that must not have committed either
+   * @param beforeCommit may throw, and nothing is saved then
    */
-  long run(boolean tidy, @Nullable String twin, Consumer<String> notes) throws SQLException {
+  long run(boolean tidy, @Nullable String twin, Consumer<String> notes, Runnable beforeCommit)
+      throws SQLException {
     WireConnection owner = connections.open(turn, PATIENCE);
     connected = true;
     TableColumns columns = open(owner);
@@ -96,6 +98,7 @@ final class Attempt implements AutoCloseable {
         digests[file] += shares[piece++];
       }
     }
+    beforeCommit.run();
     return commit(
         owner, Loader.fingerprint(load, digests) + (load.deltaBytes() > 0 ? Loader.PART : ""));
   }

@@ -45,6 +45,10 @@ public record Load(
     return new Load(table, files, dialect, label, patience, streams, replace, deltaBytes);
   }
 
+  public Load withFiles(List<Path> files) {
+    return new Load(table, files, dialect, label, patience, streams, replace, deltaBytes);
+  }
+
   String tableName() {
     return Sql.name(table);
   }

@@ -52,6 +52,7 @@ public final class Loader {
   private final Inputs inputs;
   private final int streams;
   private final Consumer<String> notes;
+  private final Runnable beforeCommit;
   private int turn = ThreadLocalRandom.current().nextInt(1 << 20);
 
   /** The last attempt reached a gateway and was then cut short, rather than turned away. */
@@ -71,7 +72,9 @@ public final class Loader {
       Load given,
       @Nullable String twin,
       List<Source> sources,
-      Consumer<String> notes) {
+      Consumer<String> notes,
+      Runnable beforeCommit) {
+    this.beforeCommit = beforeCommit;
     this.gateways = gateways;
     this.twin = twin;
     Set<String> told = ConcurrentHashMap.newKeySet();
@@ -103,6 +106,13 @@ public final class Loader {
    */
   public static long load(ConnectionSettings settings, Load load, Consumer<String> notes)
       throws SQLException {
+    return load(settings, load, notes, () -> {});
+  }
+
+  /** The same, with a last check of each write. If that throws, the write is not saved. */
+  public static long load(
+      ConnectionSettings settings, Load load, Consumer<String> notes, Runnable beforeCommit)
+      throws SQLException {
     try (Scratch scratch = new Scratch()) {
       Connections gateways = new Connections(new Gateways(settings), new Login(settings));
       List<Source> sources = new ArrayList<>();
@@ -110,10 +120,10 @@ public final class Loader {
         sources.add(Source.of(file, scratch));
       }
       if (load.deltaBytes() > 0) {
-        return loadInParts(gateways, load, sources, notes);
+        return loadInParts(gateways, load, sources, notes, beforeCommit);
       }
       String twin = load.label() == null ? null : labelOfPart(load, 1);
-      return new Loader(gateways, load, twin, sources, notes).run();
+      return new Loader(gateways, load, twin, sources, notes, beforeCommit).run();
     } catch (IsochronException e) {
       throw asSql(e);
     }
@@ -125,7 +135,11 @@ public final class Loader {
 
   /** Each part has a label of its own, so a second run passes over those that have committed. */
   private static long loadInParts(
-      Connections gateways, Load load, List<Source> sources, Consumer<String> notes)
+      Connections gateways,
+      Load load,
+      List<Source> sources,
+      Consumer<String> notes,
+      Runnable beforeCommit)
       throws SQLException {
     long delta = 0;
     for (int from = 0, part = 1; from < sources.size(); part++) {
@@ -138,7 +152,12 @@ public final class Loader {
       try {
         delta =
             new Loader(
-                    gateways, load.labelled(label), load.label(), sources.subList(from, to), notes)
+                    gateways,
+                    load.labelled(label),
+                    load.label(),
+                    sources.subList(from, to),
+                    notes,
+                    beforeCommit)
                 .run();
       } catch (SQLException e) {
         String advice =
@@ -209,7 +228,7 @@ public final class Loader {
   private long tryOnce() throws SQLException {
     Attempt attempt = new Attempt(gateways.another(), turn, load, inputs, streams);
     try (attempt) {
-      return attempt.run(tidy, twin, notes);
+      return attempt.run(tidy, twin, notes, beforeCommit);
     } catch (SQLException e) {
       setBack = attempt.wasOpened() || (attempt.connected() && !is(e, SqlState.TABLE_BUSY));
       // The catalog looks at the label first, and names a table only if that is what is held.
