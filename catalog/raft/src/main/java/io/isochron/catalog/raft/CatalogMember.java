@@ -60,6 +60,7 @@ public final class CatalogMember implements AutoCloseable {
   private void serveMembers() {
     serve(MemberMethods.STATUS, _ -> lifecycle.status());
     serve(CatalogMethods.VOTERS, _ -> lifecycle.voters().names());
+    serve(MemberMethods.RAISE_TERM, lifecycle::raiseTerm);
     serve(MemberMethods.EXPORT, this::export);
     serve(MemberMethods.PIECE, exports::piece);
     serve(MemberMethods.SEGMENT, lifecycle::segment);
@@ -133,6 +134,10 @@ public final class CatalogMember implements AutoCloseable {
         : Optional.of(
             "its clock is %d s %s the other members'; set it right"
                 .formatted(Math.abs(seconds), seconds > 0 ? "ahead of" : "behind"));
+  }
+
+  MemberLifecycle lifecycle() {
+    return lifecycle;
   }
 
   RatisLog running() {

@@ -1,5 +1,7 @@
 package io.isochron.catalog.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -9,28 +11,40 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides what a member may start Raft with. A disk cannot show that it is not an old copy, so
  * every start assumes that the member has forgotten votes that it cast and entries that it
  * acknowledged.
  *
- * <p>There are two ways through, and {@code docs/start-gate.md} argues each: a leader commits a new
- * entry without this member, or every other member says how far it has got.
+ * <p>There are three ways through, and {@code docs/start-gate.md} argues each: a leader commits a
+ * new entry without this member, every other member says how far it has got, or all but a few do so
+ * behind a {@link TermFence}.
  */
 final class Gate {
+  private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
+
   private final String self;
   private final Peers peers;
+  private final TermFence fence;
 
   /** The best log at the last attempt, so that a long wait does not copy it each time. */
   private @Nullable RaftImage lastBest;
 
   private @Nullable Roll lastRoll;
 
-  Gate(String self, Peers peers) {
+  /** What the members that answer have between them. */
+  private record Census(RaftImage best, MemberStatus.Log log, Set<String> silent, Set<String> empty, long term) {}
+
+  /** Is given the means to store a term at this member. */
+  Gate(String self, Peers peers, Consumer<MemberMethods.RaiseTerm> raiseOwn) {
+    fence = new TermFence(self, peers, raiseOwn);
     this.self = self;
     this.peers = peers;
   }
@@ -51,7 +65,7 @@ final class Gate {
         return behindLeader(own, stored, other.getKey(), other.getValue());
       }
     }
-    return withEveryVoter(own, stored, others);
+    return withoutLeader(own, stored, others);
   }
 
   /** The others would never ask a member that joined after their disks were copied. */
@@ -95,7 +109,47 @@ final class Gate {
     return copy.inTermAtLeast(own.term());
   }
 
-  private RaftImage withEveryVoter(
+  private RaftImage withoutLeader(
+      MemberStatus own, @Nullable RaftImage stored, Map<String, MemberStatus> others) {
+    Census census = count(own, stored, others);
+    Voters voters = census.log.voters();
+    if (fence.isDue(mayStartWithout(census) && !canElect(voters, others.values()))) {
+      Census fenced =
+          count(own, stored, fence.raise(census.best.clusterId(), voters, census.term, others));
+      if (fenced.log.voters().hasSameMembers(voters) && mayStartWithout(fenced)) {
+        LOG.warn("{} starts without {}, which has not answered", self, fenced.silent);
+        return fenced.best.inTermAtLeast(fenced.term);
+      }
+    }
+    if (!census.silent.isEmpty()) {
+      throw waiting("%s to answer; if gone for good, run `cluster recover`".formatted(census.silent));
+    }
+    if (!census.log.unused() && census.log.voters().couldCommitAlone(census.empty)) {
+      throw waiting(
+          "`cluster recover`: %s have lost their data, and may have held deltas that no other member has"
+              .formatted(census.empty));
+    }
+    return census.best.inTermAtLeast(census.term);
+  }
+
+  /** A member that the log does not know may be one of many that old disks hide. */
+  private boolean mayStartWithout(Census census) {
+    Voters voters = census.log.voters();
+    return !census.silent.isEmpty()
+        && !census.log.unused()
+        && voters.all().containsKey(self)
+        && requireNonNull(lastRoll).present().containsAll(census.silent)
+        && voters.canSpare(census.silent, census.empty);
+  }
+
+  /** Then a leader's barrier will do, which disturbs nobody. */
+  private static boolean canElect(Voters voters, Collection<MemberStatus> others) {
+    return voters
+        .names()
+        .carries(voter -> others.stream().anyMatch(it -> it.name().equals(voter) && it.waitingFor() == null));
+  }
+
+  private Census count(
       MemberStatus own, @Nullable RaftImage stored, Map<String, MemberStatus> others) {
     List<MemberStatus> statuses = Stream.concat(Stream.of(own), others.values().stream()).toList();
     if (statuses.stream().map(MemberStatus::clusterId).filter(Objects::nonNull).distinct().count()
@@ -117,22 +171,13 @@ final class Gate {
     }
     // Old disks may not know of the latest voters, whom only a configuration then names.
     Set<String> silent = lastRoll.missingFrom(statuses);
-
-    if (!silent.isEmpty()) {
-      throw waiting("%s to answer; if gone for good, run `cluster recover`".formatted(silent));
-    }
     Set<String> empty =
         statuses.stream()
             .filter(status -> status.log() == null)
             .map(MemberStatus::name)
             .collect(Collectors.toCollection(TreeSet::new));
-    if (!log.unused() && log.voters().couldCommitAlone(empty)) {
-      throw waiting(
-          "`cluster recover`: %s have lost their data, and may have held deltas that no other member has"
-              .formatted(empty));
-    }
-
-    return image.inTermAtLeast(statuses.stream().mapToLong(MemberStatus::term).max().orElseThrow());
+    long term = statuses.stream().mapToLong(MemberStatus::term).max().orElseThrow();
+    return new Census(image, log, silent, empty, term);
   }
 
   private RaftImage copy(MemberStatus best, Map<String, MemberStatus> others) {

@@ -80,6 +80,10 @@ final class MemberLifecycle implements AutoCloseable {
   private final Map<String, String> listed;
 
   private volatile Phase phase;
+
+  /** The highest term that a fence has given this member at its gate. */
+  private volatile long leastTerm;
+
   private volatile String waitingFor = FIRST_LOOK;
 
   /** It is about to replace its log, so no other member may pass a gate on the word of the old. */
@@ -152,7 +156,7 @@ final class MemberLifecycle implements AutoCloseable {
     return new MemberStatus(
         settings.name(),
         waiting.stored().clusterId(),
-        waiting.stored().term(),
+        Math.max(waiting.stored().term(), leastTerm),
         waiting.log(),
         false,
         waitingFor,
@@ -164,6 +168,29 @@ final class MemberLifecycle implements AutoCloseable {
         && introduction.clusterId().equals(waiting.stored().clusterId())) {
       introduction.members().forEach(listed::putIfAbsent);
     }
+  }
+
+  /** This member's part in a {@link TermFence}. The log in the answer is read afterwards. */
+  MemberStatus raiseTerm(MemberMethods.RaiseTerm raise) {
+    exclusively(
+        () -> {
+          MemberStatus now = status();
+          if (now.clusterId() != null && !now.clusterId().equals(raise.clusterId())) {
+            throw SqlState.UNAVAILABLE.error(name() + " belongs to another cluster");
+          }
+          if (phase instanceof Running(RatisLog log)) {
+            log.raiseTerm(raise.sender(), raise.term());
+          } else if (folder.isEnlisted()) {
+            // The absent member may hold a recovered log, which would replace whatever follows.
+            throw SqlState.UNAVAILABLE.error("every member to answer, since a recovery has begun; or run `cluster recover` again");
+          } else if (raise.term() > now.term()) {
+            if (now.log() != null) {
+              folder.raiseTerm(raise.clusterId(), raise.term());
+            }
+            leastTerm = raise.term();
+          }
+        });
+    return status();
   }
 
   RatisLog running() {
@@ -178,7 +205,7 @@ final class MemberLifecycle implements AutoCloseable {
   }
 
   private void waitAtGate() {
-    Gate gate = new Gate(settings.name(), peers);
+    Gate gate = new Gate(settings.name(), peers, this::raiseTerm);
     while (phase instanceof Waiting waiting) {
       try {
         RaftImage image = pass(gate, waiting);
@@ -215,10 +242,11 @@ final class MemberLifecycle implements AutoCloseable {
   }
 
   @SuppressWarnings("ReferenceEquality") // Any change of phase voids the attempt.
-  private void run(Waiting attempted, RaftImage image) {
+  private void run(Waiting attempted, RaftImage passed) {
     if (phase != attempted) {
       return;
     }
+    RaftImage image = passed.inTermAtLeast(leastTerm);
     Replica replica = restore(image);
     folder.replace(image);
     phase = new Silent();
@@ -309,13 +337,14 @@ final class MemberLifecycle implements AutoCloseable {
         : running().image();
   }
 
-  /** Under the lock, leaves this member as if it had been restarted. */
+  /** Under the lock, leaves this member as if it had been restarted, and in need of every other. */
   void sendToGate() {
     if (phase instanceof Running(RatisLog log)) {
       stopRaft(log, Duration.ZERO, false);
     } else if (phase instanceof Waiting waiting) {
       phase = waiting.resuming(null);
     }
+    folder.enlist();
   }
 
   /** Under the lock, does work during which this member says nothing of its log. */

@@ -28,6 +28,11 @@ final class MemberMethods {
       Method.of("member.piece", Lane.BULK, Piece.Wanted.class, Piece.class);
   static final Method<SegmentOf, byte[]> SEGMENT =
       Method.of("member.segment", Lane.BULK, SegmentOf.class, byte[].class);
+
+  /** Has a member store a term, unless it has a later one, and then say how far it has got. */
+  static final Method<RaiseTerm, MemberStatus> RAISE_TERM =
+      Method.of("member.raise-term", Lane.CONTROL, RaiseTerm.class, MemberStatus.class);
+
   static final Method<Form, Done> FORM =
       Method.of("member.form", Lane.CONTROL, Form.class, Done.class);
 
@@ -67,6 +72,8 @@ final class MemberMethods {
    * @param afterBarrier the member must first commit a new entry, as the leader
    */
   record Export(boolean afterBarrier) {}
+
+  record RaiseTerm(UUID clusterId, String sender, long term) {}
 
   record SegmentOf(UUID clusterId, History.File file, int from) {}
 

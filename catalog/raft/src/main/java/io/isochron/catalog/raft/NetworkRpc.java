@@ -32,6 +32,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
@@ -45,6 +46,7 @@ import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
 import org.apache.ratis.util.IOUtils;
+import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -187,22 +189,38 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   @Override
   public void start() {
     RaftServer raft = requireNonNull(server);
-    serve(
-        VOTE,
-        request -> {
-          if (request.getPreVote()) {
-            return raft.requestVote(request);
-          }
-          abandonBallotsBefore(request.getCandidateTerm());
-          long began = System.nanoTime();
-          RequestVoteReplyProto reply = raft.requestVote(request);
-          machine.syncNames();
-          pace.voted(began);
-          return reply;
-        });
+    serve(VOTE, request -> takeVote(raft, request));
     network.serve(APPEND.method(), bytes -> takeAppend(raft, parse(APPEND.request(), bytes)));
     serve(STAND, raft::startLeaderElection);
     serve(INSTALL, request -> installs.take(raft, request));
+  }
+
+  private RequestVoteReplyProto takeVote(RaftServer raft, RequestVoteRequestProto request)
+      throws IOException {
+    if (request.getPreVote()) {
+      return raft.requestVote(request);
+    }
+    abandonBallotsBefore(request.getCandidateTerm());
+    long began = System.nanoTime();
+    RequestVoteReplyProto reply = raft.requestVote(request);
+    machine.syncNames();
+    pace.voted(began);
+    return reply;
+  }
+
+  /** Asks this member to vote for a candidate that cannot win, which only raises its term. */
+  CompletableFuture<?> standWithoutLog(RaftGroupMemberId candidate, long term) {
+    RaftServer raft = requireNonNull(server);
+    RequestVoteRequestProto request =
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(
+                RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(candidate.getPeerId().toByteString())
+                    .setReplyId(raft.getId().toByteString())
+                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(candidate.getGroupId())))
+            .setCandidateTerm(term)
+            .build();
+    return inbox.handle(false, () -> CompletableFuture.completedFuture(takeVote(raft, request)));
   }
 
   /** In a term that this member already follows, Ratis only queues the entries for its disk. */

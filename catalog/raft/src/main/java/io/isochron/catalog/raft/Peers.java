@@ -31,11 +31,21 @@ record Peers(Network network, Scheduler scheduler) {
 
   /** Asks all at once, and gives the replies that came in time, by address. */
   <R> Map<String, R> askAll(Collection<String> addresses, Method<Done, R> method) {
+    return askAll(addresses, method, Done.DONE, QUESTION);
+  }
+
+  /** Has members store a term, which takes a sync. */
+  Map<String, MemberStatus> raiseTerms(Collection<String> addresses, MemberMethods.RaiseTerm raise) {
+    return askAll(addresses, MemberMethods.RAISE_TERM, raise, TRANSFER.dividedBy(2));
+  }
+
+  private <Q, R> Map<String, R> askAll(
+      Collection<String> addresses, Method<Q, R> method, Q request, Duration timeout) {
     Map<String, CompletableFuture<R>> asked = new TreeMap<>();
     addresses.forEach(
         address ->
             asked.computeIfAbsent(
-                address, _ -> network.call(address, method, Done.DONE, QUESTION)));
+                address, _ -> network.call(address, method, request, timeout)));
     Map<String, R> replies = new TreeMap<>();
     asked.forEach(
         (address, reply) -> {

@@ -34,6 +34,7 @@ final class RaftFolder {
   private static final Pattern GROUP =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
   private static final String UNFINISHED = "raft.new";
+  private static final String ENLISTED = "enlisted";
   private static final String VOTE = "raft-meta";
   private static final String VOTERS = "raft-meta.conf";
 
@@ -148,6 +149,31 @@ final class RaftFolder {
         .filter(GENERATION.asMatchPredicate())
         .filter(name -> !name.equals(next))
         .forEach(names::delete);
+  }
+
+  /** Durably spends the vote of the image that this folder holds in a later term. */
+  void raiseTerm(UUID clusterId, long term) {
+    Disk current =
+        names
+            .folder("raft-" + generation())
+            .folder(clusterId.toString())
+            .folder(RaftStorageDirectory.CURRENT_DIR_NAME);
+    write(current, VOTE + ".new", vote(term));
+    current.rename(VOTE + ".new", VOTE);
+    current.sync();
+  }
+
+  /** Notes, until the next {@link #replace}, that a recovery counts on this member. */
+  void enlist() {
+    if (generation() != 0) {
+      Disk storage = names.folder("raft-" + generation());
+      write(storage, ENLISTED, new byte[0]);
+      storage.sync();
+    }
+  }
+
+  boolean isEnlisted() {
+    return generation() != 0 && names.folder("raft-" + generation()).list().contains(ENLISTED);
   }
 
   private byte[] vote(long term) {

@@ -39,6 +39,7 @@ import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
@@ -282,6 +283,11 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
             server.setConfigurationAsync(
                 new SetConfigurationRequest(
                     client, server.getId(), group(), calls.incrementAndGet(), change)));
+  }
+
+  /** Returns once this member has stored the term or a later one, unless it refuses the sender. */
+  void raiseTerm(String sender, long term) {
+    Futures.join(rpc.standWithoutLog(RaftGroupMemberId.valueOf(RaftPeerId.valueOf(sender), group()), term));
   }
 
   /** Whether the catalog could count on this member for its majority now. */

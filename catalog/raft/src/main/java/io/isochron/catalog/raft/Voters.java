@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.RaftPeer;
@@ -72,7 +73,25 @@ public record Voters(long index, Map<String, String> current, Map<String, String
     return isMajority(names, current) || isMajority(names, former);
   }
 
+  /** Whether the absent, with those known to have lost their data or else any one, are a minority. */
+  boolean canSpare(Set<String> absent, Set<String> empty) {
+    return Stream.of(current, former)
+        .allMatch(
+            half ->
+                half.isEmpty()
+                    || count(absent, half) + Math.max(0, count(empty, half) - 1)
+                        <= TermFence.mostAbsent(half.size()));
+  }
+
+  boolean hasSameMembers(Voters other) {
+    return current.equals(other.current) && former.equals(other.former);
+  }
+
+  private static long count(Set<String> names, Map<String, String> voters) {
+    return voters.keySet().stream().filter(names::contains).count();
+  }
+
   static boolean isMajority(Set<String> names, Map<String, String> voters) {
-    return 2 * voters.keySet().stream().filter(names::contains).count() > voters.size();
+    return 2 * count(names, voters) > voters.size();
   }
 }

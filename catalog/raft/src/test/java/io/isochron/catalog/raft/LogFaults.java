@@ -23,7 +23,7 @@ final class LogFaults {
 
   /** The next write to the open file of the log finds no room. */
   static void fill(CatalogMember member) throws IOException {
-    Object log = ((RaftServer.Division) field(member, "phase.log.division")).getRaftLog();
+    Object log = ((RaftServer.Division) field(member, "lifecycle.phase.log.division")).getRaftLog();
     Object file = field(log, "fileLogWorker.out.out");
     FileChannel real = (FileChannel) field(file, "fileChannel");
     set(file, "fileChannel", FileChannel.open(Path.of("/dev/full"), StandardOpenOption.WRITE));
@@ -39,7 +39,7 @@ final class LogFaults {
 
   /** The thread that syncs the log first looks at this folder. The hook gets the method's name. */
   static void beforeEachUseOfItsFolder(CatalogMember member, Consumer<String> hook) {
-    Object folder = field(member, "phase.log.machine.folder");
+    Object folder = field(member, "lifecycle.phase.log.machine.folder");
     Object disk = field(folder, "disk");
     InvocationHandler hooked =
         (_, method, arguments) -> {
@@ -54,7 +54,7 @@ final class LogFaults {
 
   /** While this is held, a member whose log has failed has not yet closed Ratis. */
   static Lock lockOf(CatalogMember member) {
-    return (Lock) field(member, "lock");
+    return (Lock) field(member, "lifecycle.lock");
   }
 
   /** Has one of Ratis's threads fail as they do on a closed log, and returns once it has ended. */
@@ -63,7 +63,7 @@ final class LogFaults {
         Daemon.newBuilder()
             .setName("events")
             .setThreadGroup(
-                ((RaftServer.Division) field(member, "phase.log.division")).getThreadGroup())
+                ((RaftServer.Division) field(member, "lifecycle.phase.log.division")).getThreadGroup())
             .setRunnable(
                 () -> {
                   throw new IllegalArgumentException("the log is CLOSED");
@@ -75,7 +75,7 @@ final class LogFaults {
 
   /** Does what the thread of an election that is long over would, once the member stands again. */
   static void winAnOldElection(CatalogMember member) throws ReflectiveOperationException {
-    RaftServer.Division division = (RaftServer.Division) field(member, "phase.log.division");
+    RaftServer.Division division = (RaftServer.Division) field(member, "lifecycle.phase.log.division");
     Method stand = division.getClass().getDeclaredMethod("changeToCandidate", boolean.class);
     Method lead = division.getClass().getDeclaredMethod("changeToLeader");
     AccessibleObject.setAccessible(new Method[] {stand, lead}, true);
