@@ -24,6 +24,7 @@ A running member's term is raised by a request for its vote from a candidate wit
 | Design | Elections, restarts, old disks | States | Result |
 | --- | --- | --: | --- |
 | As built | 2, 1, 1 | 186,612 | Holds. This is the run in the test suite |
+| As built | 3, 1, 1 | 3,468,992 | Holds |
 | As built | 2, 2, 2, the old disks one after the other | 40,229,933 | Holds, in 153 s |
 | No fence; three replies; logs read before the terms rise; keeps its own log | 2, 1, 1 | Under 190,000 each | Each loses an entry |
 | One jump; a raised term that is not stored | 2, 2, 2 | 220,522; 1,767,163 | Two leaders; a lost entry |

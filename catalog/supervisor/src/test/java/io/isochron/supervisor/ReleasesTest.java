@@ -10,6 +10,7 @@ import io.isochron.catalog.state.Audit;
 import io.isochron.catalog.state.Backlog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Change;
+import io.isochron.catalog.state.ClockDoubts;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.Node;
@@ -165,7 +166,8 @@ class ReleasesTest {
         null,
         Backlog.NONE,
         Audit.NONE,
-        Lineage.NONE);
+        Lineage.NONE,
+        ClockDoubts.NONE);
   }
 
   private static Node node(String name) {

@@ -153,8 +153,7 @@ final class SimCluster {
     IdealLog.Member member = log.join(process, replica);
 
     List<String> others = members().stream().filter(name -> !name.equals(node.name())).toList();
-    ClusterClock agreed =
-        new ClusterClock(endpoint, process, node.disk.mount(), () -> Optional.of(others));
+    ClusterClock agreed = new ClusterClock(endpoint, process, () -> Optional.of(others));
     agreed.start();
     AgreedTime clock = plant.in(agreed, process);
     new CatalogServer(node.name(), replica, plant.in(member, node.name()), clock, process)

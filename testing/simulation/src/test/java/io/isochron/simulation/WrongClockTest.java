@@ -16,7 +16,6 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WrongClockTest {
   private static final Duration SETTLING = Duration.ofSeconds(5);
@@ -139,12 +138,5 @@ class WrongClockTest {
   void aStepThatEveryClockTakesIsBelieved() {
     readAfterAStep(
         3, Duration.ofMinutes(1), false, read -> assertThat(read.get()).containsExactly("0"));
-  }
-
-  @Test
-  @ExpectedToFail("nothing tells a step of every clock from a correction, or from a suspension")
-  void aReadAtATimeGoesByTheTrueTimeThoughEveryClockHasStepped() {
-    readAfterAStep(
-        3, Duration.ofMinutes(1), false, read -> assertThat(read.get()).containsExactly("1"));
   }
 }

@@ -5,6 +5,7 @@ import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.member.CatalogServer;
 import io.isochron.catalog.member.ClusterClock;
+import io.isochron.catalog.member.Format2Doubts;
 import io.isochron.catalog.raft.MemberMethods.Export;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.Piece;
@@ -15,6 +16,7 @@ import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Method;
 import io.isochron.rpc.Network;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -35,6 +37,7 @@ public final class CatalogMember implements AutoCloseable {
   private final Offers exports;
   private final MemberLifecycle lifecycle;
   private final ClusterClock clock;
+  private final Format2Doubts format2Doubts;
 
   private CatalogMember(MemberSettings settings, Network network, Scheduler scheduler) {
     this.settings = settings;
@@ -44,7 +47,8 @@ public final class CatalogMember implements AutoCloseable {
     exports = new Offers(scheduler);
     RaftFolder folder = new RaftFolder(settings.folder(), settings.name());
     lifecycle = new MemberLifecycle(settings, peers, folder, this::serveRun);
-    clock = new ClusterClock(network, scheduler, folder.own(), this::otherVoters);
+    clock = new ClusterClock(network, scheduler, this::otherVoters);
+    format2Doubts = Format2Doubts.handOver(folder.own(), network, scheduler, this::allVoters);
   }
 
   /** Reads the folder and returns, leaving the member to pass its gate in the background. */
@@ -82,8 +86,10 @@ public final class CatalogMember implements AutoCloseable {
   }
 
   private void serveRun(RatisLog log) {
-    new CatalogServer(settings.name(), log.replica(), log, clock, scheduler).serve(network);
-    SlowDiskWatch.start(log, clock, scheduler);
+    new CatalogServer(settings.name(), log.replica(), log, clock, scheduler)
+        .awaiting(format2Doubts)
+        .serve(network);
+    SlowDiskWatch.start(log, scheduler);
   }
 
   private <Q, R> void serve(Method<Q, R> method, Function<Q, R> handler) {
@@ -108,6 +114,10 @@ public final class CatalogMember implements AutoCloseable {
   /** The time that a majority of the members agree on. */
   public ClusterClock clock() {
     return clock;
+  }
+
+  private Collection<String> allVoters() {
+    return lifecycle.log().map(log -> log.voters().all().values()).orElse(List.of());
   }
 
   private Optional<Collection<String>> otherVoters() {

@@ -40,7 +40,8 @@ final class Gate {
   private @Nullable Roll lastRoll;
 
   /** What the members that answer have between them. */
-  private record Census(RaftImage best, MemberStatus.Log log, Set<String> silent, Set<String> empty, long term) {}
+  private record Census(
+      RaftImage best, MemberStatus.Log log, Set<String> silent, Set<String> empty, long term) {}
 
   /** Is given the means to store a term at this member. */
   Gate(String self, Peers peers, Consumer<MemberMethods.RaiseTerm> raiseOwn) {
@@ -122,7 +123,8 @@ final class Gate {
       }
     }
     if (!census.silent.isEmpty()) {
-      throw waiting("%s to answer; if gone for good, run `cluster recover`".formatted(census.silent));
+      throw waiting(
+          "%s to answer; if gone for good, run `cluster recover`".formatted(census.silent));
     }
     if (!census.log.unused() && census.log.voters().couldCommitAlone(census.empty)) {
       throw waiting(
@@ -146,7 +148,9 @@ final class Gate {
   private static boolean canElect(Voters voters, Collection<MemberStatus> others) {
     return voters
         .names()
-        .carries(voter -> others.stream().anyMatch(it -> it.name().equals(voter) && it.waitingFor() == null));
+        .carries(
+            voter ->
+                others.stream().anyMatch(it -> it.name().equals(voter) && it.waitingFor() == null));
   }
 
   private Census count(

@@ -182,7 +182,8 @@ final class MemberLifecycle implements AutoCloseable {
             log.raiseTerm(raise.sender(), raise.term());
           } else if (folder.isEnlisted()) {
             // The absent member may hold a recovered log, which would replace whatever follows.
-            throw SqlState.UNAVAILABLE.error("every member to answer, since a recovery has begun; or run `cluster recover` again");
+            throw SqlState.UNAVAILABLE.error(
+                "every member to answer, since a recovery has begun; or run `cluster recover` again");
           } else if (raise.term() > now.term()) {
             if (now.log() != null) {
               folder.raiseTerm(raise.clusterId(), raise.term());

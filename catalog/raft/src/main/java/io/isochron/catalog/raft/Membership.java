@@ -1,11 +1,10 @@
 package io.isochron.catalog.raft;
 
-import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Request;
+import io.isochron.catalog.member.AgreedTime;
 import io.isochron.catalog.state.Node;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,7 +14,7 @@ import java.util.TreeMap;
  * Adds and removes voters, at the leader. Each change can be repeated, and finishes what an earlier
  * attempt began. A member is listed in the catalog for as long as it might lead.
  */
-record Membership(RatisLog log, Peers peers, InstantSource clock) {
+record Membership(RatisLog log, Peers peers, AgreedTime clock) {
   void add(Node member) {
     if (!member.role().equals(Node.CATALOG)) {
       throw SqlState.INVALID_PARAMETER.error(
@@ -82,6 +81,6 @@ record Membership(RatisLog log, Peers peers, InstantSource clock) {
   }
 
   private void commit(Request request) {
-    Futures.join(log.append(new Entry(clock.instant(), request))).accepted();
+    Futures.join(log.append(clock.stamp(request))).accepted();
   }
 }

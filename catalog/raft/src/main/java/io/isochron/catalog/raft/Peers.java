@@ -35,7 +35,8 @@ record Peers(Network network, Scheduler scheduler) {
   }
 
   /** Has members store a term, which takes a sync. */
-  Map<String, MemberStatus> raiseTerms(Collection<String> addresses, MemberMethods.RaiseTerm raise) {
+  Map<String, MemberStatus> raiseTerms(
+      Collection<String> addresses, MemberMethods.RaiseTerm raise) {
     return askAll(addresses, MemberMethods.RAISE_TERM, raise, TRANSFER.dividedBy(2));
   }
 
@@ -44,8 +45,7 @@ record Peers(Network network, Scheduler scheduler) {
     Map<String, CompletableFuture<R>> asked = new TreeMap<>();
     addresses.forEach(
         address ->
-            asked.computeIfAbsent(
-                address, _ -> network.call(address, method, request, timeout)));
+            asked.computeIfAbsent(address, _ -> network.call(address, method, request, timeout)));
     Map<String, R> replies = new TreeMap<>();
     asked.forEach(
         (address, reply) -> {

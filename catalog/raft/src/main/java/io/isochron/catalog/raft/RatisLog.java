@@ -287,7 +287,8 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   /** Returns once this member has stored the term or a later one, unless it refuses the sender. */
   void raiseTerm(String sender, long term) {
-    Futures.join(rpc.standWithoutLog(RaftGroupMemberId.valueOf(RaftPeerId.valueOf(sender), group()), term));
+    Futures.join(
+        rpc.standWithoutLog(RaftGroupMemberId.valueOf(RaftPeerId.valueOf(sender), group()), term));
   }
 
   /** Whether the catalog could count on this member for its majority now. */

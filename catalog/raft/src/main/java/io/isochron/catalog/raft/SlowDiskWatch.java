@@ -1,6 +1,5 @@
 package io.isochron.catalog.raft;
 
-import io.isochron.catalog.member.ClusterClock;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import java.time.Duration;
@@ -11,8 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has a leader hand over when its own disk is what commits wait for. Raft counts an entry only once
- * the leader has synced it, however many followers have. And a leader stamps nothing by a step of
- * the clocks until it has stored that.
+ * the leader has synced it, however many followers have.
  */
 final class SlowDiskWatch {
   private static final Logger LOG = LoggerFactory.getLogger(SlowDiskWatch.class);
@@ -28,7 +26,6 @@ final class SlowDiskWatch {
   private static final Duration BETWEEN_HANDOVERS = Duration.ofSeconds(10);
 
   private final RatisLog log;
-  private final ClusterClock clock;
   private final Scheduler scheduler;
 
   /** How many looks in a row have found commits waiting for slow syncs. */
@@ -37,15 +34,14 @@ final class SlowDiskWatch {
   /** The entry that the last look waited for. */
   private long judged;
 
-  private SlowDiskWatch(RatisLog log, ClusterClock clock, Scheduler scheduler) {
+  private SlowDiskWatch(RatisLog log, Scheduler scheduler) {
     this.log = log;
-    this.clock = clock;
     this.scheduler = scheduler;
   }
 
   /** Watches until the log is closed. */
-  static void start(RatisLog log, ClusterClock clock, Scheduler scheduler) {
-    SlowDiskWatch watch = new SlowDiskWatch(log, clock, scheduler);
+  static void start(RatisLog log, Scheduler scheduler) {
+    SlowDiskWatch watch = new SlowDiskWatch(log, scheduler);
     scheduler.start(
         () -> {
           while (!log.isStopped()) {
@@ -72,7 +68,7 @@ final class SlowDiskWatch {
     for (; log.synced() < theirs && log.isLeader() && !isTooLong(looks); looks++) {
       scheduler.sleep(LOOK_EVERY);
     }
-    if (isTooLong(looks) || clock.isHeldUpByDisk()) {
+    if (isTooLong(looks)) {
       handOverTo(bestFirst.getFirst().getKey());
     } else if (looks >= SLOW.dividedBy(LOOK_EVERY)) {
       waited += looks;

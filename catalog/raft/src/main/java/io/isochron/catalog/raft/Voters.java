@@ -73,7 +73,9 @@ public record Voters(long index, Map<String, String> current, Map<String, String
     return isMajority(names, current) || isMajority(names, former);
   }
 
-  /** Whether the absent, with those known to have lost their data or else any one, are a minority. */
+  /**
+   * Whether the absent, with those known to have lost their data or else any one, are a minority.
+   */
   boolean canSpare(Set<String> absent, Set<String> empty) {
     return Stream.of(current, former)
         .allMatch(

@@ -17,12 +17,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The gate's way through with a member absent, on real members. {@link GateModel} has its races. */
+/**
+ * The gate's way through with a member absent, on real members. {@link GateModel} has its races.
+ */
 @Timeout(180)
 class FourOfFiveTest {
   @TempDir Path root;
 
-  /** The deltas are on three disks. One is absent and one is old, and the other two never had them. */
+  /**
+   * The deltas are on three disks. One is absent and one is old, and the other two never had them.
+   */
   @Test
   void fourStartWithTheDeltasThatOnlyOneOfThemStillHas() throws IOException {
     try (Members members = new Members(root, FIVE, 20).form()) {
@@ -70,7 +74,9 @@ class FourOfFiveTest {
       members.assertHolds(catalog, deltas);
 
       members.heal();
-      members.await("it follows", () -> members.member(absent).unfitness().isEmpty() && !members.leads(absent));
+      members.await(
+          "it follows",
+          () -> members.member(absent).unfitness().isEmpty() && !members.leads(absent));
       members.assertHolds(catalog, deltas + 1);
     }
   }
@@ -81,7 +87,9 @@ class FourOfFiveTest {
       UUID cluster = members.member("catalog-1").clusterId().join();
       members.stopAll(without(FIVE, "catalog-1"));
       for (long term : List.of(1000L, 2000L)) {
-        members.call("catalog-1", MemberMethods.RAISE_TERM, new RaiseTerm(cluster, "catalog-2", term)).join();
+        members
+            .call("catalog-1", MemberMethods.RAISE_TERM, new RaiseTerm(cluster, "catalog-2", term))
+            .join();
         members.stop("catalog-1");
         members.start("catalog-1");
         assertThat(members.status("catalog-1").orElseThrow().term()).isEqualTo(term);
@@ -104,7 +112,9 @@ class FourOfFiveTest {
     }
   }
 
-  /** The absent member may hold the recovered log, which would replace all that they went on to do. */
+  /**
+   * The absent member may hold the recovered log, which would replace all that they went on to do.
+   */
   @Test
   void fourWaitForTheFifthIfItHadBegunToRecoverTheCatalog() {
     try (Members members = new Members(root, FIVE, 20).form()) {

@@ -129,7 +129,7 @@ record GateModel(
 
     /** All but whom it has heard, which depends on the members' order. */
     long key() {
-      long key = role.ordinal() << 2 | (voted ? 2 : 0) | (forgetful ? 1 : 0);
+      long key = (long) role.compareTo(Role.AT_GATE) << 2 | (voted ? 2 : 0) | (forgetful ? 1 : 0);
       key = (key << 3 | Integer.bitCount(heard)) << 6 | term;
       key = key << 14 | keyOf(log);
       return fence == null
@@ -359,7 +359,8 @@ record GateModel(
             .sorted(Comparator.comparingLong(i -> at(i).key()))
             .mapToInt(i -> i)
             .toArray();
-    long hash = ModelChecker.mix(ledTerms, ((elections * 8L + restarts) * 8 + rollbacks) * 64 + chosen);
+    long hash =
+        ModelChecker.mix(ledTerms, ((elections * 8L + restarts) * 8 + rollbacks) * 64 + chosen);
     for (int i : order) {
       long key = at(i).key();
       for (int j : order) {

@@ -63,7 +63,8 @@ final class LogFaults {
         Daemon.newBuilder()
             .setName("events")
             .setThreadGroup(
-                ((RaftServer.Division) field(member, "lifecycle.phase.log.division")).getThreadGroup())
+                ((RaftServer.Division) field(member, "lifecycle.phase.log.division"))
+                    .getThreadGroup())
             .setRunnable(
                 () -> {
                   throw new IllegalArgumentException("the log is CLOSED");
@@ -75,7 +76,8 @@ final class LogFaults {
 
   /** Does what the thread of an election that is long over would, once the member stands again. */
   static void winAnOldElection(CatalogMember member) throws ReflectiveOperationException {
-    RaftServer.Division division = (RaftServer.Division) field(member, "lifecycle.phase.log.division");
+    RaftServer.Division division =
+        (RaftServer.Division) field(member, "lifecycle.phase.log.division");
     Method stand = division.getClass().getDeclaredMethod("changeToCandidate", boolean.class);
     Method lead = division.getClass().getDeclaredMethod("changeToLeader");
     AccessibleObject.setAccessible(new Method[] {stand, lead}, true);

@@ -317,6 +317,7 @@ final class Draft {
         coldClaims,
         backlog,
         audited ? recorder.audit(writes, tables) : before.audit(),
-        lineage);
+        lineage,
+        before.clocks());
   }
 }

@@ -1,11 +1,13 @@
 package io.isochron.catalog.machine;
 
+import io.isochron.catalog.state.ClockReading;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.bytes.Since;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the log stores.
@@ -17,21 +19,31 @@ import java.time.Instant;
  *     and nodes get that entry so.
  * @param format the format whose rules it runs under, so that a changed rule leaves old entries as
  *     they were; 0 for one of format 1 or 2
+ * @param clocks null unless the member that logged it had compared its clock with the others'
  */
 public record Entry(
     Instant time,
     Request request,
     @Since(2) boolean audited,
     @Since(2) long term,
-    @Since(3) int format) {
+    @Since(3) int format,
+    @Since(3) @Nullable ClockReading clocks) {
   private static final Codec<Entry> CODEC = Codec.of(Entry.class);
 
   public Entry(Instant time, Request request) {
     this(time, request, true, 0, Format.CURRENT);
   }
 
+  public Entry(Instant time, Request request, boolean audited, long term, int format) {
+    this(time, request, audited, term, format, null);
+  }
+
+  public Entry with(ClockReading reading) {
+    return new Entry(time, request, audited, term, format, reading);
+  }
+
   public Entry beginning(long newTerm) {
-    return new Entry(time, request, audited, newTerm, format);
+    return new Entry(time, request, audited, newTerm, format, clocks);
   }
 
   /** For a member that has compared its clock with no other. The stamp stays about where it is. */

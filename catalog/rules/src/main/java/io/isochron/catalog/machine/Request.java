@@ -2,11 +2,13 @@ package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.ClockDoubts.Span;
 import io.isochron.catalog.state.MovedHistory;
 import io.isochron.catalog.state.Node;
 import io.isochron.core.bytes.Since;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** What one log entry asks for. */
 public sealed interface Request {
@@ -15,6 +17,12 @@ public sealed interface Request {
 
   /** Changes nothing, and takes up room: it fills a file of the log, which can then be deleted. */
   record Padding(byte[] zeros) implements Request {}
+
+  /** Changes only what the clocks' reading in its entry does. */
+  record ReadClocks() implements Request {}
+
+  /** The doubts about the clocks that a member of format 2 stored, in that file's layout. */
+  record InheritDoubts(@Nullable Span disputed, List<Span> undone) implements Request {}
 
   /** Forms the cluster, once. */
   record Bootstrap(UUID clusterId, List<Node> nodes) implements Request {}

@@ -13,6 +13,10 @@ public final class Rules {
 
   /** A refusal returns the state that it was given, unless it also rolls a write back. */
   public static Step apply(CatalogState state, long index, Entry entry, Labels labels) {
+    return Clocks.note(state, entry, step(state, index, entry, labels));
+  }
+
+  private static Step step(CatalogState state, long index, Entry entry, Labels labels) {
     if (entry.request() instanceof Request.Barrier || entry.request() instanceof Request.Padding) {
       return Step.unchanged(state, new Outcome(state.index(), state.lastDelta(), null));
     }
@@ -42,7 +46,7 @@ public final class Rules {
 
   private static void run(Draft draft, Request request) {
     switch (request) {
-      case Request.Barrier _, Request.Padding _ -> {}
+      case Request.Barrier _, Request.Padding _, Request.ReadClocks _, Request.InheritDoubts _ -> {}
       case Request.Bootstrap bootstrap -> Nodes.bootstrap(draft, bootstrap);
       case Request.Start start -> Nodes.start(draft, start);
       case Request.Seat seat -> Nodes.join(draft, seat.member());

@@ -7,6 +7,8 @@ import io.isochron.catalog.history.History;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
+import io.isochron.catalog.state.ClockDoubts;
+import io.isochron.catalog.state.ClockReading;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.CatalogMethods.Events;
@@ -21,6 +23,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Backoff;
 import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Network;
 import java.time.Duration;
@@ -28,6 +31,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -46,6 +50,7 @@ public final class CatalogServer {
   private final AgreedTime clock;
   private final Scheduler scheduler;
   private final Source source;
+  private BooleanSupplier hasLoggedDoubts = () -> true;
 
   /** The replica must be that of the log, and of a cluster that has been formed. */
   public CatalogServer(
@@ -58,8 +63,15 @@ public final class CatalogServer {
     source = new Source(replica.feed(), scheduler);
   }
 
+  /** Before {@link #serve}, for a member that may have doubts which the log does not have yet. */
+  public CatalogServer awaiting(Format2Doubts doubts) {
+    hasLoggedDoubts = doubts::areLogged;
+    return this;
+  }
+
   public void serve(Network network) {
-    clock.watch(() -> replica.state().stampedAt());
+    clock.onReading(this::logIfNew);
+    network.serve(Format2Doubts.INHERIT, doubts -> log.append(clock.stamp(doubts)));
     network.serve(CatalogMethods.LEADER, _ -> leading());
     network.serve(
         CatalogMethods.MEMBERS,
@@ -91,7 +103,7 @@ public final class CatalogServer {
       throw SqlState.NOT_PERMITTED.error(
           "only the catalog's members may log " + proposal.request().getClass().getSimpleName());
     }
-    return log.append(new Entry(clock.instant(), proposal.request())).thenCompose(this::onceSafe);
+    return log.append(clock.stamp(proposal.request())).thenCompose(this::onceSafe);
   }
 
   /** Holds a commit's answer back until its entry is on disks in two zones. */
@@ -116,6 +128,15 @@ public final class CatalogServer {
 
   private boolean isInEnoughZones(long index) {
     return LogZones.of(replica.state()).areEnough(member -> log.isOnDiskOf(member.name(), index));
+  }
+
+  /** An idle catalog, too, must remember a move of the clocks. The stamp does not follow it. */
+  private void logIfNew(ClockReading reading) {
+    ClockDoubts known = replica.state().clocks();
+    if (log.isLeader() && !known.after(reading).equals(known)) {
+      Futures.bestEffort(
+          log.append(Entry.untimed(new Request.ReadClocks()).with(reading)), "logging the clocks");
+    }
   }
 
   /** Followers hear of a commit later than the leader does, so they leave the feed to it. */
@@ -159,6 +180,9 @@ public final class CatalogServer {
     long latest = replica.state().lastDelta();
     List<DeltaRecord> found = find(query);
     if (query instanceof Query.LastBy(Instant time)) {
+      if (!hasLoggedDoubts.getAsBoolean()) {
+        throw SqlState.NODE_UNREACHABLE.error(name + " is logging its doubts about the clocks");
+      }
       long last = found.isEmpty() ? 0 : found.getFirst().delta();
       List<DeltaRecord> next = find(new Query.After(last, 1));
       next.forEach(it -> requireStampedInThePast(it, time));
@@ -180,9 +204,9 @@ public final class CatalogServer {
   }
 
   private void requireUndisputed(DeltaRecord delta, Instant time) {
-    if (clock.doubtAbout(time).filter(doubt -> doubt.covers(delta.committedAt())).isPresent()) {
+    if (replica.state().clocks().mayMisorder(delta.committedAt(), time)) {
       throw SqlState.UNAVAILABLE.error(
-          "cannot tell which delta was the latest at %s: delta %d was stamped after the clocks of most catalog members, but not all, had stepped; name a delta instead, and see that their clocks agree"
+          "cannot tell which delta was the latest at %s: delta %d was stamped after the clocks of most catalog members, but not all, had stepped or drifted; name a delta instead, and see that their clocks agree"
               .formatted(time, delta.delta()));
     }
   }

@@ -1,27 +1,27 @@
 package io.isochron.catalog.member;
 
+import io.isochron.catalog.machine.Entry;
+import io.isochron.catalog.machine.Request;
+import io.isochron.catalog.member.ClockRound.Origin;
+import io.isochron.catalog.member.ClockRound.Steady;
+import io.isochron.catalog.state.ClockReading;
 import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.CatalogMethods.SteadyTime;
 import io.isochron.catalog.wire.CatalogMethods.Time;
-import io.isochron.core.disk.Disk;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.RetryingTask;
 import io.isochron.core.run.Scheduler;
-import io.isochron.rpc.Lane;
-import io.isochron.rpc.Method;
 import io.isochron.rpc.Network;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,7 +34,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A clock that a majority confirms is read as it is. Otherwise the time runs on by the monotonic
  * clock, and moves only as far as a majority says it must: at once if they agree or no clock
- * confirms it, and else by a little each round.
+ * confirms it, and else by a little each round. Each entry says how far it has moved in all, and
+ * the catalog's rules decide what that puts in doubt.
  */
 public final class ClusterClock implements AgreedTime {
   /** Clocks agree if they are this close, give or take the time that comparing them took. */
@@ -44,53 +45,37 @@ public final class ClusterClock implements AgreedTime {
   private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  /** More than two working clocks part by between rounds. */
-  private static final Duration MOST_DRIFT = Duration.ofMillis(1);
-
-  /** A member may have missed a step, as by being down or paused, and may soon be the leader. */
-  static final Method<Done, DisputedSteps.Told> STEPS =
-      Method.of("catalog.clock-steps", Lane.CONTROL, Done.class, DisputedSteps.Told.class);
-
   /**
-   * What a clock showed when this member's monotonic clock showed 0. That stays the same until the
-   * clock is stepped, so readings from different moments can be compared.
+   * The result of the comparisons so far, as {@linkplain ClockRound origins}.
+   *
+   * @param confirmedByAll what every clock showed in the last round that ended, if they agreed
    */
-  private record Origin(Instant earliest, Instant latest) {
-    boolean confirms(Instant origin) {
-      return origin.isAfter(earliest.minus(TOLERANCE)) && origin.isBefore(latest.plus(TOLERANCE));
-    }
-  }
-
-  /** The origins of this member's own clock and of the agreed time, at the last comparison. */
-  private record Agreement(Instant own, Instant agreed) {
+  private record Agreement(
+      Instant own, Instant agreed, Steady steady, int voters, @Nullable Instant confirmedByAll) {
     Duration error() {
       return Duration.between(agreed, own);
+    }
+
+    ClockReading reading() {
+      return new ClockReading(
+          steady.scale(),
+          Duration.between(steady.origin().middle(), agreed),
+          voters,
+          confirmedByAll != null && Origin.exactly(confirmedByAll).confirms(agreed));
     }
   }
 
   private final Network network;
   private final Scheduler scheduler;
-
   private final RetryingTask comparing;
-  private final StepsFile file;
-  private final DisputedSteps steps;
-
-  /** The voters that have told this member of their steps, and when each last did. */
-  private final Map<String, Long> informants = new ConcurrentHashMap<>();
-
-  private volatile @Nullable Agreement agreement;
-  private volatile Supplier<Instant> latestStamp = () -> Instant.EPOCH;
+  private final AtomicReference<@Nullable Agreement> agreement = new AtomicReference<>();
+  private volatile Consumer<ClockReading> listener = _ -> {};
 
   /** Is given the other voters' addresses, or nothing while this member does not run Raft. */
   public ClusterClock(
-      Network network,
-      Scheduler scheduler,
-      Disk disk,
-      Supplier<Optional<Collection<String>>> otherVoters) {
+      Network network, Scheduler scheduler, Supplier<Optional<Collection<String>>> otherVoters) {
     this.network = network;
     this.scheduler = scheduler;
-    file = new StepsFile(scheduler, disk);
-    steps = new DisputedSteps(file.stored());
     comparing =
         new RetryingTask(
             scheduler, "comparing clocks", () -> otherVoters.get().ifPresent(this::compare));
@@ -98,8 +83,8 @@ public final class ClusterClock implements AgreedTime {
 
   /** Answers the other members from now on, and keeps asking them. */
   public void start() {
-    network.serve(CatalogMethods.CLOCK, _ -> CompletableFuture.completedFuture(reading()));
-    network.serve(STEPS, _ -> CompletableFuture.completedFuture(steps.tell(scheduler.nanoTime())));
+    network.serve(
+        CatalogMethods.CLOCK, _ -> CompletableFuture.completedFuture(time(agreement.get())));
     comparing.wake();
     RetryingTask.repeat(scheduler, "timing comparisons", BETWEEN_ROUNDS, comparing::wake);
   }
@@ -112,176 +97,128 @@ public final class ClusterClock implements AgreedTime {
    */
   @Override
   public Instant instant() {
-    Instant agreed = reading().agreed();
-    if (agreed == null) {
+    return stamp(new Request.Barrier()).time();
+  }
+
+  @Override
+  public Entry stamp(Request request) {
+    Agreement last = agreement.get();
+    Instant agreed = time(last).agreed();
+    if (last == null || agreed == null) {
       comparing.wake();
       throw SqlState.NODE_UNREACHABLE.error("this member is comparing its clock with the others'");
     }
-    return agreed;
+    return new Entry(agreed, request).with(last.reading());
   }
 
   @Override
-  public void watch(Supplier<Instant> stamp) {
-    latestStamp = stamp;
-  }
-
-  @Override
-  public Optional<Doubt> doubtAbout(Instant time) {
-    return steps.about(time, scheduler.nanoTime());
-  }
-
-  /** Whether its disk has refused a step, by which it therefore cannot stamp. */
-  public boolean isHeldUpByDisk() {
-    return file.isBehind();
+  public void onReading(Consumer<ClockReading> newListener) {
+    listener = newListener;
   }
 
   /** How far this member's own clock is ahead of the agreed time; zero if it is confirmed. */
   public Duration error() {
-    Agreement last = agreement;
+    Agreement last = agreement.get();
     return last == null ? Duration.ZERO : last.error();
   }
 
-  private Time reading() {
-    Agreement last = agreement;
+  private Time time(@Nullable Agreement last) {
     Instant now = scheduler.now();
-    Instant origin = now.minusNanos(scheduler.nanoTime());
-    boolean steady = last != null && new Origin(last.own, last.own).confirms(origin);
-    return new Time(now, last != null && steady ? now.minus(last.error()) : null);
+    long nanos = scheduler.nanoTime();
+    if (last == null) {
+      return new Time(now, null, null);
+    }
+    boolean hasStepped = !Origin.exactly(last.own).confirms(now.minusNanos(nanos));
+    return new Time(
+        now,
+        hasStepped ? null : now.minus(last.error()),
+        new SteadyTime(last.steady.scale(), last.steady.origin().middle().plusNanos(nanos)));
   }
 
+  /** Waits for no more than a majority unless the time has moved. The rest are heard afterwards. */
   private void compare(Collection<String> others) {
-    Round round = new Round(others.size());
-    others.forEach(round::ask);
-    scheduler.awaitDone(round.decided, TIMEOUT);
-    Agreement last = agreement;
-    Agreement next = round.agreement(last);
-    if (next != null) {
-      steps.observe(
-          next.agreed,
-          round.hasMajority(),
-          round.isUnanimous(next.agreed),
-          latestStamp.get(),
-          scheduler.nanoTime());
-      file.store(steps.toStore(scheduler.nanoTime())); // Before a stamp can follow a step.
-      agreement = next;
-      if (next.error().minus(last == null ? Duration.ZERO : last.error()).abs().toSeconds() > 0) {
-        LOG.warn(
-            "This machine's clock is now {} ms ahead of the time that commits are stamped with",
-            next.error().toMillis());
-      }
+    Agreement last = agreement.get();
+    ClockRound round =
+        new ClockRound(scheduler.now().minusNanos(scheduler.nanoTime()), others.size() + 1);
+    CompletableFuture<Done> decided = new CompletableFuture<>();
+    CompletableFuture<Done> ended = new CompletableFuture<>();
+    AtomicInteger unanswered = new AtomicInteger(round.voters());
+    Runnable count =
+        () -> {
+          if (unanswered.decrementAndGet() == 0) {
+            ended.complete(Done.DONE);
+          }
+          if (ended.isDone() || round.isConfirmed() && isAsExpected(round, last)) {
+            decided.complete(Done.DONE);
+          }
+        };
+    others.forEach(address -> ask(address, round, count));
+    count.run();
+    scheduler.awaitDone(decided, TIMEOUT);
+    Instant agreed = round.agreed(last == null ? null : last.agreed);
+    if (agreed != null) {
+      agree(round, agreed);
+      Futures.when(ended, _ -> end(round, agreed), _ -> {});
     }
   }
 
-  /** One question to each of the other voters. */
-  private final class Round {
-    final CompletableFuture<Done> decided = new CompletableFuture<>();
-    private final Instant own = scheduler.now().minusNanos(scheduler.nanoTime());
-    private final List<Origin> clocks = new ArrayList<>(List.of(new Origin(own, own)));
-    private final int majority;
-    private final int voters;
-    private final boolean hearsAll = steps.isOpen();
-    private int unanswered;
+  private static boolean isAsExpected(ClockRound round, @Nullable Agreement last) {
+    return last == null
+        ? round.knowsSteadyTime()
+        : Origin.exactly(last.agreed).confirms(round.own());
+  }
 
-    /** The agreed time as another member has it. */
-    private @Nullable Instant hearsay;
+  private void ask(String address, ClockRound round, Runnable then) {
+    long sent = scheduler.nanoTime();
+    Futures.when(
+        network.call(address, CatalogMethods.CLOCK, Done.DONE, TIMEOUT),
+        time -> {
+          long received = scheduler.nanoTime();
+          // A member that was paused meanwhile has learned too little.
+          if (received - sent <= TIMEOUT.toNanos()) {
+            round.hear(time, sent, received);
+          }
+          then.run();
+        },
+        _ -> then.run());
+  }
 
-    Round(int others) {
-      majority = (others + 1) / 2 + 1;
-      voters = others + 1;
-      unanswered = others;
-      if (others == 0) {
-        decided.complete(Done.DONE);
-      }
+  private void agree(ClockRound round, Instant agreed) {
+    Steady fresh = new Steady(agreed.plusNanos(scheduler.nanoTime()), Origin.exactly(agreed));
+    Duration before = error();
+    agreement.updateAndGet(
+        last -> {
+          Steady steady = round.steady(last == null ? null : last.steady);
+          Instant stillConfirmed =
+              last != null && last.voters == round.voters() ? last.confirmedByAll : null;
+          return new Agreement(
+              round.own(),
+              agreed,
+              steady == null ? fresh : steady,
+              round.voters(),
+              round.isUnanimous(agreed) ? agreed : stillConfirmed);
+        });
+    if (error().minus(before).abs().toSeconds() > 0) {
+      LOG.warn(
+          "This machine's clock is now {} ms ahead of the time that commits are stamped with",
+          error().toMillis());
     }
+  }
 
-    /** The clock of a voter that is new, or has been silent, counts once its steps are known. */
-    void ask(String address) {
-      long sent = scheduler.nanoTime();
-      Long answered = informants.get(address);
-      boolean isKnown = answered != null && sent - answered <= DisputedSteps.GAP.toNanos();
-      if (isKnown) {
-        askTime(address);
-      }
-      Futures.when(
-          network.call(address, STEPS, Done.DONE, TIMEOUT),
-          told -> {
-            steps.learn(told, sent, answered != null);
-            informants.put(address, sent);
-            if (!isKnown) {
-              askTime(address);
-            }
-          },
-          _ -> {
-            if (!isKnown) {
-              hear(null, sent);
-            }
-          });
-    }
-
-    private void askTime(String address) {
-      long sent = scheduler.nanoTime();
-      Futures.when(
-          network.call(address, CatalogMethods.CLOCK, Done.DONE, TIMEOUT),
-          time -> hear(time, sent),
-          _ -> hear(null, sent));
-    }
-
-    private synchronized void hear(@Nullable Time time, long sent) {
-      long received = scheduler.nanoTime();
-      // A member that was paused meanwhile has learned too little.
-      if (time != null && received - sent <= TIMEOUT.toNanos()) {
-        clocks.add(new Origin(time.own().minusNanos(received), time.own().minusNanos(sent)));
-        hearsay = time.agreed() == null ? hearsay : time.agreed().minusNanos(received);
-      }
-      if (--unanswered == 0 || !hearsAll && isConfirmed()) {
-        decided.complete(Done.DONE);
-      }
-    }
-
-    private boolean isConfirmed() {
-      return confirmations(own) >= majority;
-    }
-
-    synchronized boolean hasMajority() {
-      return clocks.stream().anyMatch(clock -> confirmations(clock.earliest()) >= majority);
-    }
-
-    synchronized boolean isUnanimous(Instant origin) {
-      return confirmations(origin) == voters;
-    }
-
-    private long confirmations(Instant origin) {
-      return clocks.stream().filter(clock -> clock.confirms(origin)).count();
-    }
-
-    /** Null unless enough voters have answered. */
-    synchronized @Nullable Agreement agreement(@Nullable Agreement last) {
-      if (clocks.size() < majority) {
-        return null;
-      }
-      if (isConfirmed()) {
-        return new Agreement(own, own);
-      }
-      // Any one of these clocks may be wrong, and a voter that has yet to answer may show which.
-      if (last == null && hearsay == null && !hasMajority() && clocks.size() < voters) {
-        return null;
-      }
-      Instant atLeast =
-          clocks.stream().map(Origin::earliest).sorted().toList().get(clocks.size() - majority);
-      Instant atMost = clocks.stream().map(Origin::latest).sorted().toList().get(majority - 1);
-      // With nothing to go on, too early is the lesser evil: stamps can never be taken back.
-      Instant expected = last != null ? last.agreed : Objects.requireNonNullElse(hearsay, atLeast);
-      Instant middle = clamp(expected, atLeast, atMost);
-      // Wrong clocks that disagree are no majority, but the members must not drift apart for ever.
-      return new Agreement(
-          own,
-          hasMajority() || confirmations(expected) == 0
-              ? middle
-              : clamp(middle, expected.minus(MOST_DRIFT), expected.plus(MOST_DRIFT)));
-    }
-
-    private static Instant clamp(Instant time, Instant least, Instant most) {
-      return Collections.max(List.of(least, Collections.min(List.of(time, most))));
+  /** A later round may have been decided meanwhile. */
+  private void end(ClockRound round, Instant agreed) {
+    Agreement next =
+        agreement.updateAndGet(
+            last -> {
+              Steady steady = last == null ? null : round.steady(last.steady);
+              if (last == null || steady == null) {
+                return last;
+              }
+              Instant confirmed = round.isUnanimous(agreed) ? agreed : null;
+              return new Agreement(last.own, last.agreed, steady, last.voters, confirmed);
+            });
+    if (next != null) {
+      scheduler.start(() -> listener.accept(next.reading()));
     }
   }
 }

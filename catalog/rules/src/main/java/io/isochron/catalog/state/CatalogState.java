@@ -43,7 +43,8 @@ public record CatalogState(
     @Since(2) @Nullable ColdClaims coldClaims,
     @Since(2) Backlog backlog,
     @Since(2) Audit audit,
-    @Since(2) Lineage lineage) {
+    @Since(2) Lineage lineage,
+    @Since(3) ClockDoubts clocks) {
 
   public CatalogState {
     if (backlog.bytes().isEmpty() && !stages.isEmpty()) {
@@ -75,7 +76,8 @@ public record CatalogState(
           null,
           Backlog.NONE,
           Audit.NONE,
-          Lineage.NONE);
+          Lineage.NONE,
+          ClockDoubts.NONE);
 
   /** The table that had this name at a delta. */
   public Optional<Table> table(String name, long delta) {
@@ -138,7 +140,32 @@ public record CatalogState(
         coldClaims,
         backlog,
         audit,
-        lineage);
+        lineage,
+        clocks);
+  }
+
+  public CatalogState withClocks(ClockDoubts doubts) {
+    return new CatalogState(
+        index,
+        clusterId,
+        formatVersion,
+        lastDelta,
+        stampedAt,
+        nodes,
+        tables,
+        tableIds,
+        writes,
+        stages,
+        recoveries,
+        tags,
+        views,
+        access,
+        decidedAt,
+        coldClaims,
+        backlog,
+        audit,
+        lineage,
+        doubts);
   }
 
   /** The table that has an index of this name. */

@@ -136,8 +136,11 @@ public final class CatalogMethods {
 
   public record Leading(String member, UUID clusterId) {}
 
-  /** A member's own clock, and the time that the members agree on if it knows that. */
-  public record Time(Instant own, @Nullable Instant agreed) {}
+  /** A member's own clock, and the members' agreed and steady times if it knows them. */
+  public record Time(Instant own, @Nullable Instant agreed, @Nullable SteadyTime steady) {}
+
+  /** The time as only the monotonic clocks have advanced it, since it began at {@code scale}. */
+  public record SteadyTime(Instant scale, Instant now) {}
 
   /** The addresses, by name, of members that the sender has known the catalog to have. */
   public record Introduction(UUID clusterId, Map<String, String> members) {}

@@ -9,6 +9,7 @@ import io.isochron.catalog.state.Audit;
 import io.isochron.catalog.state.Backlog;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.ClockDoubts;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Lineage.Stretch;
 import io.isochron.catalog.state.Node;
@@ -64,7 +65,8 @@ class AppliedLineageTest {
             null,
             Backlog.NONE,
             Audit.NONE,
-            new Lineage(List.of(stretches)));
+            new Lineage(List.of(stretches)),
+            ClockDoubts.NONE);
   }
 
   private AppliedLineage start(Stretch... stretches) {
