@@ -154,7 +154,6 @@ final class Queries {
     conversation.await(
         session.fail(error),
         told -> {
-          session.notUndone().ifPresent(replies::warning);
           replies.error(told);
           conversation.flush();
           session.sent(told);

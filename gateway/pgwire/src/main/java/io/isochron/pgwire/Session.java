@@ -7,7 +7,6 @@ import io.isochron.core.schema.DataType;
 import io.isochron.pgvalues.ValueFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -68,11 +67,6 @@ public interface Session {
    */
   default long latestSavepoint() {
     return 0;
-  }
-
-  /** A warning to send ahead of an error, if some of the transaction's work stays despite it. */
-  default Optional<IsochronException> notUndone() {
-    return Optional.empty();
   }
 
   /** Tells which error the client has been sent, for statistics. */

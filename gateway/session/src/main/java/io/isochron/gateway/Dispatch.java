@@ -87,19 +87,19 @@ final class Dispatch {
                   queries.copyOut(
                       planning.plan(copy.query(), snapshot), CopyOptions.of(copy.options())));
       case Statement.CheckTable check -> blocking(() -> queries.check(check));
-      case Statement.Change change when !inBlock && !session.definitions().needEnding() -> {
+      case Statement.Change change when !inBlock -> {
         LoneChange lone =
             new LoneChange(session, change, parameters, it -> planning.plan(change, it));
         yield writing(last ? lone::run : lone::runAheadOfSync);
       }
       case Statement.Change change ->
-          changing(() -> Changes.run(session, change, parameters, it -> planning.plan(change, it)));
+          writing(() -> Changes.run(session, change, parameters, it -> planning.plan(change, it)));
       case Statement.Truncate truncate ->
-          changing(() -> Changes.truncate(session, truncate.tables()));
-      case Statement.CopyIn copy -> changing(() -> CopyLoad.start(session, copy));
-      case Statement.LockTables lock -> changing(() -> Changes.lock(session, lock, inBlock));
+          writing(() -> Changes.truncate(session, truncate.tables()));
+      case Statement.CopyIn copy -> writing(() -> CopyLoad.start(session, copy));
+      case Statement.LockTables lock -> writing(() -> Changes.lock(session, lock, inBlock));
       case Statement.LockingQuery locking ->
-          changing(
+          writing(
               () ->
                   Changes.selectLocking(
                       session,
@@ -114,18 +114,13 @@ final class Dispatch {
       case Statement.CreateView create ->
           define(last, () -> ViewDefinitions.create(session, create));
       case Statement.DropView drop -> define(last, () -> ViewDefinitions.drop(session, drop));
-      case Statement.CreateTag create ->
-          writing(
-              () -> {
-                var _ = session.definitions().catchUp(); // Its delta is the latest.
-                return session.definitions().run(Tags.creation(session, create), last);
-              });
+      case Statement.CreateTag create -> define(last, () -> Tags.create(session, create));
       case Statement.CreateIndex create ->
           define(last, () -> IndexDefinitions.create(session, create));
       case Statement.DropIndexes drop -> define(last, () -> IndexDefinitions.drop(session, drop));
       case Statement.DropTag drop -> define(last, () -> Tags.drop(session, drop));
-      case Statement.Restore restore -> changing(() -> Undo.restore(session, restore));
-      case Statement.Revert revert -> changing(() -> Undo.revert(session, revert));
+      case Statement.Restore restore -> writing(() -> Undo.restore(session, restore));
+      case Statement.Revert revert -> writing(() -> Undo.revert(session, revert));
       case Statement.Savepoint set -> blocking(() -> control.savepoint(set));
       case Statement.Release release -> done(control.release(release));
       case Statement.RollbackTo back -> blocking(() -> control.rollBackTo(back));
@@ -162,14 +157,6 @@ final class Dispatch {
 
   private CompletableFuture<Result> define(boolean last, Supplier<Result> statement) {
     return writing(() -> session.definitions().run(statement, last));
-  }
-
-  private CompletableFuture<Result> changing(Supplier<Result> statement) {
-    return writing(
-        () -> {
-          session.definitions().beforeChange();
-          return statement.get();
-        });
   }
 
   /** Runs a part of a write. */

@@ -146,7 +146,7 @@ final class PreparedSql implements Prepared {
                 ? dispatch.writing(planning)
                 : dispatch.blocking(planning);
     CompiledPlan cached = plans.cached(plannable.source().text(), declared, zone);
-    if (cached == null || cached.pointRead() == null || session.definitions().arePending()) {
+    if (cached == null || cached.pointRead() == null || session.definitions().mayBePending()) {
       return planAnew.get();
     }
     // Some drivers prepare every point read afresh. With the state at hand, checking one never
@@ -199,7 +199,7 @@ final class PreparedSql implements Prepared {
     Arrays.setAll(
         values, i -> deciding.contains(i) ? given.apply(i) : parameterTypes.get(i).newVector(0));
     Parameters parameters = new Parameters(parameterTypes, values);
-    if (!session.definitions().arePending()
+    if (!session.definitions().mayBePending()
         && new Snapshot(session, parameters).seemsToFit(requireNonNull(plan))) {
       return completedFuture(this);
     }

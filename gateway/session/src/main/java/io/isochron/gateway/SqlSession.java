@@ -25,7 +25,6 @@ import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.Statements;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -120,11 +119,6 @@ public final class SqlSession implements Session {
   @Override
   public @Nullable List<ResultColumn> cursorColumns(String name) {
     return name.isEmpty() ? null : session.transaction().cursors().columns(name);
-  }
-
-  @Override
-  public Optional<IsochronException> notUndone() {
-    return session.takeNotUndone();
   }
 
   @Override

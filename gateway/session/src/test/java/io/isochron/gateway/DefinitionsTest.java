@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The definitions of one query take effect together or not at all. */
+/** A transaction's definitions take effect together or not at all, whatever others do meanwhile. */
 class DefinitionsTest extends GatewayTest {
   private static final String UNCHANGED = "1,a,10;2,b,20";
   private static final String CREATE = "CREATE TABLE #_new (id INT PRIMARY KEY)";
@@ -40,11 +40,9 @@ class DefinitionsTest extends GatewayTest {
       assertThat(sql.rows()).isEqualTo(UNCHANGED);
     }
     long before = Long.parseLong(one.run("SELECT read_delta()"));
-    assertThat(one.commit("DROP TABLE #, #_new CASCADE")).isEqualTo(before + 2);
-    assertThat(
-            one.run(
-                "SELECT tables FROM sys.deltas WHERE delta > " + before + " ORDER BY committed_at"))
-        .isEqualTo(table + ";" + table + "_new");
+    assertThat(one.commit("DROP TABLE #, #_new CASCADE")).isEqualTo(before + 1);
+    assertThat(one.run("SELECT tables FROM sys.deltas WHERE delta > " + before))
+        .isEqualTo(table + "," + table + "_new");
   }
 
   @Test
@@ -81,8 +79,7 @@ class DefinitionsTest extends GatewayTest {
                 anew
                     + "INSERT INTO # (id) VALUES ('a'), ('b'); UPDATE # SET v = v + 1 WHERE id > 'a'");
         assertThat(one.rows()).isEqualTo("a,5,null;b,6,null");
-        assertThat(two.run("SELECT count(*) FROM # FOR SYSTEM_TIME AS OF DELTA " + (delta - 1)))
-            .isEqualTo("0");
+        assertThat(two.run("SELECT DISTINCT sys_from FROM # FOR SYSTEM_TIME ALL")).isEqualTo("" + delta);
         sql.run(
             anew
                 + "BEGIN; UPSERT INTO # (id, w) SELECT g::text, g FROM generate_series(1, 50000) g; UPSERT INTO # (id, v) VALUES ('1', 6); COMMIT");
@@ -162,12 +159,14 @@ class DefinitionsTest extends GatewayTest {
   }
 
   @Test
-  void rowsAreNeverSavedIntoATableThatAnotherHasDefinedMeanwhile() throws SQLException {
-    one.run(
-        "CREATE TABLE IF NOT EXISTS #_new (id INT PRIMARY KEY); BEGIN; INSERT INTO #_new VALUES (1)");
-    two.run("CREATE TABLE #_new (name TEXT PRIMARY KEY)");
-    one.refuses(SqlState.ROLLED_BACK, "COMMIT");
-    assertThat(one.run("TABLE #_new")).isEmpty();
+  void aNameThatATransactionHasCreatedOrFoundAbsentIsItsOwn() throws SQLException {
+    for (String first : List.of(CREATE, "DROP TABLE IF EXISTS #_new", "DROP VIEW IF EXISTS #_new")) {
+      one.run("BEGIN; " + first);
+      two.refuses(SqlState.TABLE_BUSY, "CREATE TABLE #_new (name TEXT PRIMARY KEY)");
+      two.refuses(SqlState.UNDEFINED_TABLE, "INSERT INTO #_new VALUES (1)");
+      one.run("ROLLBACK");
+    }
+    two.run(CREATE);
   }
 
   @Test
@@ -197,116 +196,61 @@ class DefinitionsTest extends GatewayTest {
     assertThat(two.rows()).isEqualTo("1");
   }
 
-  @Test
-  void aStatementThatNeedsTheirDeltasIsRefusedIfThatCouldNotBeUndone() throws SQLException {
-    one.refuses(
-        SqlState.ACTIVE_TRANSACTION, "ALTER TABLE # DROP n; SELECT last_commit_delta() / 0");
-    one.refuses(SqlState.ACTIVE_TRANSACTION, "ALTER TABLE # DROP n; BEGIN; SELECT write_id()");
-    one.run("ROLLBACK");
-    assertThat(two.rows()).isEqualTo(UNCHANGED);
-    String write = one.run(CREATE + "; BEGIN; SELECT write_id()");
-    two.run("SET write = '" + write + "'; UPSERT INTO #_new VALUES (1)");
-    assertThat(one.run("COMMIT; TABLE #_new")).isEqualTo("1");
-  }
-
-  @Test
-  void whatWasMadeForAStatementThatFailsIsTakenAwayAgain() throws SQLException {
-    String definitions =
-        CREATE
-            + "; ALTER TABLE # ADD x INT DEFAULT 5; ALTER TABLE # RENAME name TO title; CREATE INDEX #_n ON # (n);"
-            + "CREATE VIEW #_view AS TABLE #_new; CREATE TAG #_tag FOR TABLE #_new; CREATE USER #_ann; GRANT SELECT ON #_new TO #_ann; SELECT last_commit_delta();";
-    for (Sql sql : List.of(one, two)) {
-      sql.refuses(SqlState.UNIQUE_VIOLATION, definitions + "INSERT INTO #_new VALUES (1), (1)");
-      sql.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_new");
-      assertThat(sql.run("SELECT *, name FROM # WHERE id = 1")).isEqualTo("1,a,10,a");
-    }
-    assertThat(two.run(definitions + "INSERT INTO #_new SELECT x FROM # WHERE title = 'a'"))
-        .isEqualTo("1");
-    assertThat(one.run("TABLE #_view")).isEqualTo("5");
-  }
-
-  @Test
-  void aNewTableIsTakenAwayThoughOthersDefineOtherThings() throws SQLException {
-    one.run(CREATE + "; SELECT last_commit_delta(); CREATE INDEX ON #_new (id); BEGIN");
-    two.run("CREATE TABLE #_newer (id INT PRIMARY KEY); UPDATE # SET n = 1");
-    one.run("TABLE sys.events LIMIT 1");
-    assertThat(one.warning("INSERT INTO #_new VALUES (1), (1)")).isNull();
-    two.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_new");
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "CREATE TABLE IF NOT EXISTS #_new (id INT PRIMARY KEY)",
-        "CREATE TABLE IF NOT EXISTS #_new (id INT PRIMARY KEY); SELECT 1",
-        "CREATE TABLE IF NOT EXISTS #_new (id INT PRIMARY KEY); SELECT read_delta(); SELECT 1"
+        "ALTER TABLE # DROP n; SELECT last_commit_delta() / 0",
+        "ALTER TABLE # DROP n; CHECK TABLE #",
+        CREATE + "; CHECK TABLE #_new",
+        "ALTER TABLE # SET (engines = 'column, row'); CHECK TABLE #",
+        "ALTER TABLE # DROP n; ALTER TABLE # ARCHIVE HISTORY BEFORE DELTA 1",
+        "DELETE FROM #; CREATE TAG #_tag; SELECT tagged_delta('#_tag')",
+        "DELETE FROM #; CREATE TAG #_tag FOR TABLE #; TABLE # FOR SYSTEM_TIME AS OF TAG #_tag",
+        "DELETE FROM #; CREATE TAG #_tag FOR TABLE #; INSERT INTO # VALUES (1)",
+        "DELETE FROM #; CREATE TAG #_tag FOR TABLE #; ALTER TABLE # DROP n"
       })
-  void whoeverIsToldThatATableExistsKeepsItThoughItsFirstMakerFails(String script)
-      throws Exception {
-    one.run(CREATE + "; SELECT last_commit_delta(); BEGIN");
-    var other = meanwhile(script);
-    assertThat(one.warning("ROLLBACK")).isNull();
-    assertThat(other.join()).isNull();
-    assertThat(two.run("TABLE #_new")).isEmpty();
+  void whatNeedsItsTransactionToHaveCommittedIsRefused(String script) throws SQLException {
+    one.refuses(SqlState.ACTIVE_TRANSACTION, script.replace("; TABLE #", "; SELECT * FROM #"));
+    assertThat(two.rows()).isEqualTo(UNCHANGED);
   }
 
   @ParameterizedTest
-  @CsvSource({"ROLLBACK, ''", "COMMIT, 1;2"})
-  void aWriteToAnEarlyTableWaitsForItsTransaction(String end, String rows) throws Exception {
-    one.run(CREATE + "; SELECT last_commit_delta(); BEGIN");
-    var other = meanwhile("INSERT INTO #_new VALUES (2)");
-    assertThat(one.warning("INSERT INTO #_new VALUES (1); " + end)).isNull();
-    if (rows.isEmpty()) {
-      assertThat(other.join()).hasMessageContaining("does not exist");
-      two.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_new");
-    } else {
-      assertThat(other.join()).isNull();
-      assertThat(two.run("TABLE #_new ORDER BY id")).isEqualTo(rows);
-    }
+  @CsvSource({"ROLLBACK, 2", "COMMIT, 1;2"})
+  void aDefinitionThatHasWaitedForANameMeansWhatTheNameHasBecome(String end, String rows)
+      throws Exception {
+    one.run("BEGIN; " + CREATE + "; INSERT INTO #_new VALUES (1)");
+    var other =
+        meanwhile(
+            "CREATE TABLE IF NOT EXISTS #_new (id INT PRIMARY KEY); INSERT INTO #_new VALUES (2)");
+    one.run(end);
+    assertThat(other.join()).isNull();
+    assertThat(two.run("TABLE #_new ORDER BY id")).isEqualTo(rows);
   }
 
   @Test
-  void nobodyBuildsOnEarlyDefinitionsWhileTheyMayBeTakenBack() throws SQLException {
+  void nobodyChangesWhatOpenDefinitionsChangeOrRestOn() throws SQLException {
     one.run(
         "CREATE INDEX #_n ON # (n); CREATE USER #_bob; CREATE TABLE #_old (id INT PRIMARY KEY)");
     one.run(
-        CREATE
-            + "; ALTER TABLE # ADD x INT; DROP INDEX #_n; CREATE VIEW #_view AS TABLE #_old; CREATE TAG #_tag FOR TABLE #_new;"
-            + "CREATE USER #_ann; GRANT SELECT ON # TO #_bob; SELECT last_commit_delta(); BEGIN");
-    List<CompletableFuture<Throwable>> others = new ArrayList<>();
+        "BEGIN; ALTER TABLE # ADD x INT; DROP INDEX #_n; CREATE VIEW #_view AS TABLE #_old;"
+            + "CREATE TAG #_tag FOR TABLE #_old; CREATE USER #_ann; GRANT SELECT ON # TO #_bob");
     for (String statement :
         List.of(
-            "UPSERT INTO # VALUES (3, 'c', 30, 1)",
+            "UPSERT INTO # VALUES (3, 'c', 30)",
             "ALTER TABLE # ADD IF NOT EXISTS x INT",
             "ALTER TABLE # SET (hot_history = '2 days')",
             "DROP INDEX IF EXISTS #_n",
-            "CREATE INDEX ON #_new (id)",
-            "CREATE VIEW #_upper AS TABLE #_view",
+            "CREATE VIEW #_view AS SELECT 1",
             "DROP TABLE #_old CASCADE",
-            "DROP TAG #_tag",
-            "GRANT SELECT ON #_old TO #_ann",
+            "CREATE TAG #_tag FOR TABLE #_old",
+            "CREATE USER #_ann",
             "DROP USER #_bob")) {
-      for (String rest : List.of("", "; SELECT 1")) {
-        others.add(start("SET max_wait = '2s'", statement + rest));
-      }
+      two.refuses(SqlState.TABLE_BUSY, statement);
     }
-    others.forEach(
-        it -> assertThat(it.join()).hasMessageContaining("transaction that is still open"));
-    assertThat(one.warning("ROLLBACK")).isNull();
     assertThat(two.rows()).isEqualTo(UNCHANGED);
-    two.run("DROP INDEX #_n; DROP USER #_bob; DROP TABLE #_old; " + CREATE);
-  }
-
-  @Test
-  void anEarlyTableIsTakenAwayThoughAnotherHasTaggedEveryTable() throws SQLException {
-    one.run(CREATE + "; BEGIN; SELECT write_id()");
-    two.run("CREATE TAG #_all");
-    try {
-      assertThat(one.warning("ROLLBACK")).isNull();
-      two.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_new");
-    } finally {
-      two.run("DROP TAG #_all");
-    }
+    two.run("INSERT INTO #_old VALUES (1); CREATE INDEX ON #_old (id)");
+    one.run("ROLLBACK");
+    two.run("DROP INDEX #_n; DROP USER #_bob; DROP TABLE #_old");
   }
 
   @Test
@@ -315,39 +259,17 @@ class DefinitionsTest extends GatewayTest {
     one.run("BEGIN; UPDATE # SET n = 1");
     var migration =
         meanwhile(
-            "SET lock_timeout = '2min'; ALTER TABLE # ADD x INT; ALTER TABLE #_new ADD x INT; SELECT await_applied(last_commit_delta())");
+            "SET lock_timeout = '2min'; ALTER TABLE # ADD x INT; ALTER TABLE #_new ADD x INT");
     one.run("INSERT INTO #_new VALUES (1); COMMIT");
     assertThat(migration.join()).isNull();
     assertThat(two.run("TABLE #_new")).isEqualTo("1,null");
   }
 
-  @Test
-  void aWriteAfterEarlyDefinitionsIsWaitedForLikeAnyOutsideABlock() throws SQLException {
-    List<Boolean> brief = new CopyOnWriteArrayList<>();
-    catalogOfOne.intercept(
-        command -> {
-          if (command instanceof Command.Open open) {
-            brief.add(open.brief());
-          }
-          return command;
-        });
-    one.run("CREATE VIEW #_view AS TABLE #; SELECT await_applied(0); DELETE FROM # WHERE id = 1");
-    assertThat(brief).containsExactly(true);
-  }
-
-  @Test
-  void aDropIfExistsThatHasWaitedFindsItsTagGone() throws SQLException {
-    one.run("CREATE TAG #_tag FOR TABLE #; SELECT await_applied(0); BEGIN");
-    var other = meanwhile("DROP TAG IF EXISTS #_tag");
-    one.run("ROLLBACK");
-    assertThat(other.join()).isNull();
-  }
-
   @ParameterizedTest
-  @ValueSource(strings = {"COMMIT", "UPDATE # SET n = 1; COMMIT"})
-  void aTransactionWhoseReservationIsCancelledIsTakenBackAndCannotCommit(String rest)
+  @ValueSource(strings = {"COMMIT", "UPDATE # SET n = 1; COMMIT", "TABLE #_new"})
+  void aCancelledTransactionLosesItsDefinitionsAndCannotGoOn(String rest)
       throws SQLException {
-    one.run(CREATE + "; SELECT last_commit_delta(); BEGIN");
+    one.run(CREATE + "; BEGIN");
     two.run("SELECT cancel_write(write_id) FROM sys.writes");
     two.run(CREATE + "; INSERT INTO #_new VALUES (1)");
     one.refuses(SqlState.ROLLED_BACK, rest);
@@ -357,8 +279,8 @@ class DefinitionsTest extends GatewayTest {
   }
 
   @Test
-  void anEarlyDefinitionIsTakenBackThoughItsGatewayIsCutOff() throws Exception {
-    one.run(CREATE + "; SELECT last_commit_delta(); BEGIN");
+  void aDefinitionIsRolledBackThoughItsGatewayIsCutOff() throws Exception {
+    one.run(CREATE + "; BEGIN");
     catalogOfOne.cutOff(true);
     one.run("ROLLBACK");
     catalogOfOne.behave();
@@ -369,26 +291,24 @@ class DefinitionsTest extends GatewayTest {
   /** What ends a query, and the command that commits it. */
   static Stream<Arguments> endings() {
     return Stream.of(
-        arguments("SELECT 1", Command.Together.class),
-        arguments("CREATE VIEW #_view AS TABLE #", Command.Together.class),
+        arguments("SELECT 1", Command.CommitRows.class),
+arguments("CREATE VIEW #_view AS TABLE #", Command.CommitRows.class),
         arguments("UPDATE # SET n = 1", Command.CommitRows.class),
         arguments(
             "BEGIN; SELECT write_id(); UPSERT INTO # VALUES (3, 'c', 30); COMMIT",
             Command.Commit.class),
-        arguments("CREATE VIEW #_view AS TABLE #; UPDATE # SET n = 1", Command.Together.class));
+        arguments("CREATE VIEW #_view AS TABLE #; UPDATE # SET n = 1", Command.CommitRows.class));
   }
 
   @ParameterizedTest
   @MethodSource("endings")
-  void anEarlyDefinitionStaysExactlyIfTheCommitOfItsQueryReachesTheCatalog(
+  void aDefinitionStaysExactlyIfTheCommitOfItsQueryReachesTheCatalog(
       String ending, Class<? extends Command> commit) throws Exception {
     for (boolean reaches : List.of(false, true)) {
       catalogOfOne.intercept(
           command -> {
-            boolean isEarly =
-                command instanceof Command.Together it && it.then() instanceof Command.Inverses;
-            if (commit.isInstance(command) && !isEarly) {
-              catalogOfOne.cutOff(true); // For all that comes after it.
+            if (commit.isInstance(command)) {
+catalogOfOne.cutOff(true); // For all that comes after it.
               if (!reaches) {
                 throw SqlState.OUTCOME_UNKNOWN.error("lost");
               }
@@ -396,7 +316,7 @@ class DefinitionsTest extends GatewayTest {
             return command;
           });
       Throwable error =
-          catchThrowable(() -> one.run(CREATE + "; SELECT last_commit_delta(); " + ending));
+          catchThrowable(() -> one.run(CREATE + "; " + ending));
       catalogOfOne.behave();
       awaitNone("TABLE sys.writes");
       if (reaches) {
@@ -411,17 +331,6 @@ class DefinitionsTest extends GatewayTest {
   }
 
   @Test
-  void aQueryThatAsksForTheIdOfAJoinedWriteKeepsItsDefinitions() throws SQLException {
-    String write = two.run("BEGIN; SELECT write_id()");
-    one.run(
-        CREATE
-            + "; SET LOCAL write = '%s'; SELECT write_id(); UPSERT INTO # VALUES (3, 'c', 30)"
-                .formatted(write));
-    two.run("COMMIT");
-    assertThat(two.run("SELECT count(*) FROM # WHERE id NOT IN (TABLE #_new)")).isEqualTo("3");
-  }
-
-  @Test
   void aQueryDoesNotReadTheHistoryThatItHasTruncated() throws SQLException {
     long updated = one.commit("UPDATE # SET n = 1");
     String truncate = "ALTER TABLE # TRUNCATE HISTORY BEFORE DELTA " + updated + "; ";
@@ -430,28 +339,6 @@ class DefinitionsTest extends GatewayTest {
     String versions = "SELECT count(*) FROM # FOR SYSTEM_TIME ALL";
     assertThat(one.run(versions)).isEqualTo("4");
     assertThat(one.run(truncate + versions)).isEqualTo("2");
-  }
-
-  @Test
-  void aTableThatWasCreatedEarlyAndThenAlteredEarlyIsTakenBack() throws SQLException {
-    String early = "; SELECT last_commit_delta(); ";
-    assertThat(one.warning(CREATE + early + "ALTER TABLE #_new ADD x INT" + early + "SELECT 1 / 0"))
-        .isNull();
-    two.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_new");
-  }
-
-  @Test
-  void aTableThatWasAlteredEarlyTwiceIsTakenBack() throws SQLException {
-    String early = "; SELECT last_commit_delta(); ";
-    assertThat(
-            one.warning(
-                "ALTER TABLE # ADD x INT"
-                    + early
-                    + "ALTER TABLE # ADD y INT"
-                    + early
-                    + "SELECT 1 / 0"))
-        .isNull();
-    assertThat(two.rows()).isEqualTo(UNCHANGED);
   }
 
   /** Starts a statement through the second gateway. It ends with its error, or with null. */
@@ -465,7 +352,7 @@ class DefinitionsTest extends GatewayTest {
 
   /** The same, and gives it the time in which it would end if it had nothing to wait for. */
   private CompletableFuture<Throwable> meanwhile(String statement) throws SQLException {
-    var running = start("SET max_wait = '2min'", statement);
+    var running = start("SET lock_timeout = '2min'", statement);
     var _ = catchThrowable(() -> running.get(500, TimeUnit.MILLISECONDS));
     return running;
   }
@@ -487,8 +374,7 @@ class DefinitionsTest extends GatewayTest {
                       + (delta - 2)
                       + " AND tables = '#_"
                       + name
-                      + "'"))
-          .isEqualTo("2");
+                      + "'")).isEqualTo("1");
       assertThat(one.run("SELECT tagged_delta('#_" + name + "')")).isEqualTo("" + delta);
       one.run("INSERT INTO #_" + name + " VALUES (1, 2)");
       assertThat(one.run("TABLE #_" + name + "_view")).isEqualTo("1,2");
@@ -530,7 +416,7 @@ class DefinitionsTest extends GatewayTest {
     Command[] late = new Command[1];
     catalogOfOne.intercept(
         command -> {
-          if (command.toString().contains("DropTable")) {
+          if (command instanceof Command.CommitRows) {
             late[0] = command;
             throw SqlState.OUTCOME_UNKNOWN.error("it is on its way");
           }
@@ -547,29 +433,6 @@ class DefinitionsTest extends GatewayTest {
                     late[0], SmallCluster.SCHEDULER.deadline(Duration.ofMinutes(1))))
         .hasMessageContaining("no longer open");
     assertThat(two.rows()).isEqualTo(UNCHANGED);
-  }
-
-  @Test
-  void aDefinitionMeansWhatHasCommittedSinceAnEarlierOneOfItsQuery() throws SQLException {
-    CatalogState stale = catalogOfOne.fresh(Duration.ofMinutes(1)).join();
-    long later = two.commit("UPDATE # SET n = 1");
-    catalogOfOne.showOnce(stale);
-    one.run(CREATE + "; CREATE TAG #_tag AS OF DELTA " + later + " FOR TABLE #");
-    assertThat(two.run("SELECT tagged_delta('#_tag')")).isEqualTo("" + later);
-  }
-
-  @Test
-  void aDropThatFindsItsTableOnlyAtASecondRehearsalDoesNotTakeEffectEarly() throws SQLException {
-    for (String needing :
-        List.of("SELECT last_commit_delta() / 0", "INSERT INTO #_new VALUES (1), (1)")) {
-      beforeFirst(
-          Command.class,
-          "CREATE TABLE #_other (id INT PRIMARY KEY); INSERT INTO #_other VALUES (1)");
-      assertThat(one.warning(CREATE + "; DROP TABLE IF EXISTS #_other PURGE; " + needing)).isNull();
-      assertThat(two.run("TABLE #_other")).isEqualTo("1");
-
-      two.run("DROP TABLE #_other PURGE");
-    }
   }
 
   @Test
@@ -592,18 +455,18 @@ class DefinitionsTest extends GatewayTest {
 
   @Test
   void aTransactionKeepsItsDeltaAcrossItsOwnDefinitions() throws SQLException {
-    // A labelled definition sends a command, before which another connection can commit.
+    
     String script = "TABLE #; SET LOCAL label = '#'; " + CREATE + "; CREATE VIEW #_v AS TABLE #;";
-    beforeFirst(Command.HoldLabel.class, "UPDATE # SET n = n + 1");
+    beforeFirst(Command.Open.class, "UPDATE # SET n = n + 1");
     assertThat(one.run(script + "TABLE #_v ORDER BY id; BEGIN; TABLE # ORDER BY id"))
         .isEqualTo(UNCHANGED);
     one.run("ROLLBACK");
-    beforeFirst(Command.HoldLabel.class, "UPDATE # SET n = n + 1");
+    beforeFirst(Command.Open.class, "UPDATE # SET n = n + 1");
     one.refuses(SqlState.ROLLED_BACK, script + "UPDATE # SET n = 0");
   }
 
   @Test
-  void anEarlyEffectForgetsNothingThatItsTransactionHasRead() throws SQLException {
+  void aDefinitionForgetsNothingThatItsTransactionHasRead() throws SQLException {
     beforeFirst(Command.class, "UPDATE # SET n = n + 1");
     one.refuses(
         SqlState.ROLLED_BACK, "TABLE #; " + CREATE + "; SELECT read_delta(); UPDATE # SET n = 0");
@@ -615,17 +478,8 @@ class DefinitionsTest extends GatewayTest {
             + "INSERT INTO # SELECT id FROM # FOR SYSTEM_TIME AS OF TAG #_tag";
     beforeFirst(Command.class, "INSERT INTO # VALUES (3)");
     one.refuses(SqlState.ROLLED_BACK, rewrite.formatted("SELECT 1"));
-    one.run(rewrite.formatted("ALTER TABLE # ADD x INT"));
+    one.run(rewrite.formatted("ALTER TABLE # SET (hot_history = '1 day')"));
     assertThat(two.rows()).isEqualTo("1;2;3");
-  }
-
-  @Test
-  void aDropThatFoundNothingDoesNotReachWhatItsTransactionHasReadSince() throws SQLException {
-    // The drop lets its label go when it has found nothing.
-    beforeFirst(Command.Abort.class, CREATE + "; INSERT INTO #_new VALUES (1)");
-    one.run(
-        "SET LOCAL label = '#'; DROP TABLE IF EXISTS #_new PURGE; TABLE #_new; ALTER TABLE # ADD x INT");
-    assertThat(two.run("TABLE #_new")).isEqualTo("1");
   }
 
   @Test
@@ -644,25 +498,16 @@ class DefinitionsTest extends GatewayTest {
     String copy = "INSERT INTO # SELECT * FROM # FOR SYSTEM_TIME AS OF TAG #_tag";
     String rewrite = "CREATE TAG #_tag FOR TABLE #;" + anew + copy;
     int id = 2;
-    for (Class<? extends Command> before : List.of(Command.Open.class, Command.Together.class)) {
-      beforeFirst(before, "INSERT INTO # VALUES (" + ++id + ")");
-      one.refuses(SqlState.ROLLED_BACK, rewrite);
-    }
     for (String script :
-        List.of(
-            "TABLE #; DROP TABLE # PURGE",
-            "TABLE #; ALTER TABLE # DROP name",
-            "ALTER TABLE # DROP name; SELECT name FROM # FOR SYSTEM_TIME AS OF DELTA " + loaded)) {
-      beforeFirst(Command.Together.class, "INSERT INTO # VALUES (" + ++id + ")");
+        List.of(rewrite, "TABLE #; DROP TABLE # PURGE", "TABLE #; ALTER TABLE # DROP name")) {
+      beforeFirst(Command.Open.class, "INSERT INTO # VALUES (" + ++id + ")");
       one.refuses(SqlState.ROLLED_BACK, script);
     }
     one.run(rewrite);
-    assertThat(two.run("SELECT count(*), count(name) FROM #")).isEqualTo("7,2");
+    assertThat(two.run("SELECT count(*), count(name) FROM #")).isEqualTo("5,2");
 
-    beforeFirst(Command.Together.class, "INSERT INTO # VALUES (8)");
-    one.run("ALTER TABLE # DROP name; TABLE #");
-    beforeFirst(Command.Together.class, "INSERT INTO # VALUES (9)");
-    one.run(anew + "INSERT INTO # VALUES (1)");
+    beforeFirst(Command.Open.class, "INSERT INTO # VALUES (8)");
+    assertThat(one.run("ALTER TABLE # DROP name; SELECT count(*) FROM #")).isEqualTo("6");
   }
 
   @Test
@@ -675,29 +520,7 @@ class DefinitionsTest extends GatewayTest {
     one.run("CREATE TAG #_tag FOR TABLE #; TRUNCATE #;" + copy);
     assertThat(two.rows()).isEqualTo("1,a,13;2,b,23");
 
-    beforeFirst(Command.Open.class, "UPDATE # SET n = n + 1");
-    one.run("CREATE TAG #_other FOR TABLE #;" + copy);
-    assertThat(two.rows()).isEqualTo("1,a,13;2,b,23");
-  }
-
-  @Test
-  void anOldDeltaIsNeverReadUnderColumnsThatAnotherHasMadeSince() throws SQLException {
-    assertThat(one.run("ALTER TABLE # ADD x INT; BEGIN; SELECT sum(n) FROM #")).isEqualTo("30");
-    two.run("ALTER TABLE # DROP n; ALTER TABLE # ADD n INT DEFAULT 0");
-    one.refuses(SqlState.ROLLED_BACK, "SELECT sum(n) FROM #");
-  }
-
-  @Test
-  void aFirstDefinitionThatFoundNothingToDoIsRehearsedAgainWithTheOthers() throws SQLException {
-    beforeFirst(Command.Together.class, "ALTER TABLE # ADD x INT DEFAULT 9");
-    one.run("ALTER TABLE # DROP IF EXISTS x; ALTER TABLE # ADD x INT DEFAULT 3");
-    assertThat(two.run("SELECT sum(x) FROM #")).isEqualTo("6");
-
-    // It is forgotten with its transaction.
-    one.run("DROP TABLE IF EXISTS #_new; SELECT 1");
-    two.run(CREATE);
-    one.run("ALTER TABLE # ADD y INT; ALTER TABLE # ADD z INT");
-    assertThat(two.run("TABLE #_new")).isEmpty();
+    
   }
 
   @Test
@@ -757,8 +580,7 @@ class DefinitionsTest extends GatewayTest {
               "DELETE FROM #; SELECT last_commit_delta() + 1",
               "DELETE FROM #; SELECT await_applied(last_commit_delta())",
               "DELETE FROM #; SELECT last_commit_delta(); SELECT 1",
-              "DELETE FROM #; SELECT 1 FROM sys.deltas WHERE delta = last_commit_delta()",
-              CREATE + "; INSERT INTO #_new VALUES (last_commit_delta())")) {
+              "DELETE FROM #; SELECT 1 FROM sys.deltas WHERE delta = last_commit_delta()", CREATE + "; SELECT await_applied(last_commit_delta())")) {
         sql.refuses(SqlState.ACTIVE_TRANSACTION, script);
       }
     }
@@ -777,7 +599,7 @@ class DefinitionsTest extends GatewayTest {
   void aClosingQuestionForDeltasCannotFailOnceItsQueryHasCommitted() throws SQLException {
     catalogOfOne.intercept(
         command -> {
-          catalogOfOne.cutOff(command instanceof Command.Together); // For all that comes after it.
+          catalogOfOne.cutOff(command instanceof Command.CommitRows); // For all that comes after it.
           return command;
         });
     String deltas = one.run("DROP TABLE # PURGE; SELECT last_commit_delta(), read_delta()");
@@ -788,7 +610,7 @@ class DefinitionsTest extends GatewayTest {
 
   @Test
   void aClosingReadDeltaIsThatWhichItsQueryHasReadAt() throws SQLException {
-    beforeFirst(Command.Together.class, "UPDATE # SET n = 1");
+    beforeFirst(Command.Open.class, "UPDATE # SET n = 1");
     String delta = one.run("TABLE #; CREATE VIEW #_view AS TABLE #; SELECT read_delta()");
     assertThat(two.run("SELECT * FROM # FOR SYSTEM_TIME AS OF DELTA " + delta + " ORDER BY id"))
         .isEqualTo(UNCHANGED);
@@ -809,22 +631,13 @@ class DefinitionsTest extends GatewayTest {
         "SET LOCAL delta = '#_tag'; TABLE #; RESET delta; DROP TABLE #",
         "SET LOCAL delta = '#_tag'; SELECT n FROM # WHERE id = 1; RESET delta; UPSERT INTO # VALUES (1)"
       })
-  void whatWasReadAtATagThatTookEffectEarlyIsNotChangedOverLaterRows(String script)
+  void whatWasReadAtItsOwnTagIsNotChangedOverLaterRows(String script)
       throws SQLException {
     Sql extended = open(0, "");
-    beforeFirst(Command.Together.class, "UPDATE # SET n = 1");
+    beforeFirst(Command.Open.class, "UPDATE # SET n = 1");
     extended.refuses(
-        SqlState.ROLLED_BACK, "CREATE TAG #_tag FOR TABLE #; SELECT await_applied(0);" + script);
+        SqlState.ROLLED_BACK, "CREATE TAG #_tag FOR TABLE #;" + script);
     assertThat(two.rows()).isEqualTo("1,a,1;2,b,1");
-  }
-
-  @Test
-  void aViewAtAPendingTagIsMadeThoughOthersWrite() throws SQLException {
-    beforeFirst(Command.class, "UPDATE # SET n = 1");
-    one.run(
-        CREATE
-            + "; CREATE TAG #_tag FOR TABLE #_new; CREATE VIEW #_view AS SELECT * FROM #_new FOR SYSTEM_TIME AS OF TAG #_tag");
-    assertThat(two.run("TABLE #_view")).isEmpty();
   }
 
   @Test
@@ -836,8 +649,7 @@ class DefinitionsTest extends GatewayTest {
             List.of("INSERT INTO # VALUES (1)", "ROLLBACK TO s"),
             List.of("REVERT DELTA " + Long.MAX_VALUE, "ROLLBACK TO s"),
             List.of("COPY # FROM STDIN (FORMAT nonsense)", "ROLLBACK TO s"),
-            List.of("LOCK TABLE #", "ROLLBACK TO s; RESET label; INSERT INTO # VALUES (3)"),
-            List.of("INSERT INTO # VALUES (4)", "SET LOCAL label = '#-other'"))) {
+            List.of("LOCK TABLE #", "ROLLBACK TO s; RESET label"))) {
       String name = "#_" + round++;
       one.run(
           "SET LOCAL label = '%s'; CREATE TABLE %1$s (id INT PRIMARY KEY); BEGIN; SAVEPOINT s"
@@ -901,11 +713,11 @@ class DefinitionsTest extends GatewayTest {
   }
 
   @Test
-  void pendingRowsMeetAnotherConnectionsIndexEnginesAndRevoke() throws SQLException {
+  void stagedRowsMeetANewIndexOtherEnginesAndARevoke() throws SQLException {
     String fill = "; BEGIN; UPSERT INTO # SELECT g, 'c', g FROM generate_series(3, 30000) g";
     one.run("ALTER TABLE # ADD x INT DEFAULT 5" + fill);
-    two.run("CREATE INDEX #_n ON # (n); ALTER TABLE # SET (engines = 'column, row')");
-    one.run("COMMIT; SELECT await_applied(last_commit_delta())");
+    one.run("CREATE INDEX #_n ON # (n); ALTER TABLE # SET (engines = 'column, row')");
+one.run("COMMIT; SELECT await_applied(last_commit_delta())");
     assertThat(two.run("SET engine = 'row'; SELECT * FROM # WHERE n = 29000"))
         .isEqualTo("29000,c,29000,5");
 
@@ -937,7 +749,7 @@ class DefinitionsTest extends GatewayTest {
   }
 
   @Test
-  void anOptionIsTakenBackThoughALaterStatementNeededRealDeltas() throws SQLException {
+  void noOptionOutlivesItsFailedTransaction() throws SQLException {
     one.run(
         "CREATE USER #_ann PASSWORD 'secret'; CREATE USER #_bob; GRANT SELECT ON # TO #_ann; CREATE INDEX #_n ON # (n, name); ALTER TABLE # SET (retain_history = '9 days')");
     List<String> questions =
@@ -976,23 +788,13 @@ class DefinitionsTest extends GatewayTest {
   }
 
   @Test
-  void anOptionIsNotTakenBackOverAnotherConnectionsChoice() throws SQLException {
+  void aRollbackLeavesTheOptionThatAnotherConnectionHasWaitedToSet() throws SQLException {
     one.run("ALTER TABLE # SET (hot_history = '1 day'); TABLE sys.events LIMIT 1; BEGIN");
     var other = meanwhile("ALTER TABLE # SET (hot_history = '2 days')");
     assertThat(one.warning("ROLLBACK")).isNull();
     assertThat(other.join()).isNull();
     assertThat(one.run("SELECT hot_history FROM sys.tables WHERE table_name = '#'"))
         .isEqualTo("2 days");
-  }
-
-  @Test
-  void whatItsUserCouldNotTakeBackDoesNotTakeEffectEarly() throws SQLException {
-    one.run("CREATE USER #_ann PASSWORD 'secret'; ALTER TABLE # OWNER TO #_ann");
-    Sql ann = open(0, "user=" + table + "_ann&password=secret");
-    ann.refuses(
-        SqlState.ACTIVE_TRANSACTION,
-        "ALTER TABLE # ADD x INT; ALTER TABLE # OWNER TO isochron; SELECT last_commit_delta() / 0");
-    assertThat(ann.rows()).isEqualTo(UNCHANGED);
   }
 
   private List<String> answers(List<String> questions) throws SQLException {

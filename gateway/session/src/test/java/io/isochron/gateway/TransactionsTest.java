@@ -126,7 +126,7 @@ class TransactionsTest extends GatewayTest {
   void writesAreRefusedWhereTheyCannotBelong() throws SQLException {
     one.refuses(SqlState.READ_ONLY, "SET LOCAL delta = 1; DELETE FROM #");
     one.refuses(SqlState.NO_ACTIVE_TRANSACTION, "SELECT write_id()");
-    one.refuses(SqlState.ACTIVE_TRANSACTION, "BEGIN; DROP TABLE #");
+    one.refuses(SqlState.ACTIVE_TRANSACTION, "BEGIN; ALTER TABLE # ARCHIVE HISTORY BEFORE DELTA 1");
     two.refuses(SqlState.READ_ONLY, "BEGIN READ ONLY; TRUNCATE #");
   }
 

@@ -48,11 +48,25 @@ public record Backfill(int column, long since, byte[] value) {
     values.write(row.values());
     for (Backfill backfill : backfills) {
       if (row.sysFrom() < backfill.since) {
-        Batch lacking = new Batch(1, new int[] {backfill.column}, new Vector[] {backfill.vector()});
-        RowCodec.encode(lacking, 0, values);
+        backfill.encode(values);
       }
     }
     return new StoredRow(row.sysFrom(), values.toArray());
+  }
+
+  /** A row that is known to lack this column, with the default. */
+  public StoredRow addTo(StoredRow row) {
+    if (!row.exists()) {
+      return row;
+    }
+    ByteSink values = new ByteSink();
+    values.write(row.values());
+    encode(values);
+    return new StoredRow(row.sysFrom(), values.toArray());
+  }
+
+  private void encode(ByteSink values) {
+    RowCodec.encode(new Batch(1, new int[] {column}, new Vector[] {vector()}), 0, values);
   }
 
   /** Versions, which have SYS_FROM, with the default in those that lack it. */

@@ -3,7 +3,7 @@ package io.isochron.coordinator.write;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Catalog;
-import io.isochron.catalog.machine.Reservations;
+import io.isochron.catalog.machine.NameLocks;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Table;
@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableQueues {
   private static final Duration BETWEEN_CHECKS = Duration.ofMillis(50);
-
-  /** The reservation that refused a waiter may have ended before it began to watch. */
-  private static final Duration BETWEEN_TRIES = Duration.ofSeconds(1);
 
   /**
    * How long a session waits.
@@ -56,7 +53,7 @@ public final class TableQueues {
 
   /**
    * Makes an attempt to take tables, and again in its turn whenever it is refused with {@code
-   * TABLE_BUSY} for a reservation, or for a write that is worth waiting for.
+   * TABLE_BUSY} for a write that is worth waiting for.
    *
    * @param wanted those of the tables that the caller knows, and does not hold yet
    */
@@ -72,10 +69,6 @@ public final class TableQueues {
           waiter.won(Duration.ofNanos(scheduler.nanoTime() - began));
           return taken;
         } catch (IsochronException e) {
-          if (Reservations.isRefusal(e)) {
-            waiter.awaitReservations(e);
-            continue;
-          }
           Table table = busyTable(e);
           if (table == null) {
             throw e;
@@ -88,17 +81,14 @@ public final class TableQueues {
     }
   }
 
-  /** The same for an attempt that takes no table, and so waits only for reservations. */
-  public <T> T pastReservations(Patience patience, Supplier<T> attempt) {
+  /** The same for an attempt that locks names. There is no queue for those. */
+  public <T> T pastNameLocks(Patience patience, Supplier<T> attempt) {
     Waiter waiter = new Waiter(patience);
     while (true) {
       try {
         return attempt.get();
       } catch (IsochronException e) {
-        if (!Reservations.isRefusal(e)) {
-          throw e;
-        }
-        waiter.awaitReservations(e);
+        waiter.awaitEnd(NameLocks.holder(e).orElseThrow(() -> e), e);
       }
     }
   }
@@ -175,24 +165,21 @@ public final class TableQueues {
       }
     }
 
-    /** Waits until one has ended, as for a brief write. It leaves the way free for their heirs. */
-    void awaitReservations(IsochronException refusal) {
-      leave();
-      List<Long> open =
-          catalog.state().writes().values().stream()
-              .filter(write -> write.reservation() != null)
-              .map(OpenWrite::id)
-              .toList();
+    /** Waits until a write has ended or has let names go, or gives up. */
+    void awaitEnd(long write, IsochronException refusal) {
+      OpenWrite first = catalog.state().writes().get(write);
+      long step = first == null ? 0 : first.definitions().step();
       BooleanSupplier over =
-          () -> open.isEmpty() || !catalog.state().writes().keySet().containsAll(open);
-      Deadline nextTry = scheduler.deadline(BETWEEN_TRIES);
+          () -> {
+            OpenWrite holder = catalog.state().writes().get(write);
+            return holder == null || holder.definitions().step() != step;
+          };
       do {
         cancellation.run();
-        if (!wouldWaitFor(null)) {
+        if (!wouldWaitFor(catalog.state().writes().get(write))) {
           throw refusal;
         }
-      } while (!catalog.changed().await(over, scheduler.deadline(BETWEEN_CHECKS))
-          && !nextTry.hasPassed());
+      } while (!catalog.changed().await(over, scheduler.deadline(BETWEEN_CHECKS)));
     }
 
     private boolean wouldWaitFor(@Nullable OpenWrite holder) {

@@ -2,7 +2,6 @@ package io.isochron.coordinator.write;
 
 import static io.isochron.core.error.Invariants.invariant;
 
-import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
@@ -41,6 +40,7 @@ public final class Write {
     private final List<Integer> tables;
     private final @Nullable String label;
     private final int deeds;
+    private final Runnable restoreDefinitions;
 
     /** What all the connections had staged; null if the write was not shared. */
     private final @Nullable List<Staged> staged;
@@ -52,6 +52,7 @@ public final class Write {
       tables = List.copyOf(write.tables);
       label = write.label;
       deeds = write.deeds;
+      restoreDefinitions = write.branch.savepoint();
       this.staged = staged;
     }
   }
@@ -94,7 +95,8 @@ public final class Write {
   private List<Staged> corrections = List.of();
 
   private CommitGuard guard = CommitGuard.NONE;
-  private Function<Command, Accepted> sender;
+  private final WriteBranch branch;
+  private final boolean openedToDefine;
   private final InlineRows inline;
   private final Brevity brevity;
 
@@ -108,7 +110,8 @@ public final class Write {
     label = claim.label();
     readDelta = claim.readDelta();
     shared = claim.shared();
-    sender = commit -> writes.run(commit, maxWait);
+    branch = new WriteBranch(writes, id, maxWait);
+    openedToDefine = open.defines();
     own = new OwnStreams(writes, id, maxWait);
     inline = new InlineRows(writes.couriers());
     brevity = new Brevity(writes.leases(), writes.peers().scheduler(), id, open.brief());
@@ -116,6 +119,15 @@ public final class Write {
 
   public long id() {
     return id;
+  }
+
+  public WriteBranch branch() {
+    return branch;
+  }
+
+  /** False if it has only definitions that take none, such as grants. */
+  public boolean needsDelta() {
+    return !openedToDefine || shared || deeds > 0 || !tables.isEmpty() || branch.makesDelta();
   }
 
   /** Whether other connections may have staged changes too. */
@@ -269,6 +281,7 @@ public final class Write {
       if (ended) {
         throw rolledBack(id);
       }
+      mark.restoreDefinitions.run();
       List<JoinedStream> later = undoable.subList(mark.joinedStreams, undoable.size());
       List<Long> streams = later.stream().map(JoinedStream::order).toList();
       List<Staged> withdrawn =
@@ -326,6 +339,13 @@ public final class Write {
     }
   }
 
+  /** Packs the changes so far, ahead of a definition that gives their table other columns. */
+  public void flush() {
+    if (!shared) {
+      var _ = staging().drain();
+    }
+  }
+
   /** Its own stream, once that has every change so far. */
   private OwnStreams staging() {
     prolongAfter(Duration.ZERO);
@@ -372,6 +392,17 @@ public final class Write {
     }
   }
 
+  /** As {@link #commit}, for a write that does not {@link #needsDelta need a delta}. */
+  public void commitWithoutDelta() {
+    try {
+      brevity.keep();
+      writes.run(new Command.CommitBranch(id), maxWait);
+      end();
+    } finally {
+      rollBack();
+    }
+  }
+
   private long commit(CatalogState state, @Nullable String fingerprint) {
     requireOpen(state, id);
     if (torn) {
@@ -383,7 +414,7 @@ public final class Write {
     List<Command.Rows> few = shared ? null : inline.forCommit(state);
     if (few != null) {
       return writes.commit(
-          tables, _ -> guard.wrap(new Command.CommitRows(id, few, fingerprint)), sender, maxWait);
+          tables, _ -> guard.wrap(new Command.CommitRows(id, few, fingerprint)), maxWait);
     }
     List<StagedChunk> unsent = shared ? null : inline.pack(state);
     if (unsent != null) {
@@ -406,24 +437,14 @@ public final class Write {
   private long commit(List<Staged> mine, Sealing sealing, @Nullable String fingerprint) {
     return writes.commit(
         sealing.staged().stream().map(Staged::table).distinct().toList(),
-        deadline -> guard.wrap(new Command.Commit(id, mine, sealing.gather(deadline), fingerprint)),
-        sender,
+        deadline ->
+            guard.wrap(new Command.Commit(id, mine, sealing.gather(deadline), fingerprint)),
         maxWait);
   }
 
   /** Has its commit wrapped in a command that may refuse it. */
   public void guardBy(CommitGuard condition) {
     guard = condition;
-  }
-
-  /** Leaves it to another to get its commit to the catalog. */
-  public void commitThrough(Function<Command, Accepted> other) {
-    sender = other;
-  }
-
-  /** Takes rows for a table that will be like this only when the write commits. */
-  public void foresee(Table table) {
-    writes.foresee(id, table);
   }
 
   public boolean hasEnded() {
@@ -444,7 +465,6 @@ public final class Write {
     own.close();
     undoable.forEach(JoinedStream::end);
     writes.leases().drop(id);
-    writes.forgetForeseen(id);
   }
 
   private IsochronException stillRunning() {
@@ -488,7 +508,7 @@ public final class Write {
   }
 
   /** The write as it stands in a state that has seen it open. */
-  static OpenWrite requireOpen(CatalogState state, long write) {
+  public static OpenWrite requireOpen(CatalogState state, long write) {
     OpenWrite open = state.writes().get(write);
     if (open == null) {
       throw rolledBack(write);

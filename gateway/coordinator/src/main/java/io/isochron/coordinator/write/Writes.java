@@ -4,6 +4,7 @@ import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.LogZones;
+import io.isochron.catalog.machine.Branches;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
@@ -47,9 +48,6 @@ public final class Writes {
   private final Hedging hedging;
   private final JoinedRollbacks joinedRollbacks;
   private final Map<String, Integer> runningFills = new ConcurrentHashMap<>();
-
-  /** For some open writes, tables as the definitions that commit with them will leave them. */
-  private final Map<Long, Map<Integer, Table>> foreseen = new ConcurrentHashMap<>();
 
   private volatile Deadline inTouch;
 
@@ -166,18 +164,9 @@ public final class Writes {
     }
   }
 
-  /** Takes a label for a definition, until that commits or {@link #letGo} is given this id. */
+  /** Takes a label, or is refused as a write would be, until {@link #letGo} is given this id. */
   public long holdLabel(String user, String label, Duration maxWait) {
     return leases.take(new Command.HoldLabel(user, label), maxWait);
-  }
-
-  /** Opens or changes a reservation, and returns its id. It lasts until {@link #letGo}. */
-  public long reserve(Command.Reserve reserve, Duration maxWait) {
-    if (reserve.write() == 0) {
-      return leases.take(reserve, maxWait);
-    }
-    var _ = leases.submitUnsaved(reserve, maxWait);
-    return reserve.write();
   }
 
   /**
@@ -209,24 +198,14 @@ public final class Writes {
     leases.abort(hold);
   }
 
-  /** Runs a command that is a whole write by itself, such as CREATE TABLE. */
+  /** Runs a command that may save something, and so may be left in doubt. */
   public Accepted run(Command command, Duration maxWait) {
     return leases.submit(command, maxWait);
   }
 
   /** The catalog's state, with the tables as a write's rows are meant for them. */
   CatalogState stateOf(long write) {
-    Map<Integer, Table> own = foreseen.get(write);
-    CatalogState state = peers.catalog().state();
-    return own == null ? state : state.withTables(own);
-  }
-
-  void foresee(long write, Table table) {
-    foreseen.computeIfAbsent(write, _ -> new ConcurrentHashMap<>()).put(table.id(), table);
-  }
-
-  void forgetForeseen(long write) {
-    foreseen.remove(write);
+    return Branches.forStaging(peers.catalog().state(), write);
   }
 
   Stager stager(long write, long stream, int firstSequence, boolean counted, Duration maxWait) {
@@ -244,14 +223,6 @@ public final class Writes {
    * restarted since it sealed.
    */
   long commit(Collection<Integer> tables, Function<Deadline, Command> command, Duration maxWait) {
-    return commit(tables, command, it -> run(it, maxWait), maxWait);
-  }
-
-  long commit(
-      Collection<Integer> tables,
-      Function<Deadline, Command> command,
-      Function<Command, Accepted> sender,
-      Duration maxWait) {
     Catalog catalog = peers.catalog();
     Deadline deadline = peers.scheduler().deadline(maxWait);
     BooleanSupplier isWelcome =
@@ -262,7 +233,7 @@ public final class Writes {
       catalog.changed().await(isWelcome, deadline);
       Command commit = command.apply(deadline);
       try {
-        long delta = sender.apply(commit).delta();
+        long delta = run(commit, maxWait).delta();
         inTouch = peers.scheduler().deadline(IN_TOUCH);
         return delta;
       } catch (IsochronException e) {

@@ -1,22 +1,26 @@
 package io.isochron.gateway.change;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.Reservation;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;
+import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.Shards;
+import io.isochron.core.batch.StoredRow;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Backfill;
 import io.isochron.engine.Scan;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.read.TableAccess;
+import io.isochron.gateway.session.CatalogView;
 import io.isochron.gateway.session.SessionState;
-import io.isochron.gateway.settings.Setting;
+import io.isochron.gateway.session.Transaction;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.statement.Alteration;
 import io.isochron.sql.statement.ColumnDefinition;
@@ -31,37 +35,46 @@ public final class Alterations {
   private static final String TAG = "ALTER TABLE";
 
   private final SessionState session;
+  private final CatalogView view;
   private final Table table;
 
-  private Alterations(SessionState session, Table table) {
+  private Alterations(SessionState session, CatalogView view, Table table) {
     this.session = session;
+    this.view = view;
     this.table = table;
   }
 
   public static Result run(SessionState session, Statement.AlterTable statement) {
-    Definitions.requireOwnWrite(session, TAG);
     switch (statement.alteration()) {
       case Alteration.AddColumn _, Alteration.DropColumn _, Alteration.RenameColumn _ ->
-          session.definitions().holdLabel();
-      case Alteration.ArchiveHistory _ -> session.definitions().actAtOnce();
+          session.definitions().takeLabel();
+      case Alteration.ArchiveHistory _ -> requireAlone(session.transaction());
       default -> {}
     }
-    CatalogState state = session.fresh();
+    CatalogView view = session.catalogView();
+    CatalogState state = view.state();
     String name = ReadRules.storedName(statement.table());
-    session.definitions().requireUnreserved(Reservation.Kind.RELATION, name);
+
     if (!statement.ifExists() || state.table(name, state.lastDelta()).isPresent()) {
       Table table = ReadRules.latest(state, statement.table());
       session.rights(state).require(Right.OWNER, table);
-      new Alterations(session, table).run(statement.alteration());
+      new Alterations(session, view, table).run(statement.alteration());
     }
     return new Result.Completed(TAG);
+  }
+
+  private static void requireAlone(Transaction transaction) {
+    if (transaction.isExplicit() || transaction.holdsWrite()) {
+      throw SqlState.ACTIVE_TRANSACTION.error(
+          "ARCHIVE HISTORY cannot be rolled back, so it cannot run inside a transaction block or after a change; put COMMIT before it");
+    }
   }
 
   private void run(Alteration alteration) {
     switch (alteration) {
       case Alteration.AddColumn(ColumnDefinition column, boolean ifNotExists) -> {
         if (!ifNotExists || !has(column.name())) {
-          change(addition(column));
+          add(column);
         }
       }
       case Alteration.DropColumn(String column, boolean ifExists, boolean cascade) -> {
@@ -76,7 +89,7 @@ public final class Alterations {
       case Alteration.ArchiveHistory(long horizon) ->
           HistoryStatements.archive(session, table, horizon);
       case Alteration.TruncateHistory(long floor) -> {
-        session.definitions().requireCommitted(floor);
+        view.committed().requireCommitted(floor);
         Definitions.submit(session, new Command.RaiseFloor(table.id(), floor));
       }
     }
@@ -86,35 +99,61 @@ public final class Alterations {
     return table.schema().column(column).isPresent();
   }
 
-  private ColumnChange addition(ColumnDefinition column) {
+  private void add(ColumnDefinition column) {
     String defaultValue = Definitions.storedDefault(column, session.settings().zone());
-    boolean needsEmptyTable = column.notNull() && defaultValue == null;
-    if (needsEmptyTable
-        && !has(column.name())
-        && session.definitions().stored(table.id()).filter(this::hasRows).isPresent()) {
-      throw SqlState.NOT_NULL_VIOLATION.error(
-          "column \"%s\" of relation \"%s\" contains null values"
-              .formatted(column.name(), table.name()));
+    if (column.notNull() && defaultValue == null && !has(column.name())) {
+      session.definitions().lock(List.of(table), view);
+      if (hasRows()) {
+        throw SqlState.NOT_NULL_VIOLATION.error(
+            "column \"%s\" of relation \"%s\" contains null values"
+                .formatted(column.name(), table.name()));
+      }
     }
-    return new ColumnChange.Add(
-        column.name(),
-        column.type(),
-        column.notNull(),
-        defaultValue,
+    byte[] backfill =
         defaultValue == null
             ? null
-            : Backfill.valueOf(ChangeLayout.defaultOf(column.type(), defaultValue, ZoneOffset.UTC)),
-        needsEmptyTable ? table.lastDelta() : null);
+            : Backfill.valueOf(ChangeLayout.defaultOf(column.type(), defaultValue, ZoneOffset.UTC));
+    change(
+        new ColumnChange.Add(
+            column.name(), column.type(), column.notNull(), defaultValue, backfill, null));
+    if (backfill != null) {
+      Table altered = requireNonNull(locked().state().tables().get(table.id()));
+      Backfill added = altered.schemas().getLast().backfills().getLast();
+      session.transaction().overlay().addColumn(table.id(), added);
+    }
   }
 
-  private boolean hasRows(Table stored) {
+  /** A state that shows the transaction's lock, since when nobody else has changed the table. */
+  private CatalogView locked() {
+    return session.definitions().over(session.cluster().catalog().state());
+  }
+
+  /** Whether the table, which the transaction holds, has a row under its changes. */
+  private boolean hasRows() {
+    Transaction transaction = session.transaction();
+    CatalogView locked = locked();
+    Map<byte[], StoredRow> staged =
+        transaction.hasChanged(table.id(), session.settings(), locked.committed())
+            ? transaction.overlay().of(table)
+            : Map.of();
+    if (staged.values().stream().anyMatch(StoredRow::exists)) {
+      return true;
+    }
+    Table stored = locked.stored(table);
+    if (stored == null) {
+      return false;
+    }
     long delta = stored.lastDelta();
     ReadOptions anyEngine = new ReadOptions(null, session.settings().maxWait());
     TableAccess access = new TableAccess(session, stored, delta, delta, anyEngine);
     for (int shard = 0; shard < Shards.COUNT; shard++) {
       try (BatchCursor rows = access.rows(shard, Scan.at(delta, ColumnIds.KEY).inOrder())) {
-        if (rows.next() != null) {
-          return true;
+        for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+          for (int row = 0; row < batch.rows(); row++) {
+            if (!staged.containsKey(batch.keys().get(row))) {
+              return true;
+            }
+          }
         }
       }
     }
@@ -122,9 +161,9 @@ public final class Alterations {
   }
 
   private void change(ColumnChange change) {
-    String label = session.settings().ifSet(Setting.LABEL);
+    session.definitions().lock(List.of(table), view);
     Definitions.submit(
-        session, new Command.ChangeColumns(table.id(), change, session.user(), label));
+        session, new Command.ChangeColumns(table.id(), change, session.user(), null));
   }
 
   /** Checks every option before it changes any. */

@@ -62,7 +62,7 @@ public final class Changes {
       Parameters parameters,
       Function<Tables, CompiledPlan> planner) {
     Snapshot snapshot = new Snapshot(session, parameters);
-    if (session.settings().write() == null && !session.definitions().arePending()) {
+    if (session.settings().write() == null && !session.definitions().mayBePending()) {
       snapshot.knowing(locked); // A joined statement takes its table later, with its stream.
     }
     return run(session, statement, locked, snapshot, false, parameters, planner);

@@ -16,10 +16,9 @@ import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
 import io.isochron.gateway.read.OldViews;
 import io.isochron.gateway.read.ReadRules;
+import io.isochron.gateway.session.CatalogView;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
-import io.isochron.gateway.session.Transaction;
-import io.isochron.gateway.settings.Setting;
 import io.isochron.pgvalues.ValueFormats;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.lex.Token;
@@ -40,7 +39,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** CREATE TABLE and DROP TABLE, each of which is a write of its own. They block. */
+/** CREATE TABLE and DROP TABLE. They block. */
 public final class Definitions {
   private static final String ENGINES_OPTION = "engines";
   static final String SHARD_BY_OPTION = "shard_by";
@@ -49,7 +48,6 @@ public final class Definitions {
 
   public static Result create(SessionState session, Statement.CreateTable statement) {
     String tag = "CREATE TABLE";
-    requireOwnWrite(session, tag);
     if (statement.table().schema() != null) {
       throw SqlState.NOT_SUPPORTED.error("tables can be created only in the schema public");
     }
@@ -62,8 +60,8 @@ public final class Definitions {
             HistoryStatements.age(statement.options(), HistoryStatements.HOT),
             HistoryStatements.age(statement.options(), HistoryStatements.RETAIN),
             session.user(),
-            session.settings().ifSet(Setting.LABEL));
-    session.definitions().holdLabel();
+            null);
+    session.definitions().takeLabel();
     try {
       submit(session, create);
     } catch (IsochronException e) {
@@ -76,13 +74,12 @@ public final class Definitions {
 
   public static Result drop(SessionState session, Statement.DropTable statement) {
     String tag = "DROP TABLE";
-    requireOwnWrite(session, tag);
-    if (statement.tables().size() > 1 && session.settings().ifSet(Setting.LABEL) != null) {
-      throw SqlState.NOT_SUPPORTED.error("a label covers one write; drop one table at a time");
-    }
-    session.definitions().holdLabel();
-    CatalogState state = session.fresh();
+    session.definitions().takeLabel();
+    CatalogView view = session.catalogView();
+    CatalogState state = view.state();
     Set<Integer> ids = new LinkedHashSet<>();
+    List<Table> living = new ArrayList<>();
+    List<String> absent = new ArrayList<>();
     for (TableName name : statement.tables()) {
       // PURGE also reaches a table that has been dropped without it.
       Optional<Table> last =
@@ -94,8 +91,12 @@ public final class Definitions {
       }
       last.ifPresent(table -> session.rights(state).require(Right.OWNER, table));
       last.ifPresent(table -> ids.add(table.id()));
+      last.filter(table -> table.droppedAt() == 0).ifPresent(living::add);
+      if (!state.hasRelation(name.name())) {
+        absent.add(name.name());
+      }
     }
-    String label = session.settings().ifSet(Setting.LABEL);
+
     List<Command.Definition> commands = new ArrayList<>();
     List<String> oldViews =
         statement.purge() && !ids.isEmpty() ? OldViews.reading(ids, session, state) : List.of();
@@ -111,20 +112,10 @@ public final class Definitions {
         id ->
             commands.add(
                 new Command.DropTable(
-                    id, statement.purge(), statement.cascade(), session.user(), label)));
-    session.definitions().submit(commands);
+                    id, statement.purge(), statement.cascade(), session.user(), null)));
+    session.definitions().lock(living, view);
+    session.definitions().submit(commands, absent);
     return new Result.Completed(tag);
-  }
-
-  static void requireOwnWrite(SessionState session, String what) {
-    Transaction transaction = session.transaction();
-    if (transaction.isExplicit()
-        || transaction.holdsWrite()
-        || session.settings().write() != null) {
-      throw SqlState.ACTIVE_TRANSACTION.error(
-          what + " is a write of its own, and cannot run inside a transaction block");
-    }
-    Transaction.requireWritable(session.settings());
   }
 
   static void submit(SessionState session, Command.Definition command) {

@@ -27,7 +27,6 @@ public final class Granting {
 
   public static Result grant(SessionState session, Statement.Grant statement) {
     String tag = statement.revoke() ? "REVOKE" : "GRANT";
-    Definitions.requireOwnWrite(session, tag);
     List<Right> rights =
         statement.privileges().stream().flatMap(it -> rights(it, statement)).distinct().toList();
     CatalogState state = session.fresh();
@@ -41,7 +40,6 @@ public final class Granting {
 
   public static Result setOwner(SessionState session, Statement.SetOwner statement) {
     String tag = "ALTER TABLE";
-    Definitions.requireOwnWrite(session, tag);
     CatalogState state = session.fresh();
     Optional<Securable> thing = find(state, statement.name());
     if (thing.isPresent() || !statement.ifExists()) {

@@ -3,7 +3,6 @@ package io.isochron.gateway.change;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Index;
-import io.isochron.catalog.state.Reservation;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -21,10 +20,9 @@ import java.util.Optional;
 public final class IndexDefinitions {
   private IndexDefinitions() {}
 
-  /** Returns once the index is built. If the wait is cancelled, the build goes on. */
+  /** Its transaction's commit returns once the index is built. A cancel ends only that wait. */
   public static Result create(SessionState session, Statement.CreateIndex statement) {
     String tag = "CREATE INDEX";
-    Definitions.requireOwnWrite(session, tag);
     CatalogState state = session.fresh();
     Table table =
         ReadRules.table(state, ReadRules.storedName(statement.table()), state.lastDelta());
@@ -47,7 +45,7 @@ public final class IndexDefinitions {
               "indexes are kept in the row engine, which does not hold \"%s\"; add it with ALTER TABLE"
                   .formatted(table.name())));
     }
-    session.definitions().afterwards(entry -> awaitBuilt(session, table, entry));
+    session.definitions().afterCommit(entry -> awaitBuilt(session, table, entry));
     return new Result.Completed(tag);
   }
 
@@ -95,15 +93,7 @@ public final class IndexDefinitions {
 
   public static Result drop(SessionState session, Statement.DropIndexes statement) {
     String tag = "DROP INDEX";
-    Definitions.requireOwnWrite(session, tag);
     CatalogState state = session.fresh();
-    statement
-        .names()
-        .forEach(
-            it ->
-                session
-                    .definitions()
-                    .requireUnreserved(Reservation.Kind.RELATION, ReadRules.storedName(it)));
     List<String> names =
         statement.names().stream()
             .map(ReadRules::storedName)

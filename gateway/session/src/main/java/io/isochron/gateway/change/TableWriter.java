@@ -16,8 +16,8 @@ import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.executor.context.OpenTable;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.read.TableAccess;
+import io.isochron.gateway.session.CatalogView;
 import io.isochron.gateway.session.Overlay;
-import io.isochron.gateway.session.Prospect;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.nodeapi.StageCalls.Fate;
@@ -58,17 +58,23 @@ final class TableWriter {
     layer = overlay.begin(id);
     // Nobody else can change the table from the delta of a state that shows the lock. A write
     // without the lock keeps to the state that its commit will be checked against.
-    Prospect locked =
+    CatalogView locked =
         session.transaction().isUnlocked()
-            ? Prospect.of(fresh)
+            ? CatalogView.of(fresh)
             : session.definitions().over(session.cluster().catalog().state());
     Table table = locked.state().tables().get(id);
     if (table == null || table.droppedAt() != 0 || !table.name().equals(name.name())) {
       stream.fail();
       throw SqlState.ROLLED_BACK.error("the write was rolled back, and its table has gone");
     }
-    session.definitions().willWrite(table);
-    long delta = locked.real().lastDelta();
+
+    try {
+      locked.requireUntagged(table);
+    } catch (IsochronException e) {
+      stream.fail();
+      throw e;
+    }
+    long delta = locked.committed().lastDelta();
     ReadOptions anyEngine = new ReadOptions(null, settings.maxWait());
     committed = new TableAccess(session, locked.readableAt(table, delta), delta, delta, anyEngine);
     keyMemory = session.memory().hold("the keys of a statement");

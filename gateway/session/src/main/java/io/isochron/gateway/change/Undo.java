@@ -115,7 +115,7 @@ public final class Undo {
   }
 
   private List<Table> changedBy(long delta) {
-    snapshot.real().requireCommitted(delta);
+    snapshot.committed().requireCommitted(delta);
     if (delta == 0) {
       throw SqlState.INVALID_PARAMETER.error("delta 0 is no write; the first is 1");
     }
@@ -132,7 +132,18 @@ public final class Undo {
           "delta %d created, altered or dropped \"%s\"; only changes to rows can be reverted"
               .formatted(delta, write.tables().getFirst()));
     }
-    return write.tables().stream().map(name -> stillLiving(name, delta - 1)).toList();
+    // A delta that also defined tables may have dropped some, and created those that it filled.
+    List<Table> tables =
+        write.tables().stream()
+            .filter(name -> !wasDroppedBy(name, delta))
+            .map(name -> stillLiving(name, delta))
+            .toList();
+    tables.forEach(table -> table.requireRetained(delta - 1));
+    return tables;
+  }
+
+  private boolean wasDroppedBy(String name, long delta) {
+    return state.table(name, delta).isEmpty() && state.table(name, delta - 1).isPresent();
   }
 
   private Table stillLiving(String name, long delta) {

@@ -44,7 +44,6 @@ public final class UserDefinitions {
   }
 
   private static Result run(SessionState session, String tag, Command.Definition command) {
-    Definitions.requireOwnWrite(session, tag);
     Definitions.submit(session, command);
     return new Result.Completed(tag);
   }

@@ -38,7 +38,6 @@ public final class ViewDefinitions {
 
   public static Result create(SessionState session, Statement.CreateView statement) {
     String what = "CREATE VIEW";
-    Definitions.requireOwnWrite(session, what);
     if (statement.view().schema() != null) {
       throw SqlState.NOT_SUPPORTED.error("views can be created only in the schema public");
     }
@@ -87,7 +86,7 @@ public final class ViewDefinitions {
             statement.view().name(),
             statement.query().source().text().strip(),
             columns(statement.columns(), query),
-            snapshot.state().lastDelta(),
+            snapshot.committed().lastDelta(),
             tables,
             Planner.namedColumns(statement.query(), zone, snapshot),
             views,
@@ -116,9 +115,9 @@ public final class ViewDefinitions {
 
   public static Result drop(SessionState session, Statement.DropView statement) {
     String what = "DROP VIEW";
-    Definitions.requireOwnWrite(session, what);
     CatalogState state = session.fresh();
     List<String> names = new ArrayList<>();
+    List<String> absent = new ArrayList<>();
     for (TableName view : statement.views()) {
       String name = ReadRules.storedName(view);
       if (state.views().containsKey(name)) {
@@ -127,11 +126,17 @@ public final class ViewDefinitions {
         throw SqlState.WRONG_OBJECT_TYPE.error("\"" + name + "\" is not a view; use DROP TABLE");
       } else if (!statement.ifExists()) {
         throw SqlState.UNDEFINED_TABLE.error("view \"" + name + "\" does not exist");
+      } else if (!state.hasRelation(name)) {
+        absent.add(name);
       }
     }
-    if (!names.isEmpty()) {
-      Definitions.submit(session, new Command.DropViews(names, statement.cascade()));
-    }
+    session
+        .definitions()
+        .submit(
+            names.isEmpty()
+                ? List.of()
+                : List.of(new Command.DropViews(names, statement.cascade())),
+            absent);
     return new Result.Completed(what);
   }
 }

@@ -111,7 +111,7 @@ abstract class EarlyRead<T> {
     Table table = state.tables().get(planned.id());
     long delta = tableDelta(state);
     return table != null
-            && !session.definitions().needEnding()
+            && !session.definitions().mayBePending()
             && session.identity().mayRead(state, table.id())
             && !session.transaction().hasChanged(table.id(), session.settings(), state)
             && Math.max(delta, statementDelta(state)) <= state.lastDelta()

@@ -15,6 +15,7 @@ import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
+import io.isochron.gateway.session.CatalogView;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.session.Transaction;
 import io.isochron.gateway.settings.Setting;
@@ -83,10 +84,10 @@ public final class Queries {
     Transaction transaction = session.transaction();
     boolean reads = asked.contains(SessionFunction.READ_DELTA);
     Long fixed =
-        reads && (transaction.holdsWrite() || session.fixedDelta() != null)
+        reads && (transaction.changesRows() || session.fixedDelta() != null)
             ? Long.valueOf(snapshot.delta())
             : null;
-    session.commitAllAhead();
+    session.commitAhead();
     long read = fixed != null ? fixed : session.cluster().catalog().state().lastDelta();
     if (reads) {
       session.noteRead(read);
@@ -112,9 +113,11 @@ public final class Queries {
             || plan.columns().stream().noneMatch(it -> it.type().equals(DataType.INTEGER));
     return fits
         && !transaction.isExplicit()
-        && (transaction.holdsWrite()
-            ? transaction.ownsWrite() && asked.contains(SessionFunction.LAST_COMMIT_DELTA)
-            : session.definitions().arePending() && !asked.isEmpty());
+        && transaction.ownsWrite()
+        && (asked.contains(SessionFunction.LAST_COMMIT_DELTA)
+            || !asked.isEmpty()
+                && !transaction.changesRows()
+                && session.definitions().mayBePending());
   }
 
   /** Rows that are read only as the client takes them. */
@@ -235,7 +238,9 @@ public final class Queries {
   public Result check(Statement.CheckTable statement) {
     String name = ReadRules.storedName(statement.table());
     if (statement.delta() == null && snapshot.readsAltered(name) || snapshot.changesEngines(name)) {
-      snapshot.settle(); // It reports on what the engines have.
+      throw CatalogView.uncommitted(
+          "CHECK TABLE compares the engines, but \"%s\" has changes of this transaction"
+              .formatted(name));
     }
     long delta = statement.delta() == null ? snapshot.delta() : snapshot.deltaOf(statement.delta());
     Table table = snapshot.stored(name, delta);
@@ -320,7 +325,7 @@ public final class Queries {
   }
 
   private Run run(Settings settings) {
-    boolean uncommitted = session.transaction().ownsWrite() && !session.transaction().isExplicit();
+    boolean uncommitted = session.transaction().makesDelta() && !session.transaction().isExplicit();
     return new Run(session, settings, snapshot, parameters, (table, _) -> table) {
       @Override
       public Vector call(Expr.SessionCall function, Rows arguments) {

@@ -60,27 +60,14 @@ final class SessionCalls {
     Settings settings = session.settings();
     return switch (function) {
       case READ_DELTA -> {
-        snapshot.settleIfSafe();
         snapshot.followTransaction();
         snapshot.noteRead();
         yield snapshot.delta();
       }
       case LAST_READ_DELTA -> previousReadDelta;
-      case LAST_COMMIT_DELTA -> {
-        if (session.definitions().makeDeltas()) {
-          snapshot.settle();
-        }
-        yield session.lastCommitDelta();
-      }
+      case LAST_COMMIT_DELTA -> session.lastCommitDelta();
       case TAGGED_DELTA -> snapshot.taggedDelta(requireNonNull(text(in, 0, row)));
-      case WRITE_ID -> {
-        if (session.transaction().isExplicit() || settings.write() != null) {
-          snapshot.settle(); // Other connections must find the tables.
-        }
-        long write = session.transaction().share(settings);
-        session.definitions().admit(write);
-        yield write;
-      }
+      case WRITE_ID -> session.transaction().share(settings);
       case AWAIT_APPLIED -> awaitApplied(number(in, 0, row), settings);
       case CANCEL_WRITE -> cancelWrite(number(in, 0, row), settings);
       case VERSION -> "PostgreSQL " + settings.get(Setting.SERVER_VERSION) + " (Isochron)";
@@ -110,7 +97,7 @@ final class SessionCalls {
   }
 
   private boolean cancelWrite(long id, Settings settings) {
-    OpenWrite write = snapshot.real().writes().get(id);
+    OpenWrite write = snapshot.committed().writes().get(id);
     if (write != null && !snapshot.rights().controls(write.user(), write.openedAt())) {
       snapshot.rights().requireSuperuser("cancel another user's write");
     }
@@ -119,8 +106,8 @@ final class SessionCalls {
 
   private long awaitApplied(long delta, Settings settings) {
     Cluster cluster = session.cluster();
-    snapshot.settleIfSafe();
-    CatalogState state = snapshot.real();
+
+    CatalogState state = snapshot.committed();
     state.requireCommitted(delta);
     Cancellation cancellation = session.cancellation();
     Runnable wait =

@@ -15,9 +15,8 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.plan.TableRef;
+import io.isochron.gateway.session.CatalogView;
 import io.isochron.gateway.session.Cluster;
-import io.isochron.gateway.session.DroppedReads;
-import io.isochron.gateway.session.Prospect;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.sql.Tables;
@@ -60,7 +59,7 @@ public final class Snapshot implements Tables {
   private final Settings settings;
   private final @Nullable Parameters parameters;
   private @Nullable Long delta;
-  private @Nullable Prospect prospect;
+  private @Nullable CatalogView catalog;
   private boolean checksRights = true;
   private final Guesses guesses = new Guesses();
 
@@ -74,7 +73,7 @@ public final class Snapshot implements Tables {
 
   /** Spares the wait for a fresh state, where one has come since the statement began. */
   public Snapshot knowing(CatalogState fresh) {
-    prospect = Prospect.of(fresh);
+    catalog = CatalogView.of(fresh);
     return this;
   }
 
@@ -84,50 +83,32 @@ public final class Snapshot implements Tables {
     return this;
   }
 
-  private Prospect prospect() {
-    if (prospect == null) {
-      prospect = session.prospect();
+  private CatalogView catalog() {
+    if (catalog == null) {
+      catalog = session.catalogView();
     }
-    return prospect;
+    return catalog;
   }
 
-  /** With the transaction's pending definitions. */
+  /** With the transaction's definitions. */
   public CatalogState state() {
-    return prospect().state();
+    return catalog().state();
   }
 
   /** Without them. */
-  public CatalogState real() {
-    return prospect().real();
+  public CatalogState committed() {
+    return catalog().committed();
   }
 
-  /** Has the transaction's pending definitions take effect, or refuses. */
-  void settle() {
-    if (session.definitions().arePending()) {
-      session.definitions().applyEarly();
-      prospect = null;
-      delta = session.fixedDelta();
-    }
-  }
-
-  void settleIfSafe() {
-    if (session.definitions().mayApplyEarly()) {
-      settle();
-    }
-  }
-
-  /** A tag's delta. That of a pending definition is known only once it has taken effect. */
+  /** A tag's delta. That of the transaction itself is known only once it has committed. */
   public long taggedDelta(String tag) {
-    if (state().tag(tag).delta() > real().lastDelta()) {
-      settle();
-    }
-    return state().tag(tag).delta();
+    return catalog().taggedDelta(tag);
   }
 
   /** The committed delta that a statement without parameters names. */
   public long deltaOf(Operand operand) {
     long named = evaluate(operand, DataType.BIGINT);
-    real().requireCommitted(named);
+    committed().requireCommitted(named);
     return named;
   }
 
@@ -139,18 +120,29 @@ public final class Snapshot implements Tables {
   }
 
   /**
-   * Whether the statement reads a name's latest rows, and pending definitions change that table.
+   * Whether the statement reads a name's latest rows, and the transaction's definitions change that
+   * table.
    */
   boolean readsAltered(String name) {
-    return settings.delta() == null && prospect().alters(name);
+    return settings.delta() == null && catalog().alters(name);
   }
 
-  /** Whether pending definitions give a table other engines. */
-  boolean changesEngines(String name) {
-    return !prospect().isReal()
+  /** Whether the transaction's definitions add an engine to a table that others can read. */
+  private boolean gainsEngine(String name, String engine) {
+    return catalog().hasDefinitions()
         && state()
-            .table(name, real().lastDelta())
-            .filter(it -> !it.copies().equals(requireNonNull(prospect().stored(it)).copies()))
+            .table(name, committed().lastDelta())
+            .filter(it -> it.copies().contains(engine))
+            .filter(it -> !requireNonNull(catalog().stored(it)).copies().contains(engine))
+            .isPresent();
+  }
+
+  /** Whether the transaction's definitions give a table other engines. */
+  boolean changesEngines(String name) {
+    return catalog().hasDefinitions()
+        && state()
+            .table(name, committed().lastDelta())
+            .filter(it -> !it.copies().equals(requireNonNull(catalog().stored(it)).copies()))
             .isPresent();
   }
 
@@ -164,7 +156,7 @@ public final class Snapshot implements Tables {
     Long fixed = session.transaction().snapshot();
     if (settings.delta() == null && fixed != null && !fixed.equals(delta)) {
       delta = fixed;
-      prospect = null;
+      catalog = null;
     }
   }
 
@@ -174,9 +166,9 @@ public final class Snapshot implements Tables {
 
   long delta() {
     if (delta == null) {
-      delta = real().lastDelta();
+      delta = committed().lastDelta();
     }
-    real().requireCommitted(delta);
+    committed().requireCommitted(delta);
     return delta;
   }
 
@@ -237,19 +229,7 @@ public final class Snapshot implements Tables {
     Span span = span(reference);
     requireSameTable(reference, span);
     require(reference, Securable.table(span.table.id()));
-    if (parameters != null && (!reference.isLatest() || settings.delta() != null)) {
-      notePast(name, span.last);
-    }
     return new Stored(span.table.id(), span.table.name(), span.table.schemaAt(span.last));
-  }
-
-  private void notePast(String table, long at) {
-    DroppedReads notes = session.definitions().droppedReads();
-    notes.readAt(table, at);
-    if (!prospect().isReal() || session.definitions().tookEffectEarly()) {
-      Long own = session.transaction().snapshot();
-      notes.readPast(table, own == null ? real().lastDelta() : own);
-    }
   }
 
   /** The user's view whose query holds a reference, if one does. */
@@ -330,12 +310,13 @@ public final class Snapshot implements Tables {
   }
 
   /**
-   * A right that only pending definitions give is in no state of the catalog, and cannot be lost.
+   * A right that only the transaction's definitions give is in no state of the catalog, and cannot
+   * be lost.
    */
   private void note(Read read) {
-    if (prospect().isReal()
-        || real().rights(readerIn(real(), read)).has(Right.SELECT, read.thing)) {
-      reads.computeIfAbsent(read, _ -> real().findName(read.thing));
+    if (!catalog().hasDefinitions()
+        || committed().rights(readerIn(committed(), read)).has(Right.SELECT, read.thing)) {
+      reads.computeIfAbsent(read, _ -> committed().findName(read.thing));
     }
   }
 
@@ -380,10 +361,7 @@ public final class Snapshot implements Tables {
             (name, id) ->
                 seen.put(
                     name,
-                    new Stored(
-                        id,
-                        name,
-                        requireNonNull(state().tables().get(id)).schemaAt(view.madeAt()))));
+                    new Stored(id, name, view.schemaOf(requireNonNull(state().tables().get(id))))));
     view.views()
         .forEach(
             (name, width) -> {
@@ -400,8 +378,10 @@ public final class Snapshot implements Tables {
     }
     DataType type =
         reference.period() == TableRef.Period.AS_OF_TIME ? DataType.TIMESTAMPTZ : DataType.BIGINT;
-    if (settings.readOptions().engine() != null && changesEngines(name)) {
-      settle();
+    String engine = settings.readOptions().engine();
+    if (engine != null && gainsEngine(name, engine)) {
+      throw CatalogView.uncommitted(
+          "\"%s\" gets the engine %s from this transaction".formatted(name, engine));
     }
     long[] arguments =
         reference.arguments().stream().mapToLong(operand -> evaluate(operand, type)).toArray();
@@ -430,7 +410,7 @@ public final class Snapshot implements Tables {
           case AS_OF_TIME -> deltaAt(Instant.EPOCH.plus(arguments[0], ChronoUnit.MICROS));
           case CHANGES -> arguments[1];
         };
-    real().requireCommitted(last);
+    committed().requireCommitted(last);
     boolean latest = period == TableRef.Period.CURRENT || period == TableRef.Period.HISTORY;
     Table table =
         truncated(latest && readsAltered(name) ? altered(name, last) : stored(name, last));
@@ -453,30 +433,30 @@ public final class Snapshot implements Tables {
     return new Span(table, first, last);
   }
 
-  /** Without the history that pending definitions truncate. */
+  /** Without the history that the transaction's definitions truncate. */
   private Table truncated(Table table) {
-    Table pending = prospect().isReal() ? null : state().tables().get(table.id());
+    Table pending = !catalog().hasDefinitions() ? null : state().tables().get(table.id());
     return pending == null || pending.floor() <= table.floor()
         ? table
         : table.withHistory(
-            table.history().raisedTo(Math.min(pending.floor(), real().lastDelta()), 0));
+            table.history().raisedTo(Math.min(pending.floor(), committed().lastDelta()), 0));
   }
 
   /** The table that had a name at a real delta, as the engines have it. */
   Table stored(String name, long at) {
-    return requireNonNull(prospect().stored(ReadRules.table(state(), name, at)));
+    return requireNonNull(catalog().stored(ReadRules.table(state(), name, at)));
   }
 
   private Table altered(String name, long at) {
     Table table =
         state().table(name, state().lastDelta()).orElseThrow(() -> ReadRules.undefined(name));
-    Table stored = prospect().stored(table);
+    Table stored = catalog().stored(table);
     if (stored != null && stored.schemas().getLast().since() > at) {
       throw SqlState.ROLLED_BACK.error(
           "another connection has defined \"%s\" since this transaction's delta %d; retry the transaction"
               .formatted(name, at));
     }
-    return prospect().readableAt(table, at);
+    return catalog().readableAt(table, at);
   }
 
   private long deltaAt(Instant time) {
@@ -499,6 +479,6 @@ public final class Snapshot implements Tables {
     } catch (IsochronException e) {
       throw SqlState.UNAVAILABLE.error("the catalog did not answer within max_wait", e);
     }
-    prospect = session.definitions().over(session.cluster().catalog().state());
+    catalog = session.definitions().over(session.cluster().catalog().state());
   }
 }

@@ -175,11 +175,8 @@ enum SysView {
     CatalogState state =
         switch (this) {
           case TABLES, COLD_FILES, TAGS, USERS, GRANTS -> snapshot.state();
-          case WRITES, TRAFFIC, NODES -> snapshot.real();
-          case DELTAS, RECENT_DELTAS, EVENTS, SHARDS -> {
-            snapshot.settleIfSafe();
-            yield snapshot.real();
-          }
+          case WRITES, TRAFFIC, NODES, DELTAS, RECENT_DELTAS, EVENTS, SHARDS ->
+              snapshot.committed();
         };
     Cluster cluster = session.cluster();
     Rights rights = session.rights(state);

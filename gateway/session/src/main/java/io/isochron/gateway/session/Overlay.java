@@ -10,6 +10,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget.Account;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.run.MemoryBudget.Need;
+import io.isochron.core.schema.Backfill;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -79,6 +80,16 @@ public final class Overlay {
     return new Layer(table);
   }
 
+  /** Gives the rows so far the default of a column that has just been added to their table. */
+  public synchronized void addColumn(int table, Backfill backfill) {
+    Changes changes = tables.get(table);
+    if (changes != null) {
+      Layer layer = new Layer(table);
+      layer.added = backfill;
+      layer.pushOnto(changes);
+    }
+  }
+
   /** One statement's changes to one table. Thread-safe. */
   public final class Layer {
     private final int table;
@@ -87,6 +98,9 @@ public final class Overlay {
     /** For an indexed layer that may be undone, the row that each of its keys had before. */
     private final Map<byte[], @Nullable StoredRow> replaced =
         new TreeMap<>(Arrays::compareUnsigned);
+
+    /** In place of changes, a column that the statement has added with a default. */
+    private @Nullable Backfill added;
 
     private long size;
     private boolean hasRows;
@@ -158,12 +172,15 @@ public final class Overlay {
         if (overflowed) {
           hide(table);
         } else if (!noted.isEmpty() && !shared) {
-          Changes changes = tables.computeIfAbsent(table, _ -> new Changes());
-          changes.layers.add(this);
-          undoable = undo != null;
-          onRewind(() -> removeFrom(changes));
+          pushOnto(tables.computeIfAbsent(table, _ -> new Changes()));
         }
       }
+    }
+
+    private void pushOnto(Changes changes) {
+      changes.layers.add(this);
+      undoable = undo != null;
+      onRewind(() -> removeFrom(changes));
     }
 
     /** Forgets the changes of a statement that has failed. Does nothing after {@link #finish}. */
@@ -184,6 +201,13 @@ public final class Overlay {
     }
 
     private void indexInto(Map<byte[], StoredRow> rows) {
+      Backfill column = added;
+      if (column != null) {
+        if (undoable) {
+          replaced.putAll(rows);
+        }
+        rows.replaceAll((_, row) -> column.addTo(row));
+      }
       for (Noted each : noted) {
         Batch batch = each.batch;
         LongVector ops = batch.longs(ColumnIds.OP);

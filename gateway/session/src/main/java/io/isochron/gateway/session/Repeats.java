@@ -39,8 +39,7 @@ final class Repeats {
         && SUPERSEDED.contains(error.state().code().substring(0, 2))
         && !isAboutLabel(error)
         && settings.write() == null
-        && !transaction.holdsWrite()
-        && !session.definitions().holdsLabel(label)
+        && transaction.lacksLabel(label)
         && (transaction.meansToWrite()
             || session.settingScopes().hasChanged(Setting.LABEL)
             || !label.equals(spent));

@@ -17,7 +17,6 @@ import io.isochron.gateway.settings.Settings;
 import io.isochron.pgwire.Client;
 import io.isochron.pgwire.Session;
 import io.isochron.pgwire.Startup;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +34,8 @@ public final class SessionState {
   private @Nullable Long lastReadDelta;
   private @Nullable Long lastCommitDelta;
 
-  private final PendingDefinitions definitions;
+  private final OwnDefinitions definitions;
   private final Repeats repeats = new Repeats(this);
-  private @Nullable IsochronException notUndone;
 
   public SessionState(
       Cluster cluster,
@@ -55,10 +53,10 @@ public final class SessionState {
             Settings.initial(login.superuser()),
             startup.settings(),
             cluster::requireEngine,
-            tag -> definitions().over(cluster.catalog().state()).state().tag(tag).delta(),
+            tag -> definitions().over(cluster.catalog().state()).taggedDelta(tag),
             this::hasFixedMode);
     watchdog = new Watchdog(cluster, client);
-    definitions = new PendingDefinitions(this);
+    definitions = new OwnDefinitions(this);
   }
 
   public Cluster cluster() {
@@ -130,23 +128,12 @@ public final class SessionState {
    * is no longer in it.
    */
   public CatalogState fresh() {
-    return prospect().state();
+    return catalogView().state();
   }
 
   /** The same, beside the state that the engines have. */
-  public Prospect prospect() {
+  public CatalogView catalogView() {
     return definitions.latest();
-  }
-
-  /** Runs statements as if the transaction had not begun. */
-  void outsideTransaction(Runnable statements) {
-    Transaction open = transaction;
-    transaction = null;
-    try {
-      statements.run();
-    } finally {
-      transaction = open;
-    }
   }
 
   CatalogState freshFromCatalog() {
@@ -222,20 +209,8 @@ public final class SessionState {
     repeats.noteSpent();
   }
 
-  public PendingDefinitions definitions() {
+  public OwnDefinitions definitions() {
     return definitions;
-  }
-
-  /** Tells, once, that a failed transaction has left something behind. */
-  public Optional<IsochronException> takeNotUndone() {
-    Optional<IsochronException> warning = Optional.ofNullable(notUndone);
-    notUndone = null;
-    return warning;
-  }
-
-  /** As {@link Client#requireConnected}. */
-  void requireClient() {
-    client.requireConnected();
   }
 
   public @Nullable Long lastCommitDelta() {
@@ -249,21 +224,12 @@ public final class SessionState {
     failing.fail(error);
     repeats.noteTold(error);
     boolean mayBeRepeat = repeats.mayHide(error);
-    if (!mayBeRepeat && !failing.holdsWrite() && !definitions.needEnding()) {
+    if (!mayBeRepeat && !failing.holdsWrite()) {
       return completedFuture(error);
     }
     return cluster
         .scheduler()
-        .spawn(
-            () -> {
-              IsochronException told =
-                  failing.undoAfter(mayBeRepeat ? repeats.explain(error) : error);
-              // A savepoint is later than every definition, so going back to it keeps them.
-              if (failing.latestSavepoint() == 0) {
-                notUndone = definitions.rollBack();
-              }
-              return told;
-            });
+        .spawn(() -> failing.undoAfter(mayBeRepeat ? repeats.explain(error) : error));
   }
 
   private boolean hasFixedMode() {
@@ -286,7 +252,7 @@ public final class SessionState {
                     end.run();
                   }));
     }
-    if (ending.holdsWrite() || definitions.needEnding()) {
+    if (ending.holdsWrite() || definitions.hasActions()) {
       return cluster.scheduler().spawn(Futures.asSupplier(end));
     }
     end.run();
@@ -298,35 +264,27 @@ public final class SessionState {
     commitWrite(transaction());
   }
 
-  /** The same, with its definitions. */
-  public void commitAllAhead() {
-    commitAll(transaction());
-  }
-
-  private void commitAll(Transaction ending) {
-    definitions.commit(ending.holdsWrite(), () -> commitWrite(ending));
-    definitions.committed();
-  }
-
   private void commitWrite(Transaction ending) {
-    try {
-      definitions.droppedReads().requireUnchangedSinceTag(ending::heldTables);
-    } catch (IsochronException e) {
-      throw ending.releaseAfter(e, settings());
-    }
-    Long delta =
-        ending.commit(settings(), rowRules, client::requireConnected, definitions::beforeCommit);
+    Long delta = ending.commit(settings(), rowRules, client::requireConnected);
     if (delta != null) {
-      definitions.writeCommitted();
       noteCommit(delta);
+    }
+    if (definitions.hasActions()) {
+      startStatement();
+      try {
+        definitions.committed();
+      } finally {
+        watchdog.stop();
+      }
     }
   }
 
   private void commit(Transaction ending) {
     try {
-      commitAll(ending);
+      commitWrite(ending);
       settings.commit();
     } catch (IsochronException e) {
+      definitions.rolledBack();
       settings.rollBack();
       throw e;
     }
@@ -336,15 +294,14 @@ public final class SessionState {
     try {
       ending.release(settings());
     } finally {
-      Optional.ofNullable(definitions.rollBack()).ifPresent(this::warn);
+      definitions.rolledBack();
       settings.rollBack();
     }
   }
 
   /** It is the client's turn. If it holds a transaction or a write open, it must not take long. */
   public void awaitClient() {
-    if (transaction != null
-        && (transaction.isExplicit() || transaction.holdsWrite() || definitions.needEnding())) {
+    if (transaction != null && (transaction.isExplicit() || transaction.holdsWrite())) {
       transaction.awaitsClient();
       watchdog.startIdling(settings().idleTimeout(), transaction.streamProgress());
     }

@@ -26,7 +26,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +55,7 @@ public final class Transaction {
   private boolean explicit;
   private boolean failed;
   private boolean meansToWrite;
+  private boolean changesRows;
 
   /** Whether it has read a table, under either isolation. */
   private boolean hasRead;
@@ -228,13 +228,30 @@ public final class Transaction {
     return write != null;
   }
 
-  /** Those of its own write, as they were when it took them. */
-  List<Table> heldTables() {
-    CatalogState state = cluster.catalog().state();
-    OpenWrite open = write == null ? null : state.writes().get(write.id());
-    return open == null
-        ? List.of()
-        : open.tables().stream().map(id -> requireNonNull(state.tables().get(id))).toList();
+  /** The write that it has opened, if any. */
+  @Nullable Write ownWrite() {
+    return write;
+  }
+
+  /** Whether the catalog has yet to be asked if it may have a label. */
+  boolean lacksLabel(String label) {
+    return write == null ? !holdsWrite() : write.lacksLabel(label);
+  }
+
+  /** Whether committing it would make a delta. */
+  public boolean makesDelta() {
+    return write != null && write.needsDelta();
+  }
+
+  /** Whether a statement of it has set out to change rows. */
+  public boolean changesRows() {
+    return changesRows;
+  }
+
+  /** Whether its changes go, or have gone, into another connection's write. */
+  boolean belongsToAnother(Settings settings) {
+    Long wanted = settings.write();
+    return joined != null || wanted != null && (write == null || wanted != write.id());
   }
 
   public Cursors cursors() {
@@ -453,6 +470,7 @@ public final class Transaction {
     if (readSet == null) {
       readSet = new ReadSet(this, table, ReadSet.Binding.NONE);
     }
+    changesRows = true;
     if (unlocked != null) {
       return unlocked.stream();
     }
@@ -538,12 +556,20 @@ public final class Transaction {
     return true;
   }
 
-  /** Opens its write with ids set aside for some tables that are created when it commits. */
-  Write open(int newTables, Settings settings) {
-    Command.Claim claim =
-        new Command.Claim(List.of(), snapshot, settings.ifSet(Setting.LABEL), false);
-    Command.Open open = new Command.Open(user, claim, false, newTables, false);
-    write = inTurn(List.of(), settings, () -> cluster.writes().open(open, settings.maxWait()));
+  /**
+   * Its write, which it opens if need be, for a definition.
+   *
+   * @param labelled whether the write is to have the label that is set from now on
+   */
+  Write defining(boolean labelled, Settings settings) {
+    takeLock();
+    if (write != null) {
+      return labelled ? tellLabel(settings) : write;
+    }
+    String label = labelled ? settings.ifSet(Setting.LABEL) : null;
+    Command.Claim claim = new Command.Claim(List.of(), snapshot, label, false);
+    Command.Open open = new Command.Open(user, claim, !explicit, 0, true);
+    write = cluster.writes().open(open, settings.maxWait());
     return write;
   }
 
@@ -581,20 +607,16 @@ public final class Transaction {
   }
 
   /**
-   * Commits its own write, and returns the delta; or null if it has none.
+   * Commits its own write, and returns the delta; or null if it makes none.
    *
    * @param requireClient throws if the client has gone. It may have looked for the label before the
    *     catalog knew of it.
-   * @param before is given the id of its own write, or 0, and may refuse the commit
    */
   @Nullable Long commit(
-      Settings settings,
-      Function<Table, WholeRows> rules,
-      Runnable requireClient,
-      LongConsumer before) {
+      Settings settings, Function<Table, WholeRows> rules, Runnable requireClient) {
     try {
       requireLabelOfJoined(settings);
-      before.accept(write == null ? 0 : write.id());
+
     } catch (IsochronException e) {
       throw releaseAfter(e, settings);
     }
@@ -603,6 +625,10 @@ public final class Transaction {
       return null;
     }
     try (ReadSet reads = readSet) {
+      if (write != null && !write.needsDelta()) {
+        write.commitWithoutDelta();
+        return null;
+      }
       String fingerprint = settings.ifSet(Setting.FINGERPRINT);
       CommitGuard guard = reads == null ? CommitGuard.NONE : reads;
       if (unlocked != null && settings.ifSet(Setting.LABEL) == null) {

@@ -1,0 +1,203 @@
+package io.isochron.gateway.session;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.machine.Branches;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.write.Write;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.gateway.settings.Setting;
+import io.isochron.pgwire.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a session's definitions in the branch of its transaction's write, and shows it the catalog
+ * through that branch. The write commits them, or takes them with it when it rolls back. One thread
+ * at a time; most calls block.
+ */
+public final class OwnDefinitions {
+  /** How often a statement resolves its names, if others keep defining things under it. */
+  private static final int MOST_TRIES = 8;
+
+  private final SessionState session;
+  private final List<LongConsumer> afterCommit = new ArrayList<>();
+  private boolean running;
+  private boolean endsTransaction;
+
+  /** The state on which the running statement has resolved its names. */
+  private @Nullable CatalogState resolvedOn;
+
+  OwnDefinitions(SessionState session) {
+    this.session = session;
+  }
+
+  /** Whether names may mean something else to the session than in the catalog's own state. */
+  public boolean mayBePending() {
+    Write write = session.transaction().ownWrite();
+    return write == null ? session.settings().write() != null : write.branch().hasDefinitions();
+  }
+
+  /** Whether one is being run. It sees the latest state, whatever delta its transaction reads. */
+  boolean isRunning() {
+    return running;
+  }
+
+  /** The latest state, as the transaction sees it. */
+  CatalogView latest() {
+    CatalogState fresh = session.freshFromCatalog();
+    if (running && resolvedOn == null) {
+      resolvedOn = fresh;
+    }
+    return over(fresh);
+  }
+
+  /** A state as the transaction sees it, or as the write that it has joined does. */
+  public CatalogView over(CatalogState committed) {
+    if (!mayBePending()) {
+      return CatalogView.of(committed);
+    }
+    Write own = session.transaction().ownWrite();
+    OpenWrite open =
+        own == null
+            ? committed.writes().get(session.settings().write())
+            : Write.requireOpen(committed, own.id());
+    boolean maySee = open != null && (own != null || open.shared() && isOwnUser(open));
+    return open != null && maySee
+        ? new CatalogView(committed, Branches.seenBy(committed, open.id()))
+        : CatalogView.of(committed);
+  }
+
+  private boolean isOwnUser(OpenWrite write) {
+    return write.user().equals(session.user());
+  }
+
+  /**
+   * Runs a statement that defines something. It waits for names as for tables, and then resolves
+   * them anew.
+   *
+   * @param last whether its transaction ends with it, and so commits here
+   */
+  public Result run(Supplier<Result> statement, boolean last) {
+    Transaction.requireWritable(session.settings());
+    if (session.transaction().belongsToAnother(session.settings())) {
+      throw SqlState.ACTIVE_TRANSACTION.error(
+          "only the connection that commits a write can define anything in it; run this there, or RESET write");
+    }
+    Result result;
+    endsTransaction = last;
+    running = true;
+    try {
+      result =
+          session
+              .cluster()
+              .writes()
+              .queues()
+              .pastNameLocks(session.patience(), () -> runOnLatest(statement));
+    } finally {
+      running = false;
+    }
+    if (last) {
+      session.commitAhead();
+    }
+    return result;
+  }
+
+  private Result runOnLatest(Supplier<Result> statement) {
+    for (int tries = 1; ; tries++) {
+      resolvedOn = null;
+      try {
+        return statement.get();
+      } catch (IsochronException e) {
+        if (tries == MOST_TRIES || !mayBeOutdated(e)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Whether a refusal may be only for a definition that committed before the lock was taken. */
+  private boolean mayBeOutdated(IsochronException refusal) {
+    return resolvedOn != null
+        && resolvedOn.audit().lastEvent() < session.cluster().catalog().state().audit().lastEvent()
+        && (refusal.state() == SqlState.ROLLED_BACK || refusal.state().code().startsWith("42"));
+  }
+
+  /**
+   * Takes the label that is set, if any, for the delta that the running statement may make. A
+   * repeat thus hears that it has committed before it misses what it has dropped.
+   */
+  public void takeLabel() {
+    if (session.settings().ifSet(Setting.LABEL) != null) {
+      var _ = session.transaction().defining(true, session.settings());
+    }
+  }
+
+  /** Takes living tables that are about to be dropped, or to get other columns. */
+  public void lock(List<Table> tables, CatalogView view) {
+    tables.forEach(view::requireUntagged);
+    Transaction transaction = session.transaction();
+    List<Integer> stored =
+        tables.stream().filter(it -> view.stored(it) != null).map(Table::id).toList();
+    if (!stored.isEmpty()) {
+      transaction.lock(stored, session.settings());
+    }
+    // Rows that still wait in the gateway would be packed under the new columns.
+    if (tables.stream()
+        .anyMatch(it -> transaction.hasChanged(it.id(), session.settings(), view.committed()))) {
+      transaction.defining(false, session.settings()).flush();
+    }
+  }
+
+  /**
+   * Adds all the commands of the running statement. The catalog checks the user's right to them.
+   */
+  public void submit(List<? extends Command.Definition> commands) {
+    submit(commands, List.of());
+  }
+
+  /** The same, for one that has found no relation of some names, and relies on that. */
+  public void submit(List<? extends Command.Definition> commands, List<String> absent) {
+    if (commands.isEmpty() && (absent.isEmpty() || endsTransaction)) {
+      return;
+    }
+    CatalogState known = session.cluster().catalog().state();
+    var _ = session.rights(known);
+    List<Command.As> parts =
+        commands.stream().map(it -> new Command.As(session.user(), it, known.stampedAt())).toList();
+    Write write = session.transaction().defining(false, session.settings());
+    if (endsTransaction) {
+      write.expectByKey(); // Others wait for it, however slow the cluster is just now.
+    }
+    write.branch().define(parts, absent);
+  }
+
+  /** Runs an action once the transaction has committed, with an index of the catalog after that. */
+  public void afterCommit(LongConsumer action) {
+    afterCommit.add(action);
+  }
+
+  boolean hasActions() {
+    return !afterCommit.isEmpty();
+  }
+
+  /** It is too late to fail, so an action's error is a warning. */
+  void committed() {
+    List<LongConsumer> actions = List.copyOf(afterCommit);
+    afterCommit.clear();
+    try {
+      actions.forEach(action -> action.accept(session.cluster().catalog().state().index()));
+    } catch (IsochronException e) {
+      session.warn(e);
+    }
+  }
+
+  void rolledBack() {
+    afterCommit.clear();
+  }
+}
