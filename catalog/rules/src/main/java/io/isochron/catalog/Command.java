@@ -58,38 +58,18 @@ public sealed interface Command {
   /** Commits a write that has only definitions, none of which takes a delta. */
   record CommitBranch(long write) implements Command {}
 
-  /**
-   * Runs several definitions in turn, or none. Each makes the delta and the events that it would
-   * alone.
-   *
-   * @param holds the writes that {@link HoldLabel} opened for their labels, and any reservation
-   *     whose definitions become final; they end here
-   * @param premise what they were worked out from, unless each was from the catalog's own state
-   * @param then the commit of the premise's write, or their {@link Inverses}
-   */
+  /** Only in a log of format 2: several definitions, each with a delta of its own. */
   record Together(
       List<As> parts, List<Long> holds, @Nullable Premise premise, @Nullable Command then)
       implements Command {}
 
-  /**
-   * Leaves with a reservation what takes back the definitions of the {@link Together} that it ends.
-   *
-   * @param forGood keeps none instead, nor those of earlier definitions
-   */
+  /** Only in a log of format 2: what takes back the {@link Together} that it ends. */
   record Inverses(long write, List<Definition> inverses, boolean forGood) implements Command {}
 
-  /**
-   * Opens a write of no table, by which a definition's label shows among the open writes for as
-   * long as it may commit.
-   */
+  /** Opens a write of no table, to learn whether a label is free. */
   record HoldLabel(String user, String label) implements Command {}
 
-  /**
-   * Sets the {@link Reservation} of a write, or opens one for it if that is 0. {@code TABLE_BUSY}
-   * if another has any of the names.
-   *
-   * @param ownsHeir whether the transaction has opened that write, rather than joined it
-   */
+  /** Only in a log of format 2: sets the {@link Reservation} of a write. */
   record Reserve(long write, String user, List<Reservation.Name> names, long heir, boolean ownsHeir)
       implements Command {}
 
@@ -230,13 +210,10 @@ public sealed interface Command {
   /** Says what an open write does beyond changing rows, for the event that its commit will be. */
   record Describe(long write, Deed deed) implements Command {}
 
-  /**
-   * Rolls a write back, and takes back the definitions that it has reserved. Any node may. {@code
-   * ACTIVE_TRANSACTION} if it has ended but they stay.
-   */
+  /** Rolls a write back, with its definitions. Any node may. */
   record Abort(long write) implements Command {}
 
-  /** Creates a table as a delta of its own, and places its shards. */
+  /** Creates a table, and places its shards. In a {@link Define}, the label is the write's. */
   record CreateTable(
       String name,
       Schema schema,
@@ -254,13 +231,13 @@ public sealed interface Command {
   }
 
   /**
-   * Drops a table as a delta of its own. {@code TABLE_BUSY} if a write holds it. With {@code
-   * cascade}, the views that read it go too.
+   * Drops a table. {@code TABLE_BUSY} if another write holds it. With {@code cascade}, the views
+   * that read it go too.
    */
   record DropTable(int table, boolean purge, boolean cascade, String user, @Nullable String label)
       implements Definition {}
 
-  /** Changes a table's columns as a delta of its own. {@code TABLE_BUSY} if a write holds it. */
+  /** Changes a table's columns. {@code TABLE_BUSY} if another write holds it. */
   record ChangeColumns(int table, ColumnChange change, String user, @Nullable String label)
       implements Definition {}
 

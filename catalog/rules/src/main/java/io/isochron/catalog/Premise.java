@@ -6,8 +6,9 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The state that some definitions were rehearsed on. Writes may have committed since, but no other
- * definition, so the ids that the rehearsal gave out are the real ones.
+ * Only in a log of format 2: the state that some definitions were rehearsed on. Writes may have
+ * committed since, but no other definition, so the ids that the rehearsal gave out are the real
+ * ones.
  *
  * @param lastEvent every definition raises it
  * @param lastDelta a later delta that a definition names is one that those before it make

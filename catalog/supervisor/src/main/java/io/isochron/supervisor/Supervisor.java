@@ -107,7 +107,9 @@ public final class Supervisor {
         });
   }
 
-  /** What takes back the early definitions of transactions whose gateway was lost. */
+  /**
+   * Rolls back the transactions that a cluster of format 2 stopped in, if they left definitions.
+   */
   private static List<Command> takeBacks(CatalogState state) {
     return state.writes().values().stream()
         .filter(write -> write.undo().due())

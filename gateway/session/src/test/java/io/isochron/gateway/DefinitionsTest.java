@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -79,7 +78,8 @@ class DefinitionsTest extends GatewayTest {
                 anew
                     + "INSERT INTO # (id) VALUES ('a'), ('b'); UPDATE # SET v = v + 1 WHERE id > 'a'");
         assertThat(one.rows()).isEqualTo("a,5,null;b,6,null");
-        assertThat(two.run("SELECT DISTINCT sys_from FROM # FOR SYSTEM_TIME ALL")).isEqualTo("" + delta);
+        assertThat(two.run("SELECT DISTINCT sys_from FROM # FOR SYSTEM_TIME ALL"))
+            .isEqualTo("" + delta);
         sql.run(
             anew
                 + "BEGIN; UPSERT INTO # (id, w) SELECT g::text, g FROM generate_series(1, 50000) g; UPSERT INTO # (id, v) VALUES ('1', 6); COMMIT");
@@ -160,7 +160,8 @@ class DefinitionsTest extends GatewayTest {
 
   @Test
   void aNameThatATransactionHasCreatedOrFoundAbsentIsItsOwn() throws SQLException {
-    for (String first : List.of(CREATE, "DROP TABLE IF EXISTS #_new", "DROP VIEW IF EXISTS #_new")) {
+    for (String first :
+        List.of(CREATE, "DROP TABLE IF EXISTS #_new", "DROP VIEW IF EXISTS #_new")) {
       one.run("BEGIN; " + first);
       two.refuses(SqlState.TABLE_BUSY, "CREATE TABLE #_new (name TEXT PRIMARY KEY)");
       two.refuses(SqlState.UNDEFINED_TABLE, "INSERT INTO #_new VALUES (1)");
@@ -267,8 +268,7 @@ class DefinitionsTest extends GatewayTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"COMMIT", "UPDATE # SET n = 1; COMMIT", "TABLE #_new"})
-  void aCancelledTransactionLosesItsDefinitionsAndCannotGoOn(String rest)
-      throws SQLException {
+  void aCancelledTransactionLosesItsDefinitionsAndCannotGoOn(String rest) throws SQLException {
     one.run(CREATE + "; BEGIN");
     two.run("SELECT cancel_write(write_id) FROM sys.writes");
     two.run(CREATE + "; INSERT INTO #_new VALUES (1)");
@@ -292,7 +292,7 @@ class DefinitionsTest extends GatewayTest {
   static Stream<Arguments> endings() {
     return Stream.of(
         arguments("SELECT 1", Command.CommitRows.class),
-arguments("CREATE VIEW #_view AS TABLE #", Command.CommitRows.class),
+        arguments("CREATE VIEW #_view AS TABLE #", Command.CommitRows.class),
         arguments("UPDATE # SET n = 1", Command.CommitRows.class),
         arguments(
             "BEGIN; SELECT write_id(); UPSERT INTO # VALUES (3, 'c', 30); COMMIT",
@@ -308,15 +308,14 @@ arguments("CREATE VIEW #_view AS TABLE #", Command.CommitRows.class),
       catalogOfOne.intercept(
           command -> {
             if (commit.isInstance(command)) {
-catalogOfOne.cutOff(true); // For all that comes after it.
+              catalogOfOne.cutOff(true); // For all that comes after it.
               if (!reaches) {
                 throw SqlState.OUTCOME_UNKNOWN.error("lost");
               }
             }
             return command;
           });
-      Throwable error =
-          catchThrowable(() -> one.run(CREATE + "; " + ending));
+      Throwable error = catchThrowable(() -> one.run(CREATE + "; " + ending));
       catalogOfOne.behave();
       awaitNone("TABLE sys.writes");
       if (reaches) {
@@ -374,7 +373,8 @@ catalogOfOne.cutOff(true); // For all that comes after it.
                       + (delta - 2)
                       + " AND tables = '#_"
                       + name
-                      + "'")).isEqualTo("1");
+                      + "'"))
+          .isEqualTo("1");
       assertThat(one.run("SELECT tagged_delta('#_" + name + "')")).isEqualTo("" + delta);
       one.run("INSERT INTO #_" + name + " VALUES (1, 2)");
       assertThat(one.run("TABLE #_" + name + "_view")).isEqualTo("1,2");
@@ -455,7 +455,7 @@ catalogOfOne.cutOff(true); // For all that comes after it.
 
   @Test
   void aTransactionKeepsItsDeltaAcrossItsOwnDefinitions() throws SQLException {
-    
+
     String script = "TABLE #; SET LOCAL label = '#'; " + CREATE + "; CREATE VIEW #_v AS TABLE #;";
     beforeFirst(Command.Open.class, "UPDATE # SET n = n + 1");
     assertThat(one.run(script + "TABLE #_v ORDER BY id; BEGIN; TABLE # ORDER BY id"))
@@ -519,8 +519,6 @@ catalogOfOne.cutOff(true); // For all that comes after it.
     }
     one.run("CREATE TAG #_tag FOR TABLE #; TRUNCATE #;" + copy);
     assertThat(two.rows()).isEqualTo("1,a,13;2,b,23");
-
-    
   }
 
   @Test
@@ -580,7 +578,8 @@ catalogOfOne.cutOff(true); // For all that comes after it.
               "DELETE FROM #; SELECT last_commit_delta() + 1",
               "DELETE FROM #; SELECT await_applied(last_commit_delta())",
               "DELETE FROM #; SELECT last_commit_delta(); SELECT 1",
-              "DELETE FROM #; SELECT 1 FROM sys.deltas WHERE delta = last_commit_delta()", CREATE + "; SELECT await_applied(last_commit_delta())")) {
+              "DELETE FROM #; SELECT 1 FROM sys.deltas WHERE delta = last_commit_delta()",
+              CREATE + "; SELECT await_applied(last_commit_delta())")) {
         sql.refuses(SqlState.ACTIVE_TRANSACTION, script);
       }
     }
@@ -599,7 +598,8 @@ catalogOfOne.cutOff(true); // For all that comes after it.
   void aClosingQuestionForDeltasCannotFailOnceItsQueryHasCommitted() throws SQLException {
     catalogOfOne.intercept(
         command -> {
-          catalogOfOne.cutOff(command instanceof Command.CommitRows); // For all that comes after it.
+          catalogOfOne.cutOff(
+              command instanceof Command.CommitRows); // For all that comes after it.
           return command;
         });
     String deltas = one.run("DROP TABLE # PURGE; SELECT last_commit_delta(), read_delta()");
@@ -631,12 +631,10 @@ catalogOfOne.cutOff(true); // For all that comes after it.
         "SET LOCAL delta = '#_tag'; TABLE #; RESET delta; DROP TABLE #",
         "SET LOCAL delta = '#_tag'; SELECT n FROM # WHERE id = 1; RESET delta; UPSERT INTO # VALUES (1)"
       })
-  void whatWasReadAtItsOwnTagIsNotChangedOverLaterRows(String script)
-      throws SQLException {
+  void whatWasReadAtItsOwnTagIsNotChangedOverLaterRows(String script) throws SQLException {
     Sql extended = open(0, "");
     beforeFirst(Command.Open.class, "UPDATE # SET n = 1");
-    extended.refuses(
-        SqlState.ROLLED_BACK, "CREATE TAG #_tag FOR TABLE #;" + script);
+    extended.refuses(SqlState.ROLLED_BACK, "CREATE TAG #_tag FOR TABLE #;" + script);
     assertThat(two.rows()).isEqualTo("1,a,1;2,b,1");
   }
 
@@ -717,7 +715,7 @@ catalogOfOne.cutOff(true); // For all that comes after it.
     String fill = "; BEGIN; UPSERT INTO # SELECT g, 'c', g FROM generate_series(3, 30000) g";
     one.run("ALTER TABLE # ADD x INT DEFAULT 5" + fill);
     one.run("CREATE INDEX #_n ON # (n); ALTER TABLE # SET (engines = 'column, row')");
-one.run("COMMIT; SELECT await_applied(last_commit_delta())");
+    one.run("COMMIT; SELECT await_applied(last_commit_delta())");
     assertThat(two.run("SET engine = 'row'; SELECT * FROM # WHERE n = 29000"))
         .isEqualTo("29000,c,29000,5");
 

@@ -30,7 +30,8 @@ class MigrationsTest extends GatewayTest {
   /** Asks at once, when lookups may still go through the stage, and then each engine. */
   private void assertEverywhere(String query, String expected) throws SQLException {
     assertThat(two.run(query)).isEqualTo(expected);
-    for (String engine : two.run("SELECT engines FROM sys.tables WHERE table_name = '#'").split(", ?", -1)) {
+    for (String engine :
+        two.run("SELECT engines FROM sys.tables WHERE table_name = '#'").split(", ?", -1)) {
       assertThat(two.run("SET LOCAL engine = '" + engine + "'; " + query))
           .as(engine)
           .isEqualTo(expected);
@@ -116,8 +117,7 @@ class MigrationsTest extends GatewayTest {
     Sql third = open(1, "");
     third.refuses(SqlState.UNDEFINED_TABLE, "TABLE #_new");
     third.run("SET write = '" + write + "'");
-    String csv =
-        IntStream.range(0, 50_000).mapToObj(i -> i + ",1\n").collect(Collectors.joining());
+    String csv = IntStream.range(0, 50_000).mapToObj(i -> i + ",1\n").collect(Collectors.joining());
     String copy = "COPY " + table + "_new FROM STDIN (FORMAT csv)";
     third.copies().copyIn(copy, new StringReader(csv));
 
@@ -159,14 +159,16 @@ class MigrationsTest extends GatewayTest {
     one.run("CREATE TABLE #_b (id INT PRIMARY KEY); INSERT INTO #_b SELECT n FROM #");
     one.run("DROP TABLE #_new, #" + purge + "; " + CREATE + "; " + upsert(7, 7) + "; COMMIT");
     assertThat(two.run("SELECT * FROM #_b, #_new ORDER BY 1")).isEqualTo("1,7,7;20,7,7");
-    assertThat(two.run("SELECT row_count FROM sys.deltas WHERE delta = " + latest())).isEqualTo("3");
+    assertThat(two.run("SELECT row_count FROM sys.deltas WHERE delta = " + latest()))
+        .isEqualTo("3");
     two.refuses(SqlState.UNDEFINED_TABLE, "TABLE #");
   }
 
   @Test
   void definitionsThatChangeNoTableMakeNoDelta() throws SQLException {
     long before = latest();
-    two.run("BEGIN; CREATE INDEX ON # (n); CREATE VIEW #_view AS TABLE #; CREATE TAG #_t FOR TABLE #");
+    two.run(
+        "BEGIN; CREATE INDEX ON # (n); CREATE VIEW #_view AS TABLE #; CREATE TAG #_t FOR TABLE #");
     long between = one.commit("UPDATE # SET n = 1");
     two.run("COMMIT");
     assertThat(latest()).isEqualTo(between);

@@ -221,7 +221,8 @@ class ViewsTest extends WithUsers {
     LaggingCatalog catalog = SmallCluster.CATALOGS.getFirst();
     catalog.intercept(
         command -> {
-          if (command instanceof Command.Define define && define.parts().getFirst().command() instanceof Command.CreateView create) {
+          if (command instanceof Command.Define define
+              && define.parts().getFirst().command() instanceof Command.CreateView create) {
             View it = create.view();
             View old =
                 new View(
@@ -237,8 +238,9 @@ class ViewsTest extends WithUsers {
                     null,
                     Map.of());
             Command.As part =
-new Command.As(define.parts().getFirst().user(), new Command.CreateView(old, false));
-return new Command.Define(define.write(), define.step(), List.of(part), List.of());
+                new Command.As(
+                    define.parts().getFirst().user(), new Command.CreateView(old, false));
+            return new Command.Define(define.write(), define.step(), List.of(part), List.of());
           }
           return command;
         });

@@ -13,13 +13,14 @@ import org.junit.jupiter.api.Test;
 
 class LostGatewayTest {
   @Test
-  void theSupervisorTakesBackWhatASilentGatewayHadDefinedEarly() {
+  void theSupervisorTakesBackWhatAGatewayOfFormat2HadDefinedEarly() {
     Scene.play(
         List.of("row"),
         scene -> {
           List<Reservation.Name> names = List.of(Reservation.Kind.USER.of("ann"));
-          long reservation =
-              scene.writes.reserve(new Command.Reserve(0, User.ADMIN, names, 0, false), Scene.WAIT);
+          long reservation = scene.writes.holdLabel(User.ADMIN, "kept open", Scene.WAIT);
+          scene.writes.run(
+              new Command.Reserve(reservation, User.ADMIN, names, 0, false), Scene.WAIT);
           scene.writes.run(
               new Command.Together(
                   List.of(new Command.As(User.ADMIN, new Command.CreateUser("ann", false, null))),

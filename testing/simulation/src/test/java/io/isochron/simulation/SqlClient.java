@@ -19,6 +19,7 @@ import io.isochron.pgwire.Result;
 import io.isochron.pgwire.RowSource;
 import io.isochron.pgwire.Session;
 import io.isochron.pgwire.Startup;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,11 @@ final class SqlClient implements Client {
   /** Runs a query, whose rows the client takes only after it has done something else. */
   List<String> runSlowly(String query, Runnable meanwhile) {
     return sessions.on(gateway -> run(open(gateway), query, meanwhile));
+  }
+
+  /** Runs a query whose client rests after each statement, so that faults come between them. */
+  void runPausing(String sql, Duration pause) {
+    sessions.on(gateway -> run(open(gateway), sql, () -> gateway.process().sleep(pause)));
   }
 
   private Session open(SimNode.Gateway gateway) {

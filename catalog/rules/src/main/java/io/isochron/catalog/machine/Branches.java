@@ -116,7 +116,7 @@ public final class Branches {
     List<Deed> events = new ArrayList<>();
     PSortedMap<Integer, Table> created = Draft.persistent(branch.created());
     for (Command.As part : define.parts()) {
-      Reservations.requireFree(draft.before, 0, part);
+      Format2Definitions.requireFree(draft.before, 0, part);
       Command.Definition command = withOwnDelta(draft, part.command());
       requireNoStream(write, command);
       Draft scratch = draft.inBranchOf(write.id(), seen);

@@ -28,12 +28,12 @@ public final class Rules {
     try {
       if (entry.request() instanceof Request.Submit submit
           && submit.command() instanceof Command.Together together) {
-        return Together.run(draft, submit.boot(), together);
+        return Format2Definitions.runTogether(draft, submit.boot(), together);
       }
       if (entry.request() instanceof Request.Submit submit
           && submit.command() instanceof Command.Abort(long write)
           && !draft.write(write).undo().inverses().isEmpty()) {
-        return TakeBack.run(draft, submit.boot(), draft.write(write));
+        return Format2Definitions.takeBack(draft, submit.boot(), draft.write(write));
       }
       run(draft, entry.request());
     } catch (IsochronException refusal) {
@@ -81,7 +81,7 @@ public final class Rules {
           throw SqlState.INVALID_PARAMETER.error(
               "definitions that run together must be a whole entry");
       case Command.HoldLabel hold -> Writes.holdLabel(draft, sender, hold);
-      case Command.Reserve reserve -> Reservations.reserve(draft, sender, reserve);
+      case Command.Reserve reserve -> Format2Definitions.reserve(draft, sender, reserve);
       case Command.HoldTables hold -> Writes.holdTables(draft, sender, hold);
       case Command.IfUnchanged it -> {
         Writes.requireUnchanged(draft, it);

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * What one entry did.
  *
- * @param deltas those that it made; several only for {@link Together}
+ * @param deltas those that it made; several only in a log of format 2
  */
 public record Step(
     CatalogState state, Outcome outcome, List<DeltaRecord> deltas, List<EventRecord> events) {

@@ -5,10 +5,8 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.Tag;
 import io.isochron.core.error.SqlState;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Tags, and what they forbid. They take no delta. */
 final class Tags {
@@ -46,13 +44,7 @@ final class Tags {
   }
 
   static void requireNoneBefore(CatalogState state, Table table, long floor) {
-    Stream<Tag> uncommitted =
-        state.writes().values().stream()
-            .flatMap(write -> write.definitions().edits().tags().values().stream())
-            .filter(tag -> tag.tables().contains(table.id()));
-    Optional<Tag> oldest =
-        Stream.concat(state.oldestTag(table.id()).stream(), uncommitted)
-            .min(Comparator.comparingLong(Tag::delta));
+    Optional<Tag> oldest = state.oldestTag(table.id());
     if (oldest.isPresent() && oldest.get().delta() < floor) {
       throw SqlState.DEPENDED_ON.error(
           "tag \"%s\" keeps delta %d of \"%s\" readable; drop the tag first"

@@ -84,7 +84,7 @@ final class Writes {
     begin(draft, sender, new Command.Open(hold.user(), NOTHING, true));
     List<Integer> held =
         hold.tables().stream()
-            .filter(id -> !Reservations.hasRowsOf(draft, draft.livingTable(id)))
+            .filter(id -> !Format2Definitions.hasRowsOf(draft, draft.livingTable(id)))
             .toList();
     for (int id : held) {
       Table table = draft.livingTable(id);
@@ -193,7 +193,7 @@ final class Writes {
       Table table = draft.livingTable(id);
       if (held.add(id)) {
         requireUnlocked(draft, table);
-        Reservations.requireWritable(draft, table, write);
+        Format2Definitions.requireWritable(draft, table, write);
         draft.put(table.withLock(write.id()));
       }
       if (readDelta != null && table.lastDelta() > readDelta) {

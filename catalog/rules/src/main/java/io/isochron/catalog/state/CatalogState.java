@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -105,13 +104,6 @@ public record CatalogState(
     // The ids of purged tables stay listed under their names, so none is given out twice.
     Stream<Integer> setAside = writes.values().stream().flatMap(open -> open.newTables().stream());
     return 1 + Stream.concat(used.stream(), setAside).max(Integer::compare).orElse(0);
-  }
-
-  /** This state with some tables in place of, or beside, its own. */
-  public CatalogState withTables(Map<Integer, Table> others) {
-    Map<Integer, Table> all = new TreeMap<>(tables);
-    all.putAll(others);
-    return withDefinitions(lastDelta, all, tags, views, this);
   }
 
   /** This state with other definitions, and the names of tables and the rights of another. */
@@ -250,9 +242,11 @@ public record CatalogState(
     return tag;
   }
 
-  /** The tag above which a table's floor may not rise. */
+  /** The tag above which a table's floor may not rise. Those of open writes count too. */
   public Optional<Tag> oldestTag(int table) {
-    return tags.values().stream()
+    Stream<Tag> uncommitted =
+        writes.values().stream().flatMap(it -> it.definitions().edits().tags().values().stream());
+    return Stream.concat(tags.values().stream(), uncommitted)
         .filter(tag -> tag.tables().contains(table))
         .min(Comparator.comparingLong(Tag::delta).thenComparing(Tag::name));
   }

@@ -3,8 +3,8 @@ package io.isochron.catalog.state;
 import java.util.List;
 
 /**
- * What a transaction has defined ahead of its end, and may yet take back. Until then nobody else
- * may build on it.
+ * Only in format 2: what a transaction has defined ahead of its end, and may yet take back. Until
+ * then nobody else may build on it.
  *
  * @param heir the write that the transaction has opened or joined, which may take the tables; or 0
  * @param ownWrite the latest that it has opened, whose commit is the transaction's; or 0

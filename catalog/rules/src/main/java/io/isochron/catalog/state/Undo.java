@@ -5,7 +5,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * How to take back the definitions of a {@link Reservation}, unless their transaction commits.
+ * Only in format 2: how to take back the definitions of a {@link Reservation}, unless their
+ * transaction commits.
  *
  * @param inverses in the order of the definitions, so the last runs first
  * @param unchangedSince for the tables whose columns they change, the last delta that they made

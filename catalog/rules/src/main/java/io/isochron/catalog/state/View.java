@@ -5,8 +5,6 @@ import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,13 +61,5 @@ public record View(
   /** The ids of the tables that it reads itself, at any delta. */
   public Stream<Integer> allTables() {
     return Stream.concat(tables.values().stream(), pastTables.stream());
-  }
-
-  /** With other numbers for the deltas that it names. */
-  public View renumbered(LongUnaryOperator delta) {
-    Map<String, Long> tagged = new TreeMap<>(tags);
-    tagged.replaceAll((_, it) -> delta.applyAsLong(it));
-    long made = delta.applyAsLong(madeAt);
-    return new View(id, name, query, columns, made, tables, used, views, pastTables, zone, tagged);
   }
 }

@@ -437,8 +437,7 @@ public final class Write {
   private long commit(List<Staged> mine, Sealing sealing, @Nullable String fingerprint) {
     return writes.commit(
         sealing.staged().stream().map(Staged::table).distinct().toList(),
-        deadline ->
-            guard.wrap(new Command.Commit(id, mine, sealing.gather(deadline), fingerprint)),
+        deadline -> guard.wrap(new Command.Commit(id, mine, sealing.gather(deadline), fingerprint)),
         maxWait);
   }
 

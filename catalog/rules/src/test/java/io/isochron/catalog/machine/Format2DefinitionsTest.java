@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A table that was created ahead of its transaction's end stays if, and only if, that commits. */
-class TakeBackTest {
+class Format2DefinitionsTest {
   private static final List<Reservation.Name> NAMES =
       List.of(Reservation.Kind.RELATION.of("t"), Reservation.Kind.ROWS.of("t"));
 
