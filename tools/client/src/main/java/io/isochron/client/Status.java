@@ -12,7 +12,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The report of {@code isochron status}: nodes, tables, and how far each engine is behind. */
+/** The report of {@code isochron status}: nodes, tables, how far each engine is behind, and whether the largest zone and machine could be lost. */
 public final class Status {
   private static final List<String> QUERIES =
       List.of(
@@ -26,6 +26,12 @@ public final class Status {
           FROM sys.shards s JOIN sys.tables t ON t.table_name = s.table_name
           GROUP BY s.table_name, s.engine, s.state, t.last_delta
           ORDER BY 1, 2, 3
+          """,
+          """
+          SELECT kind, name, bytes, could_lose, could_heal, trouble
+          FROM (SELECT *, row_number() OVER (PARTITION BY kind ORDER BY bytes DESC, name) AS place FROM sys.failure_domains) d
+          WHERE place = 1 OR NOT could_lose
+          ORDER BY kind DESC, place LIMIT 12
           """);
 
   private Status() {}

@@ -25,6 +25,9 @@ final class Overview {
               "nodes",
               "SELECT name, role, address, state, is_leader, machine, trouble FROM sys.nodes ORDER BY name"),
           new Query(
+              "domains",
+              "SELECT kind, name, bytes, could_lose, could_heal, trouble FROM sys.failure_domains ORDER BY bytes DESC, name"),
+          new Query(
               "shards",
               """
               SELECT table_name, engine, node, state, applied_delta, string_agg(shard::text, ',') AS shards

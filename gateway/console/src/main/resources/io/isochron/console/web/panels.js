@@ -1,7 +1,7 @@
 // The headline, and the lists of deltas, writes and nodes.
 
 import {byId, el, show, titled} from './dom.js';
-import {clock, count, list, span, whole} from './words.js';
+import {bytes, clock, count, list, span, whole} from './words.js';
 
 /** Copies are always a moment behind a busy writer, which is no news. */
 const NOTABLE_LAG_MS = 2000;
@@ -28,7 +28,8 @@ export function setHeadline(className, words) {
 function headline({nodes, tables}, copies) {
   const down = nodes.filter(node => node.state === 'down').map(node => node.name);
   const some = n => (n === 1 ? '1 copy is' : `${whole(n)} copies are`);
-  if (down.length) return ['down', `${list(down)} ${down.length > 1 ? 'are' : 'is'} down`];
+  const healing = nodes.some(node => node.trouble?.includes('healing: ')) ? ', and the cluster is healing' : '';
+  if (down.length) return ['down', `${list(down)} ${down.length > 1 ? 'are' : 'is'} down${healing}`];
   if (copies.down) return ['down', `${some(copies.down)} down`];
   if (tables.some(it => it.damaged_cold_files)) return ['down', 'Cold history is damaged'];
   if (copies.fenced) return ['fenced', `${some(copies.fenced)} fenced, and will be rebuilt`];
@@ -46,8 +47,19 @@ function nodeChip(node) {
     node.address ? `${node.address}, on ${node.machine}` : '');
 }
 
+/** The largest zone and the largest machine, and any other whose loss would stop reads or writes. */
+function worthShowing(domains) {
+  const largest = [...Map.groupBy(domains, it => it.kind).values()].map(ofKind => ofKind[0]);
+  return domains.filter(it => largest.includes(it) || !it.could_lose);
+}
+
+function outlook(domain) {
+  if (!domain.could_lose) return `The cluster would stop: ${domain.trouble}`;
+  return domain.could_heal ? 'The cluster would serve on, and heal' : `The cluster would serve on, but ${domain.trouble}`;
+}
+
 export function updatePanels(overview, copies) {
-  const {deltas, writes, nodes, session: [session]} = overview;
+  const {deltas, writes, nodes, domains, session: [session]} = overview;
   setHeadline(...headline(overview, copies));
   show(byId('latest'), `Delta ${whole(session.delta)}`);
   show(byId('user'), session.user_name);
@@ -68,6 +80,12 @@ export function updatePanels(overview, copies) {
     Label: it => text(it.label),
     User: it => text(it.user_name),
     Gateway: it => text(it.gateway),
+  }));
+
+  show(byId('domains'), table(worthShowing(domains), 'Only a superuser sees machines and zones.', {
+    Lost: it => text(`${it.kind} ${it.name}`),
+    Holds: it => text(bytes(it.bytes)),
+    Then: it => el('td', 'prose', outlook(it)),
   }));
 
   const byNumber = new Intl.Collator('en', {numeric: true});

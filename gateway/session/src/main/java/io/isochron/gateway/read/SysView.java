@@ -1,5 +1,6 @@
 package io.isochron.gateway.read;
 
+import io.isochron.coordinator.capacity.Resilience;
 import static io.isochron.core.error.Invariants.invariant;
 import static io.isochron.core.schema.DataType.BIGINT;
 import static io.isochron.core.schema.DataType.BOOLEAN;
@@ -132,6 +133,15 @@ enum SysView {
       BOOLEAN,
       TIMESTAMPTZ),
   GRANTS("object_type object_name user_name privilege dropped_by", TEXT, TEXT, TEXT, TEXT, BIGINT),
+  FAILURE_DOMAINS(
+      "kind name nodes bytes could_lose could_heal trouble",
+      TEXT,
+      TEXT,
+      INTEGER,
+      BIGINT,
+      BOOLEAN,
+      BOOLEAN,
+      TEXT),
   NODES(
       "name role address state is_leader machine votes trouble",
       TEXT,
@@ -175,7 +185,7 @@ enum SysView {
     CatalogState state =
         switch (this) {
           case TABLES, COLD_FILES, TAGS, USERS, GRANTS -> snapshot.state();
-          case WRITES, TRAFFIC, NODES, DELTAS, RECENT_DELTAS, EVENTS, SHARDS ->
+          case WRITES, TRAFFIC, NODES, FAILURE_DOMAINS, DELTAS, RECENT_DELTAS, EVENTS, SHARDS ->
               snapshot.committed();
         };
     Cluster cluster = session.cluster();
@@ -229,12 +239,29 @@ enum SysView {
       case USERS -> cursor(new AccessRows(state, rights).users());
       case GRANTS -> cursor(new AccessRows(state, rights).grants());
       case TRAFFIC -> cursor(cluster.traffic().ofAllGateways(state).stream().map(SysView::row));
+      case FAILURE_DOMAINS ->
+          cursor(
+              rights.isSuperuser()
+                  ? cluster.progress().resilience(state).stream().map(SysView::row)
+                  : Stream.empty());
       case NODES -> {
         String leader = cluster.catalog().leader().orElse("");
         yield cursor(
             cluster.progress().nodes(state).stream().map(node -> row(node, leader, rights)));
       }
     };
+  }
+
+  private static List<@Nullable Object> row(Resilience.Verdict verdict) {
+    List<String> troubles = Stream.concat(verdict.outages().stream(), verdict.shortfalls().stream()).toList();
+    return Cells.row(
+        verdict.kind(),
+        verdict.name(),
+        verdict.nodes(),
+        verdict.bytes(),
+        verdict.outages().isEmpty(),
+        troubles.isEmpty(),
+        troubles.isEmpty() ? null : String.join("; ", troubles));
   }
 
   private RowCursor cursor(Stream<List<@Nullable Object>> rows) {
