@@ -1,5 +1,7 @@
 package io.isochron.simulation;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.isochron.catalog.state.Node;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.RetryingTask;
@@ -17,7 +19,7 @@ import java.util.stream.Stream;
 
 /**
  * Breaks a simulated cluster. Any nodes may crash, pause or be cut off, together. Only one, the
- * victim, ever loses what it had synced, since a commit promises no more than two disks.
+ * victim, ever loses what it had synced, since a commit promises no more than two disks. Where there are zones, the victim's whole zone does.
  */
 final class Faults {
   private final SimCluster cluster;
@@ -27,7 +29,7 @@ final class Faults {
   private final SimNode victim;
   private final Set<SimNode> restarting = new HashSet<>();
   private final List<Runnable> kinds = new ArrayList<>();
-  private SimDisk.Image victimsPast;
+  private final Map<SimNode, SimDisk.Image> victimsPast = new LinkedHashMap<>();
   private boolean active;
 
   Faults(SimCluster cluster, Scheduler clock) {
@@ -36,7 +38,7 @@ final class Faults {
     random = cluster.world.random();
     members = cluster.members();
     victim = any(engines());
-    victimsPast = victim.disk.image();
+    rememberVictims();
     // Each run leaves out some kinds, so that the others come more often and in odd company.
     Stream.<Runnable>of(
             () -> any(cluster.nodes).crash(anyCrash()),
@@ -57,12 +59,16 @@ final class Faults {
             this::crashAtAMessage,
             this::loseColdStore,
             cluster.cold.disk::powerLoss,
-            () -> destroy(victim.disk::wipe),
-            () -> destroy(() -> victim.disk.rollBack(victimsPast)),
-            () -> victimsPast = victim.disk.image(),
-            () -> IntStream.range(0, 5).forEach(_ -> victim.disk.flipBit()))
+            () -> victims().forEach(it -> destroy(it, it.disk::wipe)),
+            () -> victimsPast.forEach((it, past) -> destroy(it, () -> it.disk.rollBack(past))),
+            this::rememberVictims,
+            () -> victims().forEach(it -> IntStream.range(0, 5).forEach(_ -> it.disk.flipBit())))
         .filter(_ -> random.nextInt(3) > 0)
         .forEach(kinds::add);
+    if (cluster.zones > 0) {
+      kinds.add(this::loseZone);
+      kinds.add(() -> cutOffZone(any(cluster.nodes).member.zone()));
+    }
     RetryingTask.repeat(clock, "keeping nodes running", Duration.ofMillis(200), this::revive);
   }
 
@@ -99,6 +105,9 @@ final class Faults {
   void afterAcknowledgement() {
     if (active && random.nextInt(60) == 0) {
       cutPower();
+      if (cluster.zones > 0) {
+        loseZone();
+      }
     }
   }
 
@@ -125,9 +134,39 @@ final class Faults {
     return Duration.ofSeconds(random.nextInt(3) == 0 ? 0 : random.nextInt(-3600, 3600));
   }
 
-  private void destroy(Runnable damage) {
-    victim.process.kill();
+  private List<SimNode> victims() {
+    return cluster.zones == 0
+        ? List.of(victim)
+        : cluster.withRole(it -> it.isEngine() && it.zone().equals(victim.member.zone()));
+  }
+
+  private void rememberVictims() {
+    victims().forEach(it -> victimsPast.put(it, it.disk.image()));
+  }
+
+  private static void destroy(SimNode node, Runnable damage) {
+    node.process.kill();
     damage.run();
+  }
+
+  /** The log of the simulation keeps a member's entries, so only the engines' disks go. */
+  private void loseZone() {
+    victims().forEach(it -> destroy(it, it.disk::wipe));
+    cluster.withRole(it -> it.zone().equals(victim.member.zone())).forEach(it -> it.crash(SimDisk.Crash.POWER_LOSS));
+  }
+
+  private void cutOffZone(String zone) {
+    for (SimNode inside : cluster.withRole(it -> it.zone().equals(zone))) {
+      for (SimNode outside : cluster.withRole(it -> !it.zone().equals(zone))) {
+        cluster.network.cut(inside.name(), outside.name());
+        cluster.network.cut(outside.name(), inside.name());
+      }
+      if (members.contains(inside.name())) {
+        cluster.log.cutOff(inside.name(), true);
+        later(() -> cluster.log.cutOff(inside.name(), false));
+      }
+    }
+    later(cluster.network::heal);
   }
 
   /** Kills the sender or the receiver of one of the next messages of a write, as it arrives. */

@@ -1,5 +1,6 @@
 package io.isochron.simulation;
 
+import io.isochron.catalog.state.Change;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Command;
@@ -96,7 +97,10 @@ final class Referee {
       if (submit.command() instanceof Command.RaiseFloor raise) {
         requireOld(raise.floor(), state);
       }
-      state.tables().values().forEach(this::requireTwoDisks);
+      state.tables().values().forEach(table -> requireTwoDisks(table, state));
+    }
+    if (state.lastDelta() > last.lastDelta()) {
+      requireSealersApart(state);
     }
     last = state;
   }
@@ -109,14 +113,34 @@ final class Referee {
     }
   }
 
-  private void requireTwoDisks(Table table) {
+  private static void requireSealersApart(CatalogState state) {
+    for (Table table : state.tables().values()) {
+      for (Shard shard : table.shards()) {
+        for (Change change : shard.between(state.lastDelta() - 1, state.lastDelta())) {
+          if (change.rows() == null) {
+            assertThat(change.sealers().stream().map(it -> place(it, state)).distinct())
+                .as("where delta %d was sealed", change.delta())
+                .hasSizeGreaterThan(1);
+          }
+        }
+      }
+    }
+  }
+
+  /** Each simulated node is a machine. */
+  private static String place(String node, CatalogState state) {
+    String zone = state.nodes().get(node).zone();
+    return zone.isEmpty() ? node : zone;
+  }
+
+  private void requireTwoDisks(Table table, CatalogState state) {
     for (int number = 0; number < Rows.SHARDS; number++) {
       Shard shard = table.shards().get(number);
       CopyId id = new CopyId(table.id(), number);
-      assertThat(shard.holders())
-          .as("the holders of %s that have had the released delta %d on disk", id, shard.released())
-          .filteredOn(
-              it -> durable.getOrDefault(it, Map.of()).getOrDefault(id, 0L) >= shard.released())
+      assertThat(shard.holders().stream()
+              .filter(it -> durable.getOrDefault(it, Map.of()).getOrDefault(id, 0L) >= shard.released())
+              .map(it -> place(it, state)).distinct())
+          .as("where holders of %s have had the released delta %d on disk", id, shard.released())
           .hasSizeGreaterThan(1);
     }
   }

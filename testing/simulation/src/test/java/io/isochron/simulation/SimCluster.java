@@ -57,12 +57,21 @@ final class SimCluster {
   /** Every member's supervisor acts, as a deposed leader's does until it finds out. */
   boolean rivalSupervisors;
 
+  /** How many it has; 0, or at least 2. */
+  final int zones;
+
   private final Plant plant;
   private final SupervisorSettings supervision;
   private final StageLimits stageLimits;
   private final long heapBytes;
 
   SimCluster(SimWorld world, Plant plant) {
+    this(world, plant, 0);
+  }
+
+  /** With zones, the first two nodes of each role are in different ones. */
+  SimCluster(SimWorld world, Plant plant, int zones) {
+    this.zones = zones;
     this.world = world;
     this.plant = plant;
     network = new SimNetwork(world);
@@ -70,7 +79,7 @@ final class SimCluster {
     SplittableRandom random = world.random();
     add(Node.CATALOG, 3);
     add(Node.GATEWAY, 2);
-    ENGINES.forEach(engine -> add(engine, random.nextInt(1, 3)));
+    ENGINES.forEach(engine -> add(engine, random.nextInt(1, 3) + (zones > 0 ? 1 : 0)));
     referee = new Referee(world);
     log = new IdealLog(world, nodes.stream().map(node -> node.member).toList(), referee);
     // Limits so small that what takes hours and gigabytes in service happens in many runs.
@@ -102,7 +111,8 @@ final class SimCluster {
   /** One more machine. Once started, it is kept running whether or not the catalog admits it. */
   SimNode add(String role) {
     int number = withRole(node -> node.role().equals(role)).size() + 1;
-    SimNode node = new SimNode(role, number, world.random().nextLong());
+    String zone = zones == 0 ? "" : "z" + (number + ENGINES.indexOf(role) + 1) % zones;
+    SimNode node = new SimNode(role, number, zone, world.random().nextLong());
     nodes.add(node);
     return node;
   }

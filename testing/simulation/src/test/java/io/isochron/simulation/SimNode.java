@@ -40,8 +40,12 @@ final class SimNode {
       Traffic traffic) {}
 
   SimNode(String role, int number, long seed) {
+    this(role, number, "", seed);
+  }
+
+  SimNode(String role, int number, String zone, long seed) {
     String name = role + "-" + number;
-    member = Node.of(name, role, name, name);
+    member = Node.of(name, role, name, name).inZone(zone);
     disk = new SimDisk(seed);
   }
 

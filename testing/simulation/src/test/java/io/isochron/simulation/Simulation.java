@@ -24,6 +24,9 @@ import java.util.function.Function;
  * the cluster must heal by itself, free its stages, and have told no lie.
  */
 final class Simulation {
+  /** From this seed on, a cluster has two or three zones, and what loses its disks is a zone. */
+  static final long FIRST_WITH_ZONES = 1_000_000_000;
+
   private static final Duration CHAOS = Duration.ofSeconds(20);
   private static final Duration HEALING = Duration.ofMinutes(2);
 
@@ -37,7 +40,7 @@ final class Simulation {
 
   private Simulation(long seed, Plant plant) {
     world = new SimWorld(seed);
-    cluster = new SimCluster(world, plant);
+    cluster = new SimCluster(world, plant, seed < FIRST_WITH_ZONES ? 0 : seed % 3 == 0 ? 2 : 3);
   }
 
   static Summary run(long seed, Plant plant) {

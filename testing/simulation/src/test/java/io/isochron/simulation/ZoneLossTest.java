@@ -1,5 +1,9 @@
 package io.isochron.simulation;
 
+import io.isochron.testkit.sim.SimDisk;
+import io.isochron.testkit.sim.SimWorld;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Zone b has the analytic nodes, and zone a all others, so a shard's first two holders too. */
 class ZoneLossTest {
   private static final List<String> ZONE_B = List.of("analytic-1", "analytic-2");
+
+  private static final long SEEDS = 30;
 
   private static String zoneOf(String node) {
     return ZONE_B.contains(node) ? "b" : "a";
@@ -86,6 +92,42 @@ class ZoneLossTest {
 
           scene.await(() -> shard(scene).pending().isEmpty());
         });
+  }
+
+  /** With two zones, two of the three members are in one. */
+  @Test
+  void aCommitThatOnlyOneZonesMembersHaveIsNotAcknowledged() {
+    SimWorld world = new SimWorld(1);
+    SimCluster cluster = new SimCluster(world, Plant.NONE, 2);
+    world.run(
+        Duration.ofMinutes(5),
+        clock -> {
+          cluster.nodes.forEach(cluster::start);
+          cluster.log.cutOff("catalog-2", true);
+          clock.sleep(Duration.ofSeconds(1));
+          cluster.log.elect();
+          cluster.log.cutOff("catalog-2", false);
+          clock.sleep(Duration.ofSeconds(1));
+          SqlClient sql = new SqlClient(new Sessions(cluster, clock, new Ledger()));
+          sql.run("CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1)");
+
+          cluster.log.cutOff("catalog-2", true);
+          assertThatThrownBy(() -> sql.run("INSERT INTO t VALUES (2)")).hasMessageContaining("outcome is not known");
+
+          cluster.withRole(it -> it.name().equals("catalog-2")).getFirst().crash(SimDisk.Crash.POWER_LOSS);
+          clock.sleep(Duration.ofSeconds(5));
+          assertThatThrownBy(() -> sql.run("INSERT INTO t VALUES (3)")).hasMessageContaining("two zones");
+          assertThat(sql.run("SELECT k FROM t ORDER BY k")).containsExactly("1", "2");
+        });
+  }
+
+  /** {@link SimulationTest} replays a seed that fails. */
+  @Test
+  void thePromisesHoldThroughEveryKindOfFaultAndTheLossOfAZone(@TempDir Path folder) throws Exception {
+    Seeds.Totals totals = Seeds.runInJvms(Simulation.FIRST_WITH_ZONES, SEEDS, 2, folder);
+
+    assertThat(totals.failed()).as("seeds that failed, as printed above").isZero();
+    assertThat(totals.deltas()).isGreaterThan(10 * SEEDS);
   }
 
   private static Shard shard(Scene scene) {

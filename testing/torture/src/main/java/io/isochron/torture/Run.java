@@ -1,5 +1,6 @@
 package io.isochron.torture;
 
+import java.util.function.UnaryOperator;
 import io.isochron.cli.kestrel.Scratch;
 import io.isochron.client.ConnectionSettings;
 import io.isochron.config.ClusterConfig;
@@ -51,12 +52,17 @@ final class Run implements AutoCloseable {
 
   /** Starts a cluster with one node for each engine, unless {@code nodes} says otherwise. */
   Rig start(Map<String, Integer> nodes, boolean proxies) throws IOException {
+    return start(nodes, proxies, UnaryOperator.identity());
+  }
+
+  /** The same, with a change to each node's configuration. */
+  Rig start(Map<String, Integer> nodes, boolean proxies, UnaryOperator<NodeConfig> change) throws IOException {
     Map<String, Integer> shape =
         new HashMap<>(Map.of("row", 1, "column", 1, "memory", 1, "analytic", 1));
     shape.putAll(nodes);
     ClusterConfig config = Scratch.config(options.port, shape);
     for (NodeConfig node : config.nodes()) {
-      config = config.with(node.withMemoryMb(options.memoryMb()));
+      config = config.with(change.apply(node.withMemoryMb(options.memoryMb())));
     }
     Rig started = new Rig(folder.resolve("cluster"), config, proxies, this::note);
     rig = started;

@@ -9,6 +9,11 @@ class MovesTest extends TortureRuns {
   }
 
   @Test
+  void aZoneIsLostWithItsDisksAndTheOthersHeal() {
+    assertPasses("--case=zone-lost", "--seconds=0");
+  }
+
+  @Test
   void noReadFailsWhileNodesAreReplacedAndMovesOutliveTheirNodes() {
     assertPasses("--case=moves", SMALL_TABLE, FEW_READS);
   }

@@ -1,5 +1,6 @@
 package io.isochron.torture.faults;
 
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -108,6 +109,15 @@ public final class Rig implements AutoCloseable {
     return cluster.config().withRole(role).stream().map(NodeConfig::name).toList();
   }
 
+  /** The nodes that share this one's zone, with itself. */
+  public List<String> zoneOf(String node) {
+    ClusterConfig config = cluster.config();
+    return config.nodes().stream()
+        .filter(other -> other.zone().equals(config.node(node).zone()))
+        .map(NodeConfig::name)
+        .toList();
+  }
+
   public List<String> engineNodes() {
     return except(except(nodes(), nodes(CATALOG)), nodes(GATEWAY));
   }
@@ -123,9 +133,26 @@ public final class Rig implements AutoCloseable {
 
   /** The first column of a query's rows, through the first gateway that runs. */
   public List<String> ask(String query) {
+    return ask(runningGateway(), query);
+  }
+
+  /** Runs a statement that is safe to repeat there, until it succeeds. */
+  public void run(String statement) {
+    patience()
+        .until(
+            statement + " succeeds",
+            () -> {
+              try (Connection connection = settings().connect(runningGateway())) {
+                connection.setNetworkTimeout(Runnable::run, (int) PATIENCE.toMillis());
+                Sql.run(connection, statement);
+                return true;
+              }
+            });
+  }
+
+  private int runningGateway() {
     List<String> gateways = nodes(GATEWAY);
-    int gateway = gateways.indexOf(except(except(gateways, killed), paused).getFirst());
-    return ask(gateway, query);
+    return gateways.indexOf(except(except(gateways, killed), paused).getFirst());
   }
 
   /** The same through a given gateway, counted from 0. It tries until it gets an answer. */
@@ -252,6 +279,13 @@ public final class Rig implements AutoCloseable {
     shell("kill -STOP " + pid(node));
     patience()
         .until(node + " has stopped", () -> shell("ps -o stat= -p " + pid(node)).contains("T"));
+  }
+
+  /** Freezes some nodes in one instant, as when their machines lose power: no socket closes. */
+  public void pauseTogether(List<String> nodes) {
+    note("pause " + nodes);
+    paused.addAll(nodes);
+    shell("kill -STOP " + nodes.stream().map(node -> "" + pid(node)).collect(Collectors.joining(" ")));
   }
 
   public void resume(String node) {
