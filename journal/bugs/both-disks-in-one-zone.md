@@ -9,6 +9,6 @@ acknowledged delta. So could a release to two slow copies of one zone, a move th
 
 **Fix.** All of them ask `FailureDomains`, and the leader asks `LogZones` before it answers a commit. See [the design](../two-zones.md).
 
-**Test.** `ZoneLossTest` and `ZonesTest`. The simulation gives half of its clusters zones, and loses one with its disks.
+**Test.** `ZoneLossTest` and `ZonesTest`. The simulation and the fault test each lose a zone with its disks.
 
 **Cost.** A cluster of two zones takes no writes while one is away.

@@ -1,7 +1,5 @@
 package io.isochron.simulation;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.isochron.catalog.state.Node;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.RetryingTask;
@@ -10,7 +8,9 @@ import io.isochron.testkit.sim.SimDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 
 /**
  * Breaks a simulated cluster. Any nodes may crash, pause or be cut off, together. Only one, the
- * victim, ever loses what it had synced, since a commit promises no more than two disks. Where there are zones, the victim's whole zone does.
+ * victim, ever loses what it had synced, since a commit promises no more than two disks. Where
+ * there are zones, the victim's whole zone does.
  */
 final class Faults {
   private final SimCluster cluster;
@@ -152,7 +153,9 @@ final class Faults {
   /** The log of the simulation keeps a member's entries, so only the engines' disks go. */
   private void loseZone() {
     victims().forEach(it -> destroy(it, it.disk::wipe));
-    cluster.withRole(it -> it.zone().equals(victim.member.zone())).forEach(it -> it.crash(SimDisk.Crash.POWER_LOSS));
+    cluster
+        .withRole(it -> it.zone().equals(victim.member.zone()))
+        .forEach(it -> it.crash(SimDisk.Crash.POWER_LOSS));
   }
 
   private void cutOffZone(String zone) {

@@ -25,7 +25,10 @@ final class Grower {
   private final Sessions sessions;
   private final SplittableRandom random;
 
-  /** Never an engine's first node, nor with zones its second, so that a table can always be put in any engine. */
+  /**
+   * Never an engine's first node, nor with zones its second, so that a table can always be put in
+   * any engine.
+   */
   private final List<SimNode> dispensable;
 
   private int added;
@@ -35,7 +38,11 @@ final class Grower {
     this.sessions = sessions;
     this.random = random;
     dispensable =
-        new ArrayList<>(cluster.withRole(node -> node.isEngine() && !node.name().matches(cluster.zones > 0 ? ".*-[12]" : ".*-1")));
+        new ArrayList<>(
+            cluster.withRole(
+                node ->
+                    node.isEngine()
+                        && !node.name().matches(cluster.zones > 0 ? ".*-[12]" : ".*-1")));
   }
 
   Done changeSomething(SimNode.Gateway gateway) {

@@ -1,12 +1,12 @@
 package io.isochron.simulation;
 
-import io.isochron.catalog.state.Change;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
@@ -137,9 +137,14 @@ final class Referee {
     for (int number = 0; number < Rows.SHARDS; number++) {
       Shard shard = table.shards().get(number);
       CopyId id = new CopyId(table.id(), number);
-      assertThat(shard.holders().stream()
-              .filter(it -> durable.getOrDefault(it, Map.of()).getOrDefault(id, 0L) >= shard.released())
-              .map(it -> place(it, state)).distinct())
+      assertThat(
+              shard.holders().stream()
+                  .filter(
+                      it ->
+                          durable.getOrDefault(it, Map.of()).getOrDefault(id, 0L)
+                              >= shard.released())
+                  .map(it -> place(it, state))
+                  .distinct())
           .as("where holders of %s have had the released delta %d on disk", id, shard.released())
           .hasSizeGreaterThan(1);
     }

@@ -1,20 +1,23 @@
 package io.isochron.simulation;
 
-import io.isochron.testkit.sim.SimDisk;
-import io.isochron.testkit.sim.SimWorld;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.catalog.state.Shard;
+import io.isochron.testkit.sim.SimDisk;
+import io.isochron.testkit.sim.SimWorld;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Zone b has the analytic nodes, and zone a all others, so a shard's first two holders too. */
+/**
+ * Losing zones. In the scenes, zone b has the analytic nodes, and zone a a shard's first three
+ * holders.
+ */
 class ZoneLossTest {
   private static final List<String> ZONE_B = List.of("analytic-1", "analytic-2");
 
@@ -112,18 +115,24 @@ class ZoneLossTest {
           sql.run("CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1)");
 
           cluster.log.cutOff("catalog-2", true);
-          assertThatThrownBy(() -> sql.run("INSERT INTO t VALUES (2)")).hasMessageContaining("outcome is not known");
+          assertThatThrownBy(() -> sql.run("INSERT INTO t VALUES (2)"))
+              .hasMessageContaining("outcome is not known");
 
-          cluster.withRole(it -> it.name().equals("catalog-2")).getFirst().crash(SimDisk.Crash.POWER_LOSS);
+          cluster
+              .withRole(it -> it.name().equals("catalog-2"))
+              .getFirst()
+              .crash(SimDisk.Crash.POWER_LOSS);
           clock.sleep(Duration.ofSeconds(5));
-          assertThatThrownBy(() -> sql.run("INSERT INTO t VALUES (3)")).hasMessageContaining("two zones");
+          assertThatThrownBy(() -> sql.run("INSERT INTO t VALUES (3)"))
+              .hasMessageContaining("two zones");
           assertThat(sql.run("SELECT k FROM t ORDER BY k")).containsExactly("1", "2");
         });
   }
 
   /** {@link SimulationTest} replays a seed that fails. */
   @Test
-  void thePromisesHoldThroughEveryKindOfFaultAndTheLossOfAZone(@TempDir Path folder) throws Exception {
+  void thePromisesHoldThroughEveryKindOfFaultAndTheLossOfAZone(@TempDir Path folder)
+      throws Exception {
     Seeds.Totals totals = Seeds.runInJvms(Simulation.FIRST_WITH_ZONES, SEEDS, 2, folder);
 
     assertThat(totals.failed()).as("seeds that failed, as printed above").isZero();

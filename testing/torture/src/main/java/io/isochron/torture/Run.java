@@ -1,6 +1,5 @@
 package io.isochron.torture;
 
-import java.util.function.UnaryOperator;
 import io.isochron.cli.kestrel.Scratch;
 import io.isochron.client.ConnectionSettings;
 import io.isochron.config.ClusterConfig;
@@ -23,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One run: its options, its folder, its history and the cluster that it may start. */
@@ -56,7 +56,8 @@ final class Run implements AutoCloseable {
   }
 
   /** The same, with a change to each node's configuration. */
-  Rig start(Map<String, Integer> nodes, boolean proxies, UnaryOperator<NodeConfig> change) throws IOException {
+  Rig start(Map<String, Integer> nodes, boolean proxies, UnaryOperator<NodeConfig> change)
+      throws IOException {
     Map<String, Integer> shape =
         new HashMap<>(Map.of("row", 1, "column", 1, "memory", 1, "analytic", 1));
     shape.putAll(nodes);

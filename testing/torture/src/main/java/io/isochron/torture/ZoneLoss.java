@@ -1,6 +1,5 @@
 package io.isochron.torture;
 
-import io.isochron.client.Sql;
 import io.isochron.config.NodeConfig;
 import io.isochron.torture.clients.Auditor;
 import io.isochron.torture.clients.Broken;
@@ -11,7 +10,6 @@ import io.isochron.torture.faults.Fault;
 import io.isochron.torture.faults.Nemesis;
 import io.isochron.torture.faults.Rig;
 import java.io.IOException;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -12,7 +12,10 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The report of {@code isochron status}: nodes, tables, how far each engine is behind, and whether the largest zone and machine could be lost. */
+/**
+ * The report of {@code isochron status}: nodes, tables, how far each engine is behind, and whether
+ * the largest zone and machine could be lost.
+ */
 public final class Status {
   private static final List<String> QUERIES =
       List.of(

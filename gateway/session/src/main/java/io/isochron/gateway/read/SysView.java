@@ -1,6 +1,5 @@
 package io.isochron.gateway.read;
 
-import io.isochron.coordinator.capacity.Resilience;
 import static io.isochron.core.error.Invariants.invariant;
 import static io.isochron.core.schema.DataType.BIGINT;
 import static io.isochron.core.schema.DataType.BOOLEAN;
@@ -23,6 +22,7 @@ import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.Tag;
+import io.isochron.coordinator.capacity.Resilience;
 import io.isochron.coordinator.read.Progress;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
@@ -253,7 +253,8 @@ enum SysView {
   }
 
   private static List<@Nullable Object> row(Resilience.Verdict verdict) {
-    List<String> troubles = Stream.concat(verdict.outages().stream(), verdict.shortfalls().stream()).toList();
+    List<String> troubles =
+        Stream.concat(verdict.outages().stream(), verdict.shortfalls().stream()).toList();
     return Cells.row(
         verdict.kind(),
         verdict.name(),

@@ -1,6 +1,5 @@
 package io.isochron.torture.faults;
 
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -27,6 +26,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** A throw-away cluster and the means to hurt it. It knows what it has done, so it can undo it. */
 public final class Rig implements AutoCloseable {
@@ -285,7 +285,9 @@ public final class Rig implements AutoCloseable {
   public void pauseTogether(List<String> nodes) {
     note("pause " + nodes);
     paused.addAll(nodes);
-    shell("kill -STOP " + nodes.stream().map(node -> "" + pid(node)).collect(Collectors.joining(" ")));
+    shell(
+        "kill -STOP "
+            + nodes.stream().map(node -> "" + pid(node)).collect(Collectors.joining(" ")));
   }
 
   public void resume(String node) {
