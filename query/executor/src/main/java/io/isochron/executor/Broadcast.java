@@ -4,6 +4,8 @@ import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.exchange.Lookahead;
+import io.isochron.executor.exchange.Sizes;
 import io.isochron.executor.fragment.Pages;
 import io.isochron.executor.operator.JoinCondition;
 import io.isochron.executor.plan.Expr;
@@ -12,11 +14,9 @@ import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Plan;
 import io.isochron.executor.rows.KeyTable;
 import io.isochron.executor.rows.Memory;
-import io.isochron.executor.rows.Preview;
 import io.isochron.executor.rows.RowBuffer;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
-import io.isochron.executor.rows.Selection;
 import io.isochron.executor.scan.KeyFilter;
 import io.isochron.executor.scan.Pipeline;
 import io.isochron.executor.scan.TableRead;
@@ -35,6 +35,9 @@ final class Broadcast {
 
   /** Of all the expressions together, which are sent with the scan of each shard. */
   private static final int MOST_BYTES = 1 << 20;
+
+  /** Of one table before it is packed. */
+  private static final int MOST_READ_BYTES = 16 << 20;
 
   private Broadcast() {}
 
@@ -137,23 +140,16 @@ final class Broadcast {
         Stream.concat(keys.stream(), ExprTrees.columns(plan.types()).stream()).toList();
     Expr matchable = Exprs.and(ExprTrees.map(keys, key -> new Expr.Not(new Expr.IsNull(key))));
     Step scan = Steps.of(new Plan.Project(new Plan.Filter(plan, matchable), columns));
-    Step step = new Step("Broadcast, if small", List.of(scan), it -> it.open(scan));
-    try (Preview preview = new Preview(run.open(step));
+    Step step = new Step("Broadcast, if small", List.of(scan), it -> it.parts(scan));
+    try (Lookahead rows = Steps.lookahead(run, run, step);
         Memory.Share share = run.memory().share("a join")) {
-      List<Rows> batches = preview.wholeIfAtMost(MOST_ROWS);
-      if (batches == null) {
+      if (!rows.isAtMost(MOST_ROWS, Sizes.weight(MOST_ROWS, MOST_READ_BYTES))) {
         return null;
       }
       KeyTable seen = new KeyTable(ExprTrees.types(keys));
       RowBuffer distinct = new RowBuffer(ExprTrees.types(columns), share, 0);
-      for (Rows batch : batches) {
-        Selection firsts = seen.addNew(batch);
-        if (mustBeUnique && firsts.size() < batch.count()) {
-          return null;
-        }
-        distinct.add(firsts.of(batch));
-      }
-      return distinct.rows();
+      rows.peek().drain(batch -> distinct.add(seen.addNew(batch).of(batch)));
+      return mustBeUnique && distinct.count() < rows.rows() ? null : distinct.rows();
     }
   }
 }

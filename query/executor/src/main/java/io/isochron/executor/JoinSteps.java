@@ -1,15 +1,15 @@
 package io.isochron.executor;
 
 import io.isochron.core.batch.Shards;
-import io.isochron.executor.operator.HashJoin;
+import io.isochron.executor.exchange.Lookahead;
+import io.isochron.executor.exchange.Parts;
+import io.isochron.executor.exchange.Sizes;
+import io.isochron.executor.exchange.Task;
 import io.isochron.executor.operator.JoinCondition;
-import io.isochron.executor.operator.JoinInputs;
+import io.isochron.executor.operator.Joiner;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Plan;
-import io.isochron.executor.rows.Cursors;
-import io.isochron.executor.rows.Preview;
 import io.isochron.executor.rows.RowCursor;
-import io.isochron.executor.rows.Rows;
 import io.isochron.executor.scan.KeyFilter;
 import io.isochron.executor.scan.Pipeline;
 import io.isochron.executor.scan.TableRead;
@@ -17,20 +17,21 @@ import io.isochron.executor.scan.WantedKeys;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * The steps of a join. If one input turns out to be small, its keys become a filter on the scan
  * under the other, so that the nodes send only rows that can match, or look them up by key. Two
- * large tables that are joined on their keys are joined a shard at a time.
+ * large tables that are joined on their keys have a task for each shard.
  */
 final class JoinSteps {
   private static final int FEW_ROWS = 20_000;
 
   /** The keys of a whole table seldom rule out many rows, but those that passed a filter do. */
   private static final int FEW_FILTERED_ROWS = 500_000;
+
+  private static final long FEW_BYTES = 16 << 20;
 
   /**
    * One input.
@@ -41,7 +42,7 @@ final class JoinSteps {
   private record Side(
       Plan plan, Step step, List<Expr> keys, List<Integer> filterable, int fewRows) {}
 
-  private final Plan.Join join;
+  
   private final JoinCondition condition;
   private final List<Side> sides;
 
@@ -51,12 +52,20 @@ final class JoinSteps {
    */
   private final int first;
 
-  /** Both inputs, if rows can match only within a shard; otherwise neither. */
-  private final List<Pipeline> alike;
+  /** Whether both inputs are scans whose rows can match only within a shard. */
+  private final boolean byShard;
+
+  private final Joiner joiner;
+  private final Externals externals;
 
   private JoinSteps(Plan.Join join) {
-    this.join = join;
     condition = JoinCondition.of(join);
+    joiner = new Joiner(join, condition);
+    externals =
+        Externals.of(
+            Stream.of(condition.leftKeys(), condition.rightKeys(), condition.residual())
+                .flatMap(List::stream)
+                .toList());
     sides =
         List.of(
             side(join.left(), condition.leftKeys(), !join.kind().keepsUnmatchedLeft()),
@@ -69,12 +78,10 @@ final class JoinSteps {
             ? 0
             : 1;
     Pipeline right = Pipeline.of(join.right());
-    alike =
+    byShard =
         left != null
-                && right != null
-                && left.sharesShard(condition.leftKeys(), right, condition.rightKeys())
-            ? List.of(left, right)
-            : List.of();
+            && right != null
+            && left.sharesShard(condition.leftKeys(), right, condition.rightKeys());
   }
 
   static Step of(Plan.Join join) {
@@ -84,7 +91,7 @@ final class JoinSteps {
         method
             + " join ("
             + join.kind().name().toLowerCase(Locale.ROOT)
-            + (steps.alike.isEmpty() ? ")" : ", by shard)"),
+            + (steps.byShard ? ", by shard)" : ")"),
         steps.sides.stream().map(Side::step).toList(),
         steps::start);
   }
@@ -101,78 +108,54 @@ final class JoinSteps {
     return new Side(plan, Steps.of(plan), keys, filterable, isWhole ? FEW_ROWS : FEW_FILTERED_ROWS);
   }
 
-  private RowCursor start(Run run) {
-    Preview[] inputs = new Preview[2];
-    Arrays.setAll(inputs, i -> new Preview(lazily(sides.get(i).step, run)));
-    Runnable close = () -> Stream.of(inputs).forEach(Preview::close);
-    Supplier<RowCursor> joined =
-        () -> {
-          if (filterByOther(1 - first, inputs, run)
-              || filterByOther(first, inputs, run)
-              || alike.isEmpty()
-              || inputs[first].wholeIfAtMost(FEW_ROWS) != null) {
-            return join(inputs[0], inputs[1], run);
-          }
-          close.run();
-          return byShard(run);
-        };
-    return Cursors.lazy(joined).onClose(close);
+  private Parts start(Run run) {
+    return run.evaluating(
+        externals,
+        task -> {
+          Lookahead[] inputs = new Lookahead[2];
+          Arrays.setAll(inputs, i -> Steps.lookahead(run, task, sides.get(i).step));
+          return Parts.lazy(() -> join(inputs, run, task))
+              .onClose(() -> Stream.of(inputs).forEach(Lookahead::close));
+        });
   }
 
-  private RowCursor byShard(Run run) {
-    int[] shard = {-1};
-    List<Step> steps =
-        alike.stream()
-            .map(
-                input ->
-                    new Step(
-                        TableRead.whole(input).describe() + ", one shard",
-                        List.of(),
-                        it -> Steps.of(input.inShard(shard[0])).start().apply(it)))
-            .toList();
-    return Cursors.inTurn(
-        () ->
-            ++shard[0] == Shards.COUNT
-                ? null
-                : join(lazily(steps.getFirst(), run), lazily(steps.getLast(), run), run));
+  private Parts join(Lookahead[] inputs, Run run, Task task) {
+    boolean isFiltered =
+        filterByOther(1 - first, inputs, run, task) || filterByOther(first, inputs, run, task);
+    if (isFiltered
+        || !byShard
+        || isAtMost(inputs[first], FEW_ROWS)
+        || Stream.of(inputs).anyMatch(it -> it.count() != Shards.COUNT)) {
+      return joiner.run(task, inputs[0], inputs[1]);
+    }
+    return Parts.of(
+        Shards.COUNT,
+        (shard, reader) ->
+            joiner.run(reader, inputs[0].open(shard, reader), inputs[1].open(shard, reader)));
   }
 
-  private RowCursor join(RowCursor left, RowCursor right, Run run) {
-    return HashJoin.start(
-        join,
-        condition,
-        new JoinInputs(left, right, run.memory()),
-        run.evaluators(),
-        run.memory(),
-        run.context()::checkCancelled);
-  }
-
-  private static RowCursor lazily(Step step, Run run) {
-    return Cursors.lazy(() -> run.open(step));
+  private static boolean isAtMost(Lookahead input, int rows) {
+    return input.isAtMost(rows, Sizes.weight(rows, FEW_BYTES));
   }
 
   /** Replaces one input with a filtered one, if the other is small; returns whether it did. */
-  private boolean filterByOther(int target, Preview[] inputs, Run run) {
+  private boolean filterByOther(int target, Lookahead[] inputs, Run run, Task task) {
     Side side = sides.get(target);
-    List<Rows> small =
-        side.filterable.isEmpty()
-            ? null
-            : inputs[1 - target].wholeIfAtMost(sides.get(1 - target).fewRows);
-    if (small == null) {
+    Lookahead other = inputs[1 - target];
+    if (side.filterable.isEmpty() || !isAtMost(other, sides.get(1 - target).fewRows)) {
       return false;
     }
+    task.admit(other.weight());
     Plan filtered = side.plan;
     for (int i : side.filterable) {
       Expr otherKey = sides.get(1 - target).keys.get(i);
-      RowCursor values =
-          Cursors.concat(small.stream().map(RowCursor::of).toList())
-              .map(run.evaluators().projection(List.of(otherKey)));
+      RowCursor values = other.peek().map(run.evaluators().projection(List.of(otherKey)));
       filtered =
           KeyFilter.push(filtered, side.keys.get(i), new WantedKeys(otherKey.type(), values));
     }
     Step step = Steps.of(filtered);
     inputs[target].close();
-    inputs[target] = new Preview(lazily(step, run));
+    inputs[target] = Steps.lookahead(run, task, step);
     return true;
   }
 }

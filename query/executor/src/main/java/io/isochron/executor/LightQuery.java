@@ -6,6 +6,7 @@ import io.isochron.executor.aggregate.Groups;
 import io.isochron.executor.context.FewRows;
 import io.isochron.executor.context.QueryContext;
 import io.isochron.executor.eval.Evaluators;
+import io.isochron.executor.exchange.Resources;
 import io.isochron.executor.plan.AggregateCall;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
@@ -112,7 +113,7 @@ public final class LightQuery {
 
   /** What a run will read, at a delta that is yet to be chosen; null if it needs a scan. */
   public @Nullable Input input(QueryContext context) {
-    Evaluators evaluators = new Run(context, null, MemoryBudget.unlimited().hold("")).evaluators();
+    Evaluators evaluators = new Run(context, Resources.NONE, null, MemoryBudget.unlimited().hold("")).evaluators();
     FewRows rows = read.fewRows(evaluators);
     return rows == null ? null : new Input(rows, read.arguments(evaluators));
   }

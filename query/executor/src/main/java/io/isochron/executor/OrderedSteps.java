@@ -4,8 +4,10 @@ import io.isochron.core.batch.LongVector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.exchange.Parts;
 import io.isochron.executor.fragment.Work;
-import io.isochron.executor.operator.Sorter;
+import io.isochron.executor.operator.ExternalSort;
+import io.isochron.executor.plan.Columns;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Narrowing;
@@ -19,6 +21,7 @@ import io.isochron.executor.scan.Pipeline;
 import io.isochron.executor.scan.TableRead;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +31,10 @@ final class OrderedSteps {
   /** The most rows that each shard sorts for the gateway; for more, it streams them all. */
   private static final long MAX_TOP_ROWS = 20_000;
 
-  /** Opens rows in order, of which only the first few are wanted. */
+  /** Opens rows in order, from place {@code offset} up to {@code wanted}. */
   @FunctionalInterface
   private interface FirstRows {
-    RowCursor open(Run run, long wanted);
+    RowCursor open(Run run, long offset, long wanted);
   }
 
   private OrderedSteps() {}
@@ -41,10 +44,10 @@ final class OrderedSteps {
     Step step = of(limit.input(), limit);
     return limit.offset() != null || limit.count() != null
         ? step
-        : new Step(
+        : Step.serial(
             step.label(),
             step.inputs(),
-            run -> discreet(Cursors.lazy(() -> step.start().apply(run))));
+            run -> discreet(Parts.lazy(() -> step.start().apply(run)).gather(run)));
   }
 
   /** The rows of a plan, which may be a sort, under a limit if there is one. */
@@ -61,16 +64,32 @@ final class OrderedSteps {
     }
     Step rows = Steps.of(input);
     if (order.isEmpty()) {
-      return limited("Limit", rows, limit, (run, _) -> run.open(rows));
+      return limited("Limit", rows, limit, (run, offset, wanted) -> between(run.open(rows), offset, wanted));
     }
     List<DataType> types = input.types();
     List<SortKey> total = thenBy(order, ExprTrees.columns(types));
-    return limited(
-        "Sort",
-        rows,
-        limit,
-        (run, wanted) ->
-            Sorter.sort(run.open(rows), types, total, wanted, run.evaluators(), run.memory()));
+    return limited("Sort", rows, limit, sorting(types, total, _ -> rows));
+  }
+
+  private static RowCursor between(RowCursor rows, long offset, long wanted) {
+    return Cursors.limit(rows, offset, wanted - offset);
+  }
+
+  /** Sorts the rows of a step, which may depend on how many are wanted. */
+  private static FirstRows sorting(
+      List<DataType> types, List<SortKey> order, LongFunction<Step> input) {
+    Columns keyed = new Columns(types, order.stream().map(SortKey::value).toList());
+    List<SortKey> keys = keyed.over(order);
+    Externals externals = Externals.of(keyed.exprs());
+    return (run, offset, wanted) -> {
+      Parts given = run.wholeInput(input.apply(wanted));
+      Parts rows =
+          keyed.size() == types.size()
+              ? given
+              : run.evaluating(externals, _ -> given.map(it -> it.projection(keyed.exprs())));
+      return ExternalSort.sort(run, rows, keyed.types(), keys, offset, wanted)
+          .map(it -> it.columnRange(0, types.size()));
+    };
   }
 
   /** The output is computed last, in the gateway, so that rows which are cut off raise no error. */
@@ -99,18 +118,15 @@ final class OrderedSteps {
             : new TableRead(pipeline, new Work.Top(columns, keys, Work.ALL));
     FirstRows first =
         merged
-            ? (run, wanted) -> run.open(Steps.read(stream, wanted, true))
-            : (run, wanted) -> {
-              boolean onNodes =
-                  wanted <= MAX_TOP_ROWS && limit != null && pipeline.allowsAnyOrder();
-              RowCursor rows =
-                  run.open(
-                      onNodes
-                          ? Steps.read(top, wanted, false)
-                          : Steps.read(stream, Work.ALL, false));
-              return Sorter.sort(
-                  rows, ExprTrees.types(columns), keys, wanted, run.evaluators(), run.memory());
-            };
+            ? (run, offset, wanted) ->
+                between(run.open(Steps.read(stream, wanted, true)), offset, wanted)
+            : sorting(
+                ExprTrees.types(columns),
+                keys,
+                wanted ->
+                    wanted <= MAX_TOP_ROWS && limit != null && pipeline.allowsAnyOrder()
+                        ? Steps.read(top, wanted, false)
+                        : Steps.read(stream, Work.ALL, false));
     Step shown = Steps.read(top, Work.ALL, false);
     return Steps.project(
         limited(merged ? "Merge by key" : "Sort", shown, limit, first),
@@ -128,10 +144,10 @@ final class OrderedSteps {
   private static Step limited(
       String label, Step input, Plan.@Nullable Limit limit, FirstRows first) {
     if (limit == null) {
-      return new Step(label, List.of(input), run -> first.open(run, Work.ALL));
+      return Step.serial(label, List.of(input), run -> first.open(run, 0, Work.ALL));
     }
     String limitedLabel = label.equals("Limit") ? label : label + " with limit";
-    return new Step(
+    return Step.serial(
         limitedLabel,
         List.of(input),
         run -> {
@@ -139,7 +155,9 @@ final class OrderedSteps {
           long count = count(limit.count(), Work.ALL, run, SqlState.INVALID_LIMIT, "LIMIT");
           long wanted = offset + Math.min(count, Work.ALL - offset);
           // Even for no rows the table is opened, so that a delta that cannot be read is refused.
-          return Cursors.limit(first.open(run, count == 0 ? 1 : wanted), offset, count);
+          return count == 0
+              ? Cursors.limit(first.open(run, 0, 1), 0, 0)
+              : first.open(run, offset, wanted);
         });
   }
 

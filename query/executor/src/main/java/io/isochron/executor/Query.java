@@ -3,6 +3,7 @@ package io.isochron.executor;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.context.QueryContext;
+import io.isochron.executor.exchange.Resources;
 import io.isochron.executor.plan.Plan;
 import io.isochron.executor.rows.Cursors;
 import io.isochron.executor.rows.RowCursor;
@@ -33,19 +34,34 @@ public final class Query {
    * The caller closes the result, also after an error.
    */
   public RowCursor run(QueryContext context) {
-    return run(context, null);
+    return run(context, context.newResources(), null);
   }
 
-  private RowCursor run(QueryContext context, @Nullable Trace trace) {
+  private RowCursor run(QueryContext context, Resources resources, @Nullable Trace trace) {
     Hold hold = context.memory().hold("a query's sorts, groups and joins");
-    return Cursors.lazy(() -> new Run(context, trace, hold).open(root)).onClose(hold::close);
+    RowCursor rows = Cursors.lazy(() -> new Run(context, resources, trace, hold).open(root));
+    RowCursor timed =
+        () -> {
+          resources.setIdle(false);
+          try {
+            return rows.next();
+          } finally {
+            resources.setIdle(true);
+          }
+        };
+    return timed.onClose(rows::close).onClose(resources::close).onClose(hold::close);
   }
 
   /** Runs the query, drops its rows, and gives the lines of EXPLAIN ANALYZE. */
   public List<String> analyze(QueryContext context, LongSupplier nanoTime) {
     Trace trace = new Trace(nanoTime);
-    run(context, trace).drain(_ -> {});
-    return trace.lines();
+    Resources resources = context.newResources();
+    run(context, resources, trace).drain(_ -> {});
+    List<String> lines = trace.lines();
+    if (resources.spilledBytes() > 0) {
+      lines.add("Scratch files: " + Math.ceilDiv(resources.spilledBytes(), 1 << 20) + " MB");
+    }
+    return lines;
   }
 
   /** The lines of EXPLAIN: one for each operator, indented under the one that reads it. */

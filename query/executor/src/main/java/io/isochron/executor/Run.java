@@ -1,5 +1,7 @@
 package io.isochron.executor;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
@@ -7,31 +9,40 @@ import io.isochron.core.schema.DataType;
 import io.isochron.executor.aggregate.SingleValue;
 import io.isochron.executor.context.QueryContext;
 import io.isochron.executor.eval.Evaluators;
-import io.isochron.executor.eval.Scope;
+import io.isochron.executor.exchange.Lookahead;
+import io.isochron.executor.exchange.Parts;
+import io.isochron.executor.exchange.Resources;
+import io.isochron.executor.exchange.Task;
 import io.isochron.executor.function.Allowance;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Plan;
 import io.isochron.executor.rows.Memory;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
-import io.isochron.executor.scan.TableRead;
 import java.time.ZoneId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One run of a plan in the gateway: that of a statement, or of a subquery for some arguments. */
-final class Run implements Scope {
+/**
+ * One run of a plan in the gateway: that of a statement, or of a subquery for some arguments. It is
+ * the task that leads, on the query's own thread.
+ */
+final class Run extends Worker {
   /** The answers that are kept of one subquery, for arguments that come again. */
   private static final int KEPT_ANSWERS = 10_000;
 
   private static final int KEPT_ANSWER_BYTES = 256;
 
-  private static final String KEPT = "a list or a long constant";
-  private static final String COMPUTING = "computing long values";
+  
 
   /** The last failure is kept too, since a batch that fails is tried again in halves. */
   private record Subquery(
@@ -40,32 +51,33 @@ final class Run implements Scope {
       Map<List<Expr.Literal>, IsochronException> lastFailure) {}
 
   private final QueryContext context;
-  private final Memory memory;
+  
   private final Map<Expr.SessionCall, Vector> sessionValues;
   private final IdentityHashMap<Plan, Subquery> subqueries;
   private final List<Expr.Literal> outerValues;
   private final @Nullable Trace trace;
-  private final Memory.Share kept;
-  private final Memory.Share computing;
-  private final Evaluators evaluators = new Evaluators(this);
+  /** The constants that forks may ask for, and that are yet to be computed. */
+  private final Deque<Expr> pending = new ArrayDeque<>(0);
 
-  Run(QueryContext context, @Nullable Trace trace, Hold hold) {
+  /** For each of those that has been, what gives its value or throws its error. */
+  private final Map<Expr, Supplier<Vector>> prepared = new ConcurrentHashMap<>(0);
+
+  Run(QueryContext context, Resources resources, @Nullable Trace trace, Hold hold) {
+    super(
+        resources,
+        new Memory(context.memoryLimit(), hold),
+        new Memory(context.bufferLimit(), hold));
     this.trace = trace;
     this.context = context;
-    memory = new Memory(context.memoryLimit(), hold);
-    kept = memory.share(KEPT);
-    computing = memory.share(COMPUTING);
     sessionValues = new HashMap<>();
     subqueries = new IdentityHashMap<>(0);
     outerValues = List.of();
   }
 
   private Run(Run parent, List<Expr.Literal> outerValues) {
+    super(parent.resources(), parent.memory(), parent.buffers());
     context = parent.context;
     trace = parent.trace;
-    memory = parent.memory;
-    kept = memory.share(KEPT);
-    computing = memory.share(COMPUTING);
     sessionValues = parent.sessionValues;
     subqueries = parent.subqueries;
     this.outerValues = outerValues;
@@ -75,44 +87,157 @@ final class Run implements Scope {
     return context;
   }
 
-  Memory memory() {
-    return memory;
-  }
-
-  Evaluators evaluators() {
-    return evaluators;
+  /** A step's rows, as one stream. */
+  RowCursor open(Step step) {
+    return parts(step).gather(this);
   }
 
   /** A step's rows, with a check for cancellation at each batch. */
-  RowCursor open(Step step) {
-    return (trace == null
-            ? step.start().apply(this)
-            : trace.open(step, step.label(), () -> step.start().apply(this)))
-        .map(
-            rows -> {
-              context.checkCancelled();
-              return rows;
-            });
+  Parts parts(Step step) {
+    return parts(step, () -> step.start().apply(this));
   }
 
-  /** See {@link TableRead#open}. */
-  RowCursor open(TableRead read, long limit, boolean byKey) {
-    return read.open(context, evaluators, memory, limit, byKey);
+  /** Rows that are shown as those of a step, but that are started in another way. */
+  Parts parts(Step step, Supplier<Parts> start) {
+    Parts parts = trace == null ? start.get() : trace.open(step, step.label(), start);
+    return parts.observed(
+        (rows, task) -> {
+          RowCursor checked =
+              () -> {
+                Rows batch = rows.next();
+                task.checkCancelled();
+                return batch;
+              };
+          return checked.onClose(rows::close);
+        });
+  }
+
+  /** The same, for an operator that reads them all before it gives any. */
+  Parts wholeInput(Step step) {
+    return Lookahead.joiningFew(parts(step), this);
+  }
+
+  /** Starts an operator that evaluates expressions; on this thread alone, if they need that. */
+  Parts evaluating(Externals externals, Function<Task, Parts> operator) {
+    if (externals.vary()) {
+      Task alone = new Alone();
+      return Parts.of(operator.apply(alone).gather(alone));
+    }
+    pending.addAll(externals.constants());
+    return operator.apply(this);
+  }
+
+  @Override
+  public boolean leads() {
+    return true;
+  }
+
+  @Override
+  public void prepareForks() {
+    while (!pending.isEmpty()) {
+      Expr constant = pending.remove();
+      try {
+        Vector value = evaluators().value(constant);
+        prepared.put(constant, () -> value);
+      } catch (IsochronException e) {
+        prepared.put(
+            constant,
+            () -> {
+              throw e;
+            });
+      }
+    }
+  }
+
+  @Override
+  public Fork fork(Runnable checkCancelled) {
+    return new Forked(checkCancelled);
+  }
+
+  /** The work of this run on another thread. */
+  private final class Forked extends Worker implements Fork {
+    private final Runnable check;
+
+    Forked(Runnable check) {
+      super(
+          Run.this.resources(),
+          Run.this.memory().forTask(Run.this.sizes().taskBytes()),
+          Run.this
+              .buffers()
+              .forTask(Math.min(Run.this.sizes().sharedTable(), Run.this.buffers().limit())));
+      this.check = check;
+    }
+
+    @Override
+    public boolean leads() {
+      return false;
+    }
+
+    @Override
+    public void checkCancelled() {
+      check.run();
+    }
+
+    @Override
+    public ZoneId zone() {
+      return Run.this.zone();
+    }
+
+    @Override
+    public Vector resolve(Expr external, Rows arguments) {
+      return external instanceof Expr.Parameter || external instanceof Expr.Outer
+          ? Run.this.resolve(external, arguments)
+          : requireNonNull(prepared.get(external)).get();
+    }
+
+    @Override
+    public void close() {
+      memory().release();
+      buffers().release();
+    }
+  }
+
+  /** This run, keeping all work on its own thread. */
+  private final class Alone implements Task {
+    @Override
+    public Evaluators evaluators() {
+      return Run.this.evaluators();
+    }
+
+    @Override
+    public Memory memory() {
+      return Run.this.memory();
+    }
+
+    @Override
+    public Memory buffers() {
+      return Run.this.buffers();
+    }
+
+    @Override
+    public void checkCancelled() {
+      Run.this.checkCancelled();
+    }
+
+    @Override
+    public Resources resources() {
+      return Run.this.resources();
+    }
+
+    @Override
+    public boolean leads() {
+      return true;
+    }
+
+    @Override
+    public int threads() {
+      return 1;
+    }
   }
 
   @Override
   public ZoneId zone() {
     return context.timeZone();
-  }
-
-  @Override
-  public void keep(long bytes) {
-    kept.add(bytes);
-  }
-
-  @Override
-  public void hold(long bytes, boolean severalRows) {
-    computing.set(bytes);
   }
 
   @Override
@@ -174,9 +299,7 @@ final class Run implements Scope {
 
   private Vector onlyValue(Step step, DataType type) {
     context.checkCancelled();
-    try (kept;
-        computing;
-        RowCursor cursor = open(step)) {
+    try (RowCursor cursor = open(step)) {
       Rows rows = cursor.next();
       if (rows == null) {
         return new Expr.Literal(type, null).toVector();
@@ -185,6 +308,8 @@ final class Run implements Scope {
         throw SingleValue.secondRow();
       }
       return rows.column(0);
+    } finally {
+      forgetValues();
     }
   }
 }

@@ -1,6 +1,8 @@
 package io.isochron.executor;
 
 import io.isochron.executor.eval.Evaluators;
+import io.isochron.executor.exchange.Parts;
+import io.isochron.executor.plan.Expr;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
 import java.util.ArrayList;
@@ -13,16 +15,19 @@ import java.util.function.UnaryOperator;
  *
  * @param start gives its rows for a run; if that throws, it has left nothing open
  */
-record Step(String label, List<Step> inputs, Function<Run, RowCursor> start) {
-  /** A step that changes each batch of this one. */
-  Step map(String newLabel, Function<Evaluators, UnaryOperator<Rows>> transform) {
+record Step(String label, List<Step> inputs, Function<Run, Parts> start) {
+  /** A step whose rows are one stream, which the query's own thread reads. */
+  static Step serial(String label, List<Step> inputs, Function<Run, RowCursor> start) {
+    return new Step(label, inputs, run -> Parts.of(start.apply(run)));
+  }
+
+  /** A step that changes each batch of this one, by evaluating these expressions. */
+  Step map(String newLabel, List<Expr> exprs, Function<Evaluators, UnaryOperator<Rows>> transform) {
+    Externals externals = Externals.of(exprs);
     return new Step(
         newLabel,
         List.of(this),
-        run -> {
-          UnaryOperator<Rows> ready = transform.apply(run.evaluators());
-          return run.open(this).map(ready);
-        });
+        run -> run.evaluating(externals, _ -> run.parts(this).map(transform)));
   }
 
   List<String> explain() {

@@ -6,15 +6,14 @@ import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Interval;
-import io.isochron.executor.aggregate.Accumulators;
-import io.isochron.executor.aggregate.Groups;
-import io.isochron.executor.aggregate.SplitGroups;
 import io.isochron.executor.eval.Evaluators;
+import io.isochron.executor.exchange.Lookahead;
+import io.isochron.executor.exchange.Parts;
+import io.isochron.executor.exchange.Task;
 import io.isochron.executor.fragment.Work;
 import io.isochron.executor.operator.Repetition;
 import io.isochron.executor.operator.Series;
-import io.isochron.executor.operator.Tally;
-import io.isochron.executor.operator.Windows;
+import io.isochron.executor.operator.SetOperations;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
@@ -25,10 +24,10 @@ import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
 import io.isochron.executor.scan.Pipeline;
 import io.isochron.executor.scan.TableRead;
+import io.isochron.executor.window.Windows;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -50,20 +49,20 @@ final class Steps {
   }
 
   static Step read(TableRead read, long limit, boolean byKey) {
-    return new Step(read.describe(), List.of(), run -> run.open(read, limit, byKey));
+    return new Step(read.describe(), List.of(), run -> read.open(run.context(), run, limit, byKey));
   }
 
   private static Step inGateway(Plan plan) {
     return switch (plan) {
       case Plan.TableScan _ -> throw new IllegalArgumentException("a scan is a pipeline");
       case Plan.SystemView view -> SystemViewSteps.of(view, Expr.Literal.TRUE);
-      case Plan.Values values -> new Step("Values", List.of(), run -> values(values, run));
-      case Plan.Series series -> new Step("Series", List.of(), run -> series(series, run));
+      case Plan.Values values -> Step.serial("Values", List.of(), run -> values(values, run));
+      case Plan.Series series -> Step.serial("Series", List.of(), run -> series(series, run));
       case Plan.Filter filter -> filter(filter);
       case Plan.Project project -> project(of(project.input()), project.columns());
       case Plan.Repeat repeat -> {
         Step input = of(repeat.input());
-        yield new Step(
+        yield Step.serial(
             "Repeat",
             List.of(input),
             run ->
@@ -72,29 +71,26 @@ final class Steps {
                     run.evaluators().projection(List.of(repeat.times())),
                     run.context()::checkCancelled));
       }
-      case Plan.Aggregate aggregate -> aggregate(aggregate);
+      case Plan.Aggregate aggregate -> AggregateSteps.of(aggregate);
       case Plan.Sort sort -> OrderedSteps.of(sort, null);
       case Plan.Limit limit -> OrderedSteps.of(limit);
       case Plan.Join join -> JoinSteps.of(join);
       case Plan.SetOperation operation -> setOperation(operation);
       case Plan.Window window -> {
-        Step input = of(window.input());
-        yield new Step(
-            "Window",
-            List.of(input),
-            run ->
-                Windows.compute(
-                    window,
-                    run.open(input),
-                    run.evaluators(),
-                    run.memory(),
-                    run.context()::checkCancelled));
+        Windows windows = new Windows(window);
+        Step input = withColumns(window.input(), windows.inputs());
+        yield new Step("Window", List.of(input), run -> windows.run(run, run.wholeInput(input)));
       }
     };
   }
 
+  /** The step that computes some columns from a plan's rows, unless those are its own. */
+  static Step withColumns(Plan plan, List<Expr> columns) {
+    return of(columns.equals(ExprTrees.columns(plan.types())) ? plan : new Plan.Project(plan, columns));
+  }
+
   static Step project(Step input, List<Expr> columns) {
-    return input.map("Project", evaluators -> evaluators.projection(columns));
+    return input.map("Project", columns, evaluators -> evaluators.projection(columns));
   }
 
   private static RowCursor values(Plan.Values values, Run run) {
@@ -151,62 +147,17 @@ final class Steps {
     List<Expr> columns = ExprTrees.columns(filter.types());
     List<Expr> here = requireNonNull(travels.get(false));
     List<Expr> gates = here.stream().filter(Evaluators::isConstant).toList();
-    Step filtered = input.map("Filter", evaluators -> evaluators.sieve(here, columns));
+    Step filtered = input.map("Filter", here, evaluators -> evaluators.sieve(here, columns));
     return new Step(
         filtered.label(),
         filtered.inputs(),
-        run -> run.evaluators().allHold(gates) ? filtered.start().apply(run) : () -> null);
+        run -> run.evaluators().allHold(gates) ? filtered.start().apply(run) : Parts.none());
   }
 
-  private static Step aggregate(Plan.Aggregate aggregate) {
-    List<Expr> inputs = Groups.inputs(aggregate.keys(), aggregate.calls());
-    Pipeline pipeline = Pipeline.of(aggregate.input());
-    if (pipeline != null && pipeline.allowsAnyOrder() && pipeline.canRun(inputs)) {
-      if (aggregate.calls().stream().allMatch(Accumulators::isMergeable)) {
-        Work work = new Work.Group(aggregate.keys(), aggregate.calls()).map(pipeline::inline);
-        return group(aggregate, read(new TableRead(pipeline, work)), Groups::merge);
-      }
-      // With no sum or order at stake, the nodes can at least drop the repeats.
-      if (aggregate.calls().stream()
-          .allMatch(call -> call.distinct() && call.name().equals("count"))) {
-        Work work = new Work.Group(ExprTrees.map(inputs, pipeline::inline), List.of());
-        return group(aggregate, read(new TableRead(pipeline, work)), Groups::add);
-      }
-    }
-    Step inGateway = group(aggregate, of(new Plan.Project(aggregate.input(), inputs)), Groups::add);
-    if (!aggregate.calls().stream().allMatch(Accumulators::isMergeable)
-        || !Broadcast.suits(aggregate.input())) {
-      return inGateway;
-    }
-    return new Step(
-        inGateway.label(),
-        inGateway.inputs(),
-        run -> {
-          Plan flat = Broadcast.of(aggregate.input(), inputs, run);
-          Step chosen =
-              flat == null
-                  ? inGateway
-                  : aggregate(new Plan.Aggregate(flat, aggregate.keys(), aggregate.calls()));
-          return chosen.start().apply(run);
-        });
-  }
+  /** A step's rows, which are opened when they are first looked into. */
 
-  private static Step group(Plan.Aggregate aggregate, Step input, BiConsumer<Groups, Rows> add) {
-    List<DataType> keyTypes = ExprTrees.types(aggregate.keys());
-    return new Step(
-        "Aggregate",
-        List.of(input),
-        run -> {
-          SplitGroups groups = new SplitGroups(keyTypes, aggregate.calls(), add, run.context());
-          Memory.Share share = run.memory().share("grouping");
-          run.open(input)
-              .drain(
-                  rows -> {
-                    groups.add(rows);
-                    share.set(groups.byteSize());
-                  });
-          return groups.results(run.memory()).onClose(share::close);
-        });
+  static Lookahead lookahead(Run run, Task task, Step step) {
+    return new Lookahead(Parts.lazy(() -> run.parts(step)), task);
   }
 
   private static Step setOperation(Plan.SetOperation operation) {
@@ -220,7 +171,7 @@ final class Steps {
     Step right = of(operation.right());
     return switch (operation.operator()) {
       case UNION ->
-          new Step(
+          Step.serial(
               "Append",
               List.of(left, right),
               run -> Cursors.inTurn(List.of(() -> run.open(left), () -> run.open(right))));
@@ -229,9 +180,11 @@ final class Steps {
               operation.operator() == Plan.SetOperator.EXCEPT ? "Except" : "Intersect",
               List.of(left, right),
               run -> {
-                Tally tally = new Tally(operation, run.memory());
-                run.open(right).drain(tally::count);
-                return run.open(left).map(tally::sift).onClose(tally::close);
+                Lookahead one = lookahead(run, run, left);
+                Lookahead other = lookahead(run, run, right);
+                return Parts.lazy(() -> new SetOperations(operation).run(run, one, other))
+                    .onClose(one::close)
+                    .onClose(other::close);
               });
     };
   }

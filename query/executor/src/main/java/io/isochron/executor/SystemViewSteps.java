@@ -28,7 +28,7 @@ final class SystemViewSteps {
         equal.put(column.index(), Expr.Literal.TRUE);
       }
     }
-    return new Step(
+    return Step.serial(
         "System view " + view.name() + (equal.isEmpty() ? "" : ", by value"),
         List.of(),
         run -> {

@@ -96,14 +96,14 @@ class AggregateTest {
     Memory memory = new Memory(cluster.memoryLimit);
     Groups merged = new Groups(numbers.types(), calls);
     List<Rows> parts = new ArrayList<>();
-    new Work.Group(keys, calls)
+    new Work.Group(keys, calls, Work.ALL)
         .over(Query.prepare(twice).run(cluster), null, memory)
         .drain(parts::add);
     parts.forEach(merged::merge);
     assertThat(parts.stream().mapToInt(Rows::count).sum()).isGreaterThan(count);
     LongSummaryStatistics counts = new LongSummaryStatistics();
     merged
-        .results(memory)
+        .inKeyOrder(memory)
         .drain(
             rows ->
                 Arrays.stream(((LongVector) rows.column(1)).values(), 0, rows.count())

@@ -21,6 +21,9 @@ import io.isochron.engine.fragment.Page;
 import io.isochron.engine.fragment.PageCursor;
 import io.isochron.executor.context.OpenTable;
 import io.isochron.executor.context.QueryContext;
+import io.isochron.executor.exchange.ReportPool;
+import io.isochron.executor.exchange.Resources;
+import io.isochron.executor.exchange.Sizes;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Plan;
 import io.isochron.executor.plan.TableRef;
@@ -32,7 +35,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.function.IntFunction;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /**
@@ -44,7 +47,9 @@ final class FakeCluster implements QueryContext {
   final List<Vector> parameters = new ArrayList<>();
   int keysLookedUp;
   int sessionCalls;
-  int openCursors;
+  final AtomicInteger openCursors = new AtomicInteger();
+  ReportPool pool = Pools.of(Sizes.STANDARD, 4);
+  long bufferLimit = Long.MAX_VALUE;
   long memoryLimit = 1 << 28;
   int checksUntilCancelled = Integer.MAX_VALUE;
   long programBytes;
@@ -108,7 +113,8 @@ final class FakeCluster implements QueryContext {
                 lines.addAll(Sql.print(rows, plan.types(), zone));
               });
     } finally {
-      assertThat(openCursors).as("cursors left open").isZero();
+      assertThat(openCursors.get()).as("cursors left open").isZero();
+      assertThat(Pools.DISK.list()).as("scratch files left").isEmpty();
     }
   }
 
@@ -166,7 +172,7 @@ final class FakeCluster implements QueryContext {
     public PageCursor scan(int shard, Scan scan, byte[] program) {
       scans.add(scan);
       programBytes += program.length;
-      openCursors++;
+      openCursors.incrementAndGet();
       return new PageCursor() {
         private PageCursor copy = start(scan);
 
@@ -188,7 +194,7 @@ final class FakeCluster implements QueryContext {
         @Override
         public void close() {
           copy.close();
-          openCursors--;
+          openCursors.decrementAndGet();
         }
       };
     }
@@ -266,8 +272,13 @@ final class FakeCluster implements QueryContext {
   }
 
   @Override
-  public <T> List<T> map(int count, IntFunction<T> task) {
-    return IntStream.range(0, count).parallel().mapToObj(task).toList();
+  public Resources newResources() {
+    return pool.lease();
+  }
+
+  @Override
+  public long bufferLimit() {
+    return Math.min(bufferLimit, memoryLimit);
   }
 
   @Override

@@ -6,13 +6,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
+import io.isochron.core.disk.Disk;
+import io.isochron.core.disk.LocalDisk;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Scheduler;
+import io.isochron.core.run.SystemScheduler;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.Query;
 import io.isochron.executor.context.OpenTable;
 import io.isochron.executor.context.QueryContext;
+import io.isochron.executor.exchange.ReportPool;
+import io.isochron.executor.exchange.Resources;
+import io.isochron.executor.exchange.Scratch;
+import io.isochron.executor.exchange.Sizes;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Plan;
 import io.isochron.executor.plan.TableRef;
@@ -25,6 +33,7 @@ import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.Statements;
 import io.isochron.sql.statement.TableName;
 import io.isochron.testkit.postgres.Answer;
+import java.nio.file.Path;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -32,6 +41,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -40,6 +50,33 @@ final class MemoryDatabase implements Tables, QueryContext {
   /** A generated statement can rightly ask for billions of rows. */
   private static final int MOST_ROWS = 1_000_000;
 
+  /** So small that a few rows take every path that is meant for millions. */
+  private static final Sizes TINY = new Sizes(300, 3);
+
+  private static final Scheduler SCHEDULER =
+      new SystemScheduler(4, Throwable::printStackTrace).forRequests();
+  private static final Disk DISK = new LocalDisk(Path.of("target", "scratch"), UUID.randomUUID());
+  private static final Scratch SCRATCH = new Scratch(DISK);
+
+  /** How queries are run. */
+  enum Mode {
+    USUAL(Sizes.STANDARD, 4, 1 << 30),
+    SPLIT_ON_ONE_THREAD(TINY, 1, 1 << 30),
+    SPLIT_ON_THREADS(TINY, 4, 1 << 30),
+    SPILLED(TINY, 3, 0);
+
+    private final Sizes sizes;
+    private final int threads;
+    private final long bufferBytes;
+
+    Mode(Sizes sizes, int threads, long bufferBytes) {
+      this.sizes = sizes;
+      this.threads = threads;
+      this.bufferBytes = bufferBytes;
+    }
+  }
+
+  private Mode mode = Mode.USUAL;
   private final Map<String, MemoryTable> tables = new HashMap<>();
   private final List<Vector> parameters = new ArrayList<>();
   private int nextId;
@@ -65,6 +102,17 @@ final class MemoryDatabase implements Tables, QueryContext {
       return run(sql, values);
     } catch (IsochronException e) {
       return Answer.failure(e.state().code());
+    }
+  }
+
+  /** As {@link #attempt}, in another mode. */
+  Answer attempt(Mode other, String sql) {
+    mode = other;
+    try {
+      return attempt(sql);
+    } finally {
+      mode = Mode.USUAL;
+      assertThat(DISK.list()).as("scratch files left by %s", sql).isEmpty();
     }
   }
 
@@ -197,6 +245,16 @@ final class MemoryDatabase implements Tables, QueryContext {
 
   @Override
   public void checkCancelled() {}
+
+  @Override
+  public Resources newResources() {
+    return new ReportPool(SCHEDULER, SCRATCH, mode.sizes, mode.threads, 1).lease();
+  }
+
+  @Override
+  public long bufferLimit() {
+    return mode.bufferBytes;
+  }
 
   @Override
   public long memoryLimit() {

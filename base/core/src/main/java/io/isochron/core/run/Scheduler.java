@@ -29,6 +29,8 @@ public interface Scheduler {
     LOOKUP,
     /** Scans and query fragments. */
     QUERY,
+    /** The tasks of a gateway's joins, groups and sorts, which also wait for scans. */
+    REPORT,
     /** Encoding, staging and applying writes. */
     WRITE,
     /** Waiting for the disk to sync. */
@@ -42,6 +44,11 @@ public interface Scheduler {
   /** Something set to happen later. */
   interface Timer {
     void cancel();
+  }
+
+  /** How many tasks of a pool can run at once. */
+  default int threads(Pool pool) {
+    return 2;
   }
 
   /** A clock for measuring spans, which never steps back. */

@@ -31,6 +31,9 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
   /** The heap that a running scan may need for its batches and groups, with their garbage. */
   private static final long QUERY_THREAD_BYTES = 64 << 20;
 
+  /** A report's task has 40 MB, and all of them together may have a quarter of the heap. */
+  private static final long REPORT_THREAD_BYTES = 160 << 20;
+
   private static final Duration LONGEST_GIVING_WAY = Duration.ofSeconds(1);
 
   /** Loaded only when it is needed, since that takes many classes. */
@@ -73,6 +76,9 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
             case QUERY ->
                 Math.clamp(
                     Runtime.getRuntime().maxMemory() / QUERY_THREAD_BYTES, 2, Math.max(2, cores));
+            case REPORT ->
+                Math.clamp(
+                    Runtime.getRuntime().maxMemory() / REPORT_THREAD_BYTES, 2, Math.max(2, cores));
             case WRITE -> Math.max(2, writeCores);
             case SYNC -> 16;
             case COLD -> Math.max(8, cores);
@@ -82,7 +88,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
           switch (pool) {
             case LOOKUP -> Duty.LOOKUP;
             case SYNC -> Duty.ORDINARY;
-            case QUERY, COLD -> Duty.QUERY;
+            case QUERY, REPORT, COLD -> Duty.QUERY;
             case WRITE -> Duty.WRITE;
             case BACKGROUND -> Duty.BACKGROUND;
           };
@@ -109,7 +115,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
   private long bulkMark() {
     long done = 0;
-    for (Pool kind : List.of(Pool.WRITE, Pool.SYNC, Pool.QUERY)) {
+    for (Pool kind : List.of(Pool.WRITE, Pool.SYNC, Pool.QUERY, Pool.REPORT)) {
       ThreadPoolExecutor pool = requireNonNull(pools.get(kind));
       if (pool.getActiveCount() > 0) {
         return -1;
@@ -150,6 +156,11 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
               placement.place(duty);
               work.run();
             });
+  }
+
+  @Override
+  public int threads(Pool pool) {
+    return requireNonNull(pools.get(pool)).getMaximumPoolSize();
   }
 
   @Override

@@ -104,6 +104,8 @@ final class ExactSum extends Counted {
   void appendResult(int group, long count, Vector out) {
     if (mean) {
       Decimals.append(result, Numerics.divide(total(group), BigDecimal.valueOf(count)), out);
+    } else if (result.kind() == Kind.BIGINT && isSmall(group)) {
+      ((LongVector) out).append(sums[group]);
     } else if (result.kind() == Kind.BIGINT) {
       if (total(group).toBigInteger().bitLength() >= Long.SIZE) {
         throw SqlState.NUMBER_OUT_OF_RANGE.error("bigint out of range");

@@ -14,6 +14,7 @@ import io.isochron.executor.rows.FewKeys;
 import io.isochron.executor.rows.KeyTable;
 import io.isochron.executor.rows.Memory;
 import io.isochron.executor.rows.RowCursor;
+import io.isochron.executor.rows.RowHashes;
 import io.isochron.executor.rows.Rows;
 import io.isochron.executor.value.ValueOrder;
 import java.util.Arrays;
@@ -139,12 +140,21 @@ public final class Groups {
     return keys().beside(new Rows(table.size(), states));
   }
 
-  /** Every group with its results, in the order of the keys, since no other order is fixed. */
-  public RowCursor results(Memory memory) {
+  /** Every group with its results, in the order of the keys. */
+  public RowCursor inKeyOrder(Memory memory) {
+    Rows shown = keys();
+    return results(shown, Collation.ascending(keyTypes).sort(shown, memory));
+  }
+
+  /** Every group with its results, in the order of the keys' {@link RowHashes}, then of the keys. */
+  RowCursor inHashOrder() {
+    Rows shown = keys();
+    return results(shown, RowHashes.order(shown, keyTypes));
+  }
+
+  private RowCursor results(Rows shown, int[] order) {
     Vector[] results = new Vector[calls.size()];
     Arrays.setAll(results, i -> results(accumulators.get(i), calls.get(i).type()));
-    Rows shown = keys();
-    int[] order = Collation.ascending(keyTypes).sort(shown, memory);
     return Cursors.inOrder(shown.beside(new Rows(order.length, results)), order, order.length);
   }
 

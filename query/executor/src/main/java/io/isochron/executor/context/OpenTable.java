@@ -28,7 +28,7 @@ public interface OpenTable {
   /**
    * Starts a program over one shard in the background, and returns at once. It should read ahead a
    * little, since all the shards are opened before the first is read. Pages of an unordered scan
-   * must all come from one attempt.
+   * must all come from one attempt. Another thread may read and close the result.
    */
   PageCursor scan(int shard, Scan scan, byte[] program);
 }

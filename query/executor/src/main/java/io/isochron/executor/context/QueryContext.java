@@ -3,6 +3,7 @@ package io.isochron.executor.context;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.run.MemoryBudget;
 import io.isochron.core.run.MemoryBudget.Account;
+import io.isochron.executor.exchange.Resources;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.rows.RowCursor;
@@ -10,8 +11,11 @@ import io.isochron.executor.rows.Rows;
 import java.time.ZoneId;
 import java.util.Map;
 
-/** One run of one statement. Called only by the thread that reads the result; calls may block. */
-public interface QueryContext extends Workers {
+/**
+ * One run of one statement. Called only by the thread that reads the result, except for {@link
+ * #parameter} and {@link #timeZone}; calls may block.
+ */
+public interface QueryContext {
   /**
    * Fixes the deltas at which a table is read, or refuses. Called at least once for each scan that
    * starts, and must give the same deltas each time.
@@ -42,8 +46,18 @@ public interface QueryContext extends Workers {
   /** Throws 57014 if the statement has been cancelled or has timed out. Called for every batch. */
   void checkCancelled();
 
-  /** The bytes that the query may hold for sorts, groups and joins before it fails with 53200. */
+  /** The bytes that the query may hold of what cannot spill, before it fails with 53200. */
   long memoryLimit();
+
+  /** The bytes of rows that it may keep in memory besides, before they go to scratch files. */
+  default long bufferLimit() {
+    return memoryLimit();
+  }
+
+  /** The threads and the scratch space for one query, which closes them. */
+  default Resources newResources() {
+    return Resources.NONE;
+  }
 
   /** Where those bytes count too, together with those of other statements. */
   default Account memory() {

@@ -1,9 +1,11 @@
 package io.isochron.executor.fragment;
 
+import io.isochron.core.schema.DataType;
 import io.isochron.executor.aggregate.Groups;
 import io.isochron.executor.eval.Evaluators;
 import io.isochron.executor.operator.Sorter;
 import io.isochron.executor.plan.AggregateCall;
+import io.isochron.executor.plan.Columns;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.SortKey;
@@ -46,12 +48,12 @@ public sealed interface Work {
         : mapColumns(f);
   }
 
-  /** The same work with another limit, if it has one. */
+  /** The same work with another limit. */
   default Work limitedTo(long limit) {
     return switch (this) {
       case Pass pass -> new Pass(pass.columns, limit);
       case Top top -> new Top(top.columns, top.order, limit);
-      case Group group -> group;
+      case Group group -> new Group(group.keys, group.calls, limit);
     };
   }
 
@@ -80,16 +82,33 @@ public sealed interface Work {
 
     @Override
     public RowCursor over(RowCursor rows, Evaluators evaluators, Memory memory) {
-      return Cursors.lazy(
-              () -> Sorter.sort(rows, ExprTrees.types(columns), order, limit, evaluators, memory))
-          .onClose(rows::close);
+      List<DataType> types = ExprTrees.types(columns);
+      Columns keyed = new Columns(types, order.stream().map(SortKey::value).toList());
+      RowCursor withKeys = rows.map(evaluators.projection(keyed.exprs()));
+      return Sorter.sort(withKeys, keyed.types(), keyed.over(order), limit, memory)
+          .map(it -> it.columnRange(0, types.size()));
     }
   }
 
-  /** Makes partial {@link Groups}. One group may come several times. */
-  record Group(List<Expr> keys, List<AggregateCall> calls) implements Work {
+  /**
+   * Makes partial {@link Groups}. One group may come several times.
+   *
+   * @param limit about the bytes of partial groups beyond which it gives {@link #TOO_MANY} and ends
+   */
+  record Group(List<Expr> keys, List<AggregateCall> calls, long limit) implements Work {
+    /** Says that the groups so far are void, and that the rows should be asked for instead. */
+    public static final Rows TOO_MANY = Rows.ONE;
+
     /** The size at which the groups so far are sent, and new ones begun, if memory lasts. */
     private static final long MAX_BYTES = 16 << 20;
+
+    /** Groups take about so many times the bytes of their partial rows. */
+    private static final int OVERHEAD = 3;
+
+    /** Whether a batch is {@link #TOO_MANY}. Groups have a key or a call. */
+    public static boolean isTooMany(Rows batch) {
+      return batch.width() == 0;
+    }
 
     @Override
     public List<Expr> columns() {
@@ -98,30 +117,35 @@ public sealed interface Work {
 
     @Override
     public Work mapColumns(UnaryOperator<Expr> f) {
-      return new Group(ExprTrees.map(keys, f), calls.stream().map(call -> call.map(f)).toList());
+      return new Group(
+          ExprTrees.map(keys, f), calls.stream().map(call -> call.map(f)).toList(), limit);
     }
 
     @Override
     public RowCursor over(RowCursor rows, Evaluators evaluators, Memory memory) {
       Memory.Share share = memory.share("grouping");
+      long[] room = {limit};
       return Cursors.inTurn(
               () -> {
                 share.set(0);
-                Rows first = rows.next();
-                return first == null ? null : RowCursor.of(group(first, rows, share));
+                Rows first = room[0] < 0 ? null : rows.next();
+                return first == null ? null : RowCursor.of(group(first, rows, share, room));
               })
           .onClose(share::close)
           .onClose(rows::close);
     }
 
-    private Rows group(Rows first, RowCursor rest, Memory.Share share) {
+    private Rows group(Rows first, RowCursor rest, Memory.Share share, long[] room) {
       Groups groups = new Groups(ExprTrees.types(keys), calls);
+      long bytes = 0;
       for (Rows rows = first; rows != null; ) {
         groups.add(rows);
-        long bytes = groups.byteSize();
-        rows = bytes < MAX_BYTES && share.trySet(bytes) ? rest.next() : null;
+        bytes = groups.byteSize();
+        boolean hasRoom = bytes < MAX_BYTES && bytes / OVERHEAD <= room[0] && share.trySet(bytes);
+        rows = hasRoom ? rest.next() : null;
       }
-      return groups.partial();
+      room[0] -= keys.isEmpty() ? 0 : bytes / OVERHEAD;
+      return room[0] < 0 ? TOO_MANY : groups.partial();
     }
   }
 }

@@ -4,12 +4,11 @@ import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.eval.Evaluators;
+import io.isochron.executor.exchange.Task;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Narrowing;
 import io.isochron.executor.plan.Plan;
-import io.isochron.executor.rows.Cursors;
-import io.isochron.executor.rows.Memory;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.RowErrors;
 import io.isochron.executor.rows.Rows;
@@ -22,13 +21,20 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Joins by holding the input with fewer rows in a {@link JoinTable} and streaming the other past
- * it. Without keys, every pair is tried.
+ * Streams one input of a join past a {@link JoinTable} of the other. Without keys, every pair is
+ * tried.
  *
  * <p>Rows come in the order of the streamed input, however it is cut into batches, and then the
  * held rows that the kind of join keeps on their own.
  */
-public final class HashJoin implements RowCursor {
+final class HashJoin implements RowCursor {
+  /** Which of the join's rows are given. */
+  enum Scope {
+    ALL,
+    /** The table is only a part of its side, so it cannot tell that a streamed row has no match. */
+    NO_STREAMED_ALONE,
+    ONLY_HELD_ALONE
+  }
   /** When a row of one side is given without a partner. */
   private enum Alone {
     NEVER,
@@ -52,6 +58,7 @@ public final class HashJoin implements RowCursor {
 
   private final boolean holdsLeft;
   private final boolean givesPairs;
+  private final Scope scope;
   private final Alone heldAlone;
   private final Alone streamedAlone;
   private final List<DataType> streamedTypes;
@@ -82,27 +89,27 @@ public final class HashJoin implements RowCursor {
   /** The error of a pair, to be raised once the rows before it are given. */
   private @Nullable IsochronException failure;
 
-  private HashJoin(
+  /** It does not close the streamed input. */
+  HashJoin(
       Plan.Join join,
       JoinCondition condition,
-      JoinInputs inputs,
-      Evaluators evaluators,
-      Memory.Share share,
-      Runnable check) {
-    holdsLeft = inputs.leftIsSmaller();
+      JoinTable table,
+      boolean holdsLeft,
+      RowCursor input,
+      Scope scope,
+      Task task) {
+    Evaluators evaluators = task.evaluators();
+    this.table = table;
+    this.holdsLeft = holdsLeft;
+    this.scope = scope;
     givesPairs = join.kind() != Plan.JoinKind.SEMI && join.kind() != Plan.JoinKind.ANTI;
     heldAlone = holdsLeft ? Alone.left(join.kind()) : Alone.right(join.kind());
-    streamedAlone = holdsLeft ? Alone.right(join.kind()) : Alone.left(join.kind());
+    streamedAlone =
+        scope != Scope.ALL
+            ? Alone.NEVER
+            : holdsLeft ? Alone.right(join.kind()) : Alone.left(join.kind());
     streamedTypes = (holdsLeft ? join.right() : join.left()).types();
-    table =
-        new JoinTable(
-            inputs.takeSmaller(),
-            (holdsLeft ? join.left() : join.right()).types(),
-            holdsLeft ? condition.leftKeys() : condition.rightKeys(),
-            condition.matchesNull(),
-            evaluators,
-            share);
-    widestHeld = table.rows().widestRow();
+    widestHeld = table.widestRow();
     UnaryOperator<Rows> streamedKeys =
         evaluators.projection(holdsLeft ? condition.rightKeys() : condition.leftKeys());
     residualInputs = new Narrowing(condition.residual());
@@ -110,27 +117,14 @@ public final class HashJoin implements RowCursor {
         condition.residual().isEmpty()
             ? null
             : evaluators.matcher(ExprTrees.map(condition.residual(), residualInputs::apply));
-    streamed = inputs.larger().map(rows -> rows.beside(streamedKeys.apply(rows)));
+    streamed = input.map(rows -> rows.beside(streamedKeys.apply(rows)));
     streamEnded = table.size() == 0 && streamedAlone == Alone.NEVER;
-    this.check = check;
+    check = task::checkCancelled;
   }
 
-  /**
-   * Closing the result closes the inputs.
-   *
-   * @param check throws if the query should stop
-   */
-  public static RowCursor start(
-      Plan.Join join,
-      JoinCondition condition,
-      JoinInputs inputs,
-      Evaluators evaluators,
-      Memory memory,
-      Runnable check) {
-    Memory.Share share = memory.share("a join");
-    return Cursors.lazy(() -> new HashJoin(join, condition, inputs, evaluators, share, check))
-        .onClose(inputs::close)
-        .onClose(share::close);
+  /** Whether a join gives rows of one side without a partner, so that it must see all the other. */
+  static boolean givesAlone(Plan.JoinKind kind, boolean left) {
+    return (left ? Alone.left(kind) : Alone.right(kind)) != Alone.NEVER;
   }
 
   @Override
@@ -143,7 +137,7 @@ public final class HashJoin implements RowCursor {
         nextBatch();
       } else {
         Rows rows = residual == null && table.isUnique() ? joinByUniqueKey() : joinSome();
-        if (rows.count() > 0) {
+        if (rows.count() > 0 && scope != Scope.ONLY_HELD_ALONE) {
           return rows;
         }
       }

@@ -15,13 +15,15 @@ import io.isochron.executor.rows.Rows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** The side of a join that is held in memory, with the rows of each key chained in their order. */
+/**
+ * The side of a join that is held in memory, with the rows of each key chained in their order. Any
+ * number of threads may read it.
+ */
 final class JoinTable {
   static final int END = -1;
 
@@ -42,9 +44,11 @@ final class JoinTable {
 
   private final long least;
 
-  /** Empties the queue as it takes the batches over. */
+  private final long widestRow;
+
+  /** Reads all the batches, and closes them. */
   JoinTable(
-      Deque<Rows> batches,
+      RowCursor batches,
       List<DataType> types,
       List<Expr> keyExprs,
       BitSet matchesNull,
@@ -55,8 +59,7 @@ final class JoinTable {
     UnaryOperator<Rows> keyValues = evaluators.projection(keyExprs);
     RowBuffer buffer = new RowBuffer(types, share, 2 * Integer.BYTES);
     List<Rows> keys = new ArrayList<>();
-    RowCursor taken = batches::poll;
-    taken
+    batches
         .map(batch -> keyValues.apply(batch).beside(batch))
         .drain(
             keyed -> {
@@ -67,6 +70,7 @@ final class JoinTable {
     nextOfKey = new int[buffer.count()];
     buffer.add(Rows.ofNulls(types));
     rows = buffer.rows();
+    widestRow = rows.widestRow();
 
     LongSummaryStatistics range = denseRange(keyTypes, keys);
     hashed = range == null ? new KeyTable(keyTypes) : null;
@@ -138,6 +142,10 @@ final class JoinTable {
   /** The rows, and then one of NULLs at {@link #size}. */
   Rows rows() {
     return rows;
+  }
+
+  long widestRow() {
+    return widestRow;
   }
 
   int size() {

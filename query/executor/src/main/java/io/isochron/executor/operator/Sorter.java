@@ -1,11 +1,8 @@
 package io.isochron.executor.operator;
 
 import io.isochron.core.batch.Batch;
-import io.isochron.core.batch.Vector;
 import io.isochron.core.schema.DataType;
-import io.isochron.executor.eval.Evaluators;
-import io.isochron.executor.plan.Expr;
-import io.isochron.executor.plan.ExprTrees;
+import io.isochron.executor.plan.Columns;
 import io.isochron.executor.plan.SortKey;
 import io.isochron.executor.rows.Collation;
 import io.isochron.executor.rows.Cursors;
@@ -15,74 +12,81 @@ import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
 import io.isochron.executor.rows.Selection;
 import java.util.List;
-import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Sorts rows, keeping only as many as a LIMIT can use. Equal rows keep their order. */
+/**
+ * Sorts rows in memory, keeping only as many as a LIMIT can use. Equal rows keep their order. The
+ * value of each key is a column of the rows.
+ */
 public final class Sorter {
   private final Collation collation;
-
-  /** Adds the keys that are not among the columns. */
-  private final UnaryOperator<Rows> withKeys;
-
-  private final int[] placeOfKey;
+  private final int[] keyColumns;
   private final List<DataType> types;
   private final long wanted;
   private final Memory memory;
   private final Memory.Share share;
 
-  /** The columns and then the computed keys of the rows that may yet be wanted. */
+  /** The rows that may yet be wanted. */
   private RowBuffer buffer;
 
   /** The keys of the last wanted row so far, once there are enough. */
   private @Nullable Rows threshold;
 
-  private Sorter(
-      List<DataType> columns,
-      List<SortKey> keys,
-      long wanted,
-      Evaluators evaluators,
-      Memory memory) {
-    List<Expr> values =
-        Stream.concat(ExprTrees.columns(columns).stream(), keys.stream().map(SortKey::value))
-            .distinct()
-            .toList();
+  private Sorter(List<DataType> types, List<SortKey> keys, long wanted, Memory memory) {
     this.collation = new Collation(keys);
-    this.withKeys = evaluators.projection(values);
-    this.placeOfKey = keys.stream().mapToInt(key -> values.indexOf(key.value())).toArray();
-    this.types = ExprTrees.types(values);
+    this.keyColumns = Columns.places(keys);
+    this.types = types;
     this.wanted = wanted;
     this.memory = memory;
     this.share = memory.share("a sort");
     this.buffer = new RowBuffer(types, share, Integer.BYTES);
   }
 
-  /**
-   * The first {@code wanted} rows, at least one, of an input with these types. Reads it all now.
-   */
+  /** The first {@code wanted} rows, at least one, of an input with these types. */
   public static RowCursor sort(
+      RowCursor input, List<DataType> types, List<SortKey> keys, long wanted, Memory memory) {
+    return sortInStretches(input, types, keys, wanted, Long.MAX_VALUE, memory);
+  }
+
+  /**
+   * As {@link #sort}, but whenever it holds more than so many bytes, it gives those rows and begins
+   * again. Sorting the result then gives the same first rows as sorting the input.
+   */
+  static RowCursor sortInStretches(
       RowCursor input,
       List<DataType> types,
       List<SortKey> keys,
       long wanted,
-      Evaluators evaluators,
+      long mostBytes,
       Memory memory) {
-    Sorter sorter = new Sorter(types, keys, wanted, evaluators, memory);
-    input.map(sorter.withKeys).drain(sorter::add);
-    Rows rows = sorter.buffer.rows();
-    return Cursors.handingOver(
-        Cursors.inOrder(
-            rows.columnRange(0, types.size()),
-            sorter.order(),
-            (int) Math.min(wanted, rows.count())),
-        sorter.share);
+    Sorter sorter = new Sorter(types, keys, wanted, memory);
+    return Cursors.inTurn(() -> sorter.nextStretch(input, mostBytes))
+        .onClose(input::close)
+        .onClose(sorter::clear);
+  }
+
+  private @Nullable RowCursor nextStretch(RowCursor input, long mostBytes) {
+    clear();
+    for (Rows rows = input.next(); rows != null; ) {
+      add(rows);
+      rows = share.bytes() > mostBytes ? null : input.next();
+    }
+    Rows rows = buffer.rows();
+    return rows.count() == 0
+        ? null
+        : Cursors.inOrder(rows, order(), (int) Math.min(wanted, rows.count()));
+  }
+
+  private void clear() {
+    if (buffer.count() > 0) {
+      buffer = new RowBuffer(types, share, Integer.BYTES);
+    }
+    share.close();
   }
 
   private void add(Rows rows) {
     Rows last = threshold;
-    Rows keys = keys(rows);
+    Rows keys = rows.pick(keyColumns);
     buffer.add(
         last == null
             ? rows
@@ -91,19 +95,13 @@ public final class Sorter {
                 .of(rows));
     if (buffer.count() / 2 > Math.max(wanted, Batch.ROWS / 8)) {
       Rows kept = buffer.rows().select(order(), (int) wanted);
-      threshold = keys(kept).slice(kept.count() - 1, kept.count());
-      share.set(0);
-      buffer = new RowBuffer(types, share, Integer.BYTES);
+      threshold = kept.pick(keyColumns).slice(kept.count() - 1, kept.count());
+      clear();
       buffer.add(kept);
     }
   }
 
   private int[] order() {
-    return collation.sort(keys(buffer.rows()), memory);
-  }
-
-  private Rows keys(Rows rows) {
-    return new Rows(
-        rows.count(), IntStream.of(placeOfKey).mapToObj(rows::column).toArray(Vector[]::new));
+    return collation.sort(buffer.rows().pick(keyColumns), memory);
   }
 }

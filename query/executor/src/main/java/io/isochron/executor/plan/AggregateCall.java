@@ -38,6 +38,11 @@ public record AggregateCall(
     return new AggregateCall(name, arguments, distinct, other, order, type);
   }
 
+  /** The same function of the same arguments, taking every row as it comes. */
+  public AggregateCall plain() {
+    return new AggregateCall(name, arguments, false, Expr.Literal.TRUE, List.of(), type);
+  }
+
   /** The arguments, and then what it sorts by. */
   public List<Expr> values() {
     return Stream.concat(arguments.stream(), order.stream().map(SortKey::value)).toList();

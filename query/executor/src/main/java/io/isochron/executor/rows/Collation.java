@@ -20,6 +20,7 @@ import io.isochron.executor.value.Doubles;
 import io.isochron.executor.value.ValueOrder;
 import java.math.BigDecimal;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An order on rows of key columns. It compares rows, or encodes them as bytes that sort as they do
@@ -59,6 +60,37 @@ public final class Collation {
     return 0;
   }
 
+  /**
+   * Marks each row whose value of one key differs from that of the row before it.
+   *
+   * @param before the batch before these rows, if there is one
+   */
+  public void markChanges(int key, @Nullable Rows before, Rows rows, long mark, long[] marks) {
+    Vector values = rows.column(key);
+    if (before != null && differ(key, before.column(key), before.count() - 1, values, 0)) {
+      marks[0] = mark;
+    }
+    if (values instanceof LongVector longs && !values.mayHaveNulls() && !isDouble(key)) {
+      long[] all = longs.values();
+      for (int row = 1; row < rows.count(); row++) {
+        marks[row] = all[row] == all[row - 1] ? marks[row] : mark;
+      }
+      return;
+    }
+    for (int row = 1; row < rows.count(); row++) {
+      marks[row] = differ(key, values, row - 1, values, row) ? mark : marks[row];
+    }
+  }
+
+  private boolean isDouble(int key) {
+    return keys.get(key).value().type().kind() == Kind.DOUBLE;
+  }
+
+  private boolean differ(int key, Vector one, int row, Vector other, int otherRow) {
+    return one.isNull(row) != other.isNull(otherRow)
+        || !one.isNull(row) && orders[key].compare(one, row, other, otherRow) != 0;
+  }
+
   private static int rank(SortKey key, Vector values, int row) {
     return !values.isNull(row) ? PRESENT : key.nullsFirst() ? NULL_FIRST : NULL_LAST;
   }
@@ -76,7 +108,8 @@ public final class Collation {
     return KeySort.order(encode(rows));
   }
 
-  BytesVector encode(Rows rows) {
+  /** The bytes of each row. */
+  public BytesVector encode(Rows rows) {
     ByteSink out = new ByteSink();
     int[] offsets = new int[rows.count() + 1];
     for (int row = 0; row < rows.count(); row++) {

@@ -1,8 +1,6 @@
 package io.isochron.executor.rows;
 
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
@@ -98,22 +96,7 @@ public final class Cursors {
     return limited.onClose(input::close);
   }
 
-  /**
-   * The rows of a stream that gives out what a share pays for. They are copied into their batches
-   * now, so that each is let go of as it is handed on, and the next operator can use its memory.
-   */
-  public static RowCursor handingOver(RowCursor held, Memory.Share share) {
-    Deque<Rows> batches = new ArrayDeque<>();
-    held.drain(batches::add);
-    share.set(batches.stream().mapToLong(Rows::byteSize).sum());
-    RowCursor rest =
-        () -> {
-          Rows rows = batches.poll();
-          share.add(rows == null ? 0 : -rows.byteSize());
-          return rows;
-        };
-    return rest.onClose(batches::clear).onClose(share::close);
-  }
+  
 
   /** The first {@code count} of these rows, in that order and in batches of the usual size. */
   public static RowCursor inOrder(Rows rows, int[] order, int count) {

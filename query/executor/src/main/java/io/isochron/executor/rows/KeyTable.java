@@ -63,7 +63,7 @@ public final class KeyTable {
     return new Selection(rows.count()).keep(firsts::get);
   }
 
-  /** The number of each row, or {@link #ABSENT}. */
+  /** The number of each row, or {@link #ABSENT}. Once no more are added, any thread may call it. */
   public int[] find(Rows rows) {
     return number(rows, false);
   }

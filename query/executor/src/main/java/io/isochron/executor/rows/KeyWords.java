@@ -28,7 +28,7 @@ final class KeyWords {
   private final List<DataType> types;
   private final int width;
   private final StringTable longStrings = new StringTable();
-  private long[] words = new long[0];
+  
 
   KeyWords(List<DataType> types) {
     this.types = types;
@@ -36,102 +36,99 @@ final class KeyWords {
   }
 
   long byteSize() {
-    return longStrings.byteSize() + (long) Long.BYTES * words.length;
+    return longStrings.byteSize();
   }
 
   /**
-   * The words of each row in turn, valid until the next call.
+   * The words of each row in turn. Calls that do not add may run side by side.
    *
    * @param add whether to number new strings; if not, they get words that no numbered one has
    */
   long[] encode(Rows rows, boolean add) {
-    if (words.length < width * rows.count()) {
-      words = new long[width * rows.count()];
-    }
+    long[] words = new long[width * rows.count()];
     for (int i = 0; i < types.size(); i++) {
       DataType type = types.get(i);
       Vector values = rows.column(i);
       int first = PER_VALUE * i;
       switch (values) {
-        case LongVector longs -> longs(longs, type.kind() == Kind.DOUBLE, first);
-        case BytesVector strings when type.kind() == Kind.INTERVAL -> spans(strings, first);
+        case LongVector longs -> longs(words, longs, type.kind() == Kind.DOUBLE, first);
+        case BytesVector strings when type.kind() == Kind.INTERVAL -> spans(words, strings, first);
         case BytesVector strings when type.kind() == Kind.DECIMAL ->
-            decimals(type, strings, first, add);
-        case BytesVector strings -> strings(strings, first, add);
+            decimals(words, type, strings, first, add);
+        case BytesVector strings -> strings(words, strings, first, add);
       }
       for (int row = 0; values.mayHaveNulls() && row < rows.count(); row++) {
         if (values.isNull(row)) {
-          set(row, first, 0, NULL);
+          set(words, row, first, 0, NULL);
         }
       }
     }
     return words;
   }
 
-  private void set(int row, int first, long low, long high) {
+  private void set(long[] words, int row, int first, long low, long high) {
     words[width * row + first] = low;
     words[width * row + first + 1] = high;
   }
 
-  private void longs(LongVector longs, boolean doubles, int first) {
+  private void longs(long[] words, LongVector longs, boolean doubles, int first) {
     long[] values = longs.values();
     for (int row = 0; row < longs.size(); row++) {
-      set(row, first, doubles ? Doubles.sortable(values[row]) : values[row], 0);
+      set(words, row, first, doubles ? Doubles.sortable(values[row]) : values[row], 0);
     }
   }
 
-  private void strings(BytesVector strings, int first, boolean add) {
+  private void strings(long[] words, BytesVector strings, int first, boolean add) {
     byte[] data = ShortStrings.readable(strings);
     int[] offsets = strings.offsets();
-    long[] out = words;
     for (int row = 0, at = first; row < strings.size(); row++, at += width) {
       int start = offsets[row];
       int length = offsets[row + 1] - start;
       if (length <= ShortStrings.MAX_LENGTH) {
-        out[at] = ShortStrings.low(data, start, length);
-        out[at + 1] = ShortStrings.high(data, start, length);
+        words[at] = ShortStrings.low(data, start, length);
+        words[at + 1] = ShortStrings.high(data, start, length);
       } else {
-        set(row, first, longStrings.number(strings, row, add), NUMBERED);
+        set(words, row, first, longStrings.number(strings, row, add), NUMBERED);
       }
     }
   }
 
-  private void spans(BytesVector spans, int first) {
+  private void spans(long[] words, BytesVector spans, int first) {
     for (int row = 0; row < spans.size(); row++) {
       if (!spans.isNull(row)) {
         Interval span = Interval.get(spans, row);
-        set(row, first, span.wholeDays(), Moments.timeOfDay(span.micros()));
+        set(words, row, first, span.wholeDays(), Moments.timeOfDay(span.micros()));
       }
     }
   }
 
   /** The unscaled value and the scale, once the zeros at the end of the fraction are gone. */
-  private void decimals(DataType type, BytesVector values, int first, boolean add) {
+  private void decimals(long[] words, DataType type, BytesVector values, int first, boolean add) {
     for (int row = 0; row < values.size(); row++) {
       if (values.isNull(row)) {
         continue;
       }
       long unscaled = SmallDecimals.unscaled(type, values, row);
       if (unscaled == SmallDecimals.TOO_LARGE) {
-        largeDecimal(Decimals.get(type, values, row), row, first, add);
+        largeDecimal(words, Decimals.get(type, values, row), row, first, add);
       } else {
         int scale = SmallDecimals.scale(type, values, row);
         for (; scale > 0 && unscaled % 10 == 0; scale--) {
           unscaled /= 10;
         }
-        set(row, first, unscaled, scale);
+        set(words, row, first, unscaled, scale);
       }
     }
   }
 
-  private void largeDecimal(BigDecimal value, int row, int first, boolean add) {
+  private void largeDecimal(long[] words, BigDecimal value, int row, int first, boolean add) {
     BigDecimal stripped = value.stripTrailingZeros();
     BigDecimal plain = stripped.setScale(Math.max(stripped.scale(), 0));
     if (plain.unscaledValue().bitLength() < Long.SIZE) {
-      set(row, first, plain.unscaledValue().longValue(), plain.scale());
+      set(words, row, first, plain.unscaledValue().longValue(), plain.scale());
     } else {
       BytesVector digits = BytesVector.of(plain.unscaledValue().toByteArray());
-      set(row, first, longStrings.number(digits, 0, add), NUMBERED | plain.scale());
+      set(words, row, first, longStrings.number(digits, 0, add), NUMBERED | plain.scale());
     }
   }
 }

@@ -47,6 +47,13 @@ public record Rows(int count, Vector... columns) {
     return new Rows(count, Arrays.copyOfRange(columns, from, to));
   }
 
+  /** The columns at these positions. */
+  public Rows pick(int... positions) {
+    Vector[] picked = new Vector[positions.length];
+    Arrays.setAll(picked, i -> columns[positions[i]]);
+    return new Rows(count, picked);
+  }
+
   /** These columns, then those of as many other rows. */
   public Rows beside(Rows other) {
     Vector[] both = Arrays.copyOf(columns, width() + other.width());

@@ -1,10 +1,8 @@
 package io.isochron.executor.scan;
 
 import io.isochron.core.schema.Column;
-import io.isochron.core.schema.DataType;
 import io.isochron.executor.eval.Evaluators;
 import io.isochron.executor.function.Casts;
-import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
@@ -97,19 +95,7 @@ public record Pipeline(Plan.TableScan scan, List<Expr> conditions, List<Expr> co
         scanAlso(ScanColumn.Hidden.KEY, ScanColumn.Hidden.SYS_FROM), conditions, columns);
   }
 
-  /** This pipeline with only the rows of one shard. */
-  public Pipeline inShard(int shard) {
-    DataType type = ScanColumn.Hidden.SYS_SHARD.type();
-    Expr isThere =
-        Exprs.compare(
-            Comparison.EQUAL,
-            new Expr.Input(scan.columns().size(), type),
-            Expr.Literal.of(type, shard));
-    return new Pipeline(
-        scanAlso(ScanColumn.Hidden.SYS_SHARD),
-        Stream.concat(conditions.stream(), Stream.of(isThere)).toList(),
-        columns);
-  }
+  
 
   private Plan.TableScan scanAlso(ScanColumn... more) {
     return new Plan.TableScan(

@@ -1,30 +1,46 @@
 package io.isochron.executor.scan;
 
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.Shards;
 import io.isochron.core.error.IsochronException;
 import io.isochron.engine.Scan;
+import io.isochron.engine.fragment.Page;
+import io.isochron.engine.fragment.PageCursor;
 import io.isochron.executor.context.OpenTable;
+import io.isochron.executor.exchange.Parts;
+import io.isochron.executor.exchange.Task;
 import io.isochron.executor.fragment.Failure;
 import io.isochron.executor.fragment.Program;
 import io.isochron.executor.fragment.ShardRows;
 import io.isochron.executor.fragment.Work;
 import io.isochron.executor.plan.Expr;
-import io.isochron.executor.rows.Cursors;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One program, to be run over some shards of a table. */
-record ShardScans(
-    OpenTable table, Scan scan, Program program, List<Integer> shards, Runnable check) {
+record ShardScans(OpenTable table, Scan scan, Program program, List<Integer> shards) {
+  /** In the order of their first column, which is then the key. */
+  RowCursor byKey(Task task) {
+    List<PageCursor> pages = start();
+    return new ShardMerge(pages.stream().map(it -> new ShardRows(it, task::checkCancelled)).toList());
+  }
 
-  /** In the order of their first column, which is then the key, or else each shard's in turn. */
-  RowCursor rows(boolean byKey) {
-    return byKey ? new ShardMerge(start()) : inTurn();
+  /** A part for each of all the table's shards. Only those of an ordered scan suit other threads. */
+  Parts byShard() {
+    List<PageCursor> pages = start();
+    return Parts.light(
+            Shards.COUNT,
+            (shard, task) -> {
+              int position = Collections.binarySearch(shards, shard);
+              return position < 0 ? () -> null : orError(shard, pages.get(position), task);
+            })
+        .onClose(() -> pages.forEach(PageCursor::close));
   }
 
   /** The same scans, giving these columns of every row. */
@@ -36,42 +52,59 @@ record ShardScans(
             List.of(),
             new Work.Pass(columns, Work.ALL),
             program.zone());
-    return new ShardScans(table, ordered(), plain, shards, check);
+    return new ShardScans(table, ordered(), plain, shards);
   }
 
-  private RowCursor inTurn() {
-    List<ShardRows> parts = start();
-    return Cursors.concat(
-        IntStream.range(0, parts.size())
-            .mapToObj(i -> orError(shards.get(i), parts.get(i)))
-            .toList());
+  /** The scans of the shards from one on, giving the columns of their work without doing it. */
+  ShardScans withoutWork(int firstShard) {
+    return new ShardScans(
+        table,
+        ordered(),
+        program.rowByRow(),
+        shards.stream().filter(shard -> shard >= firstShard).toList());
   }
 
-  private List<ShardRows> start() {
+  private List<PageCursor> start() {
     IntFunction<byte[]> programs = program.encoder();
-    List<ShardRows> parts = new ArrayList<>();
+    List<PageCursor> pages = new ArrayList<>();
     try {
-      for (int position = 0; position < shards.size(); position++) {
-        parts.add(start(shards.get(position), scan, programs));
+      for (int shard : shards) {
+        pages.add(closingOnce(table.scan(shard, scan, programs.apply(shard))));
       }
     } catch (IsochronException e) {
-      parts.forEach(RowCursor::close);
+      pages.forEach(PageCursor::close);
       throw e;
     }
-    return parts;
+    return pages;
   }
 
-  private ShardRows start(int shard, Scan wanted, IntFunction<byte[]> programs) {
-    return new ShardRows(table.scan(shard, wanted, programs.apply(shard)), check);
+  private static PageCursor closingOnce(PageCursor pages) {
+    return new PageCursor() {
+      private boolean closed;
+
+      @Override
+      public @Nullable Page next() {
+        return pages.next();
+      }
+
+      @Override
+      public void close() {
+        if (!closed) {
+          closed = true;
+          pages.close();
+        }
+      }
+    };
   }
 
-  private RowCursor orError(int shard, ShardRows part) {
+  private RowCursor orError(int shard, PageCursor pages, Task task) {
+    ShardRows part = new ShardRows(pages, task::checkCancelled);
     RowCursor checked =
         () -> {
           Rows rows = part.next();
           Failure failure = part.failure();
           if (rows == null && failure != null) {
-            throw (scan.ordered() ? failure : firstInKeyOrder(shard, failure)).error();
+            throw (scan.ordered() ? failure : firstInKeyOrder(shard, failure, task)).error();
           }
           return rows;
         };
@@ -79,8 +112,9 @@ record ShardScans(
   }
 
   /** Which failing row an unordered scan meets first depends on the engine, so it is run again. */
-  private Failure firstInKeyOrder(int shard, Failure found) {
-    ShardRows again = start(shard, ordered(), program.rowByRow().encoder());
+  private Failure firstInKeyOrder(int shard, Failure found, Task task) {
+    byte[] rowByRow = program.rowByRow().encoder().apply(shard);
+    ShardRows again = new ShardRows(table.scan(shard, ordered(), rowByRow), task::checkCancelled);
     again.drain(_ -> {});
     return Objects.requireNonNullElse(again.failure(), found);
   }

@@ -15,6 +15,8 @@ import io.isochron.executor.context.FewRows;
 import io.isochron.executor.context.OpenTable;
 import io.isochron.executor.context.QueryContext;
 import io.isochron.executor.eval.Evaluators;
+import io.isochron.executor.exchange.Parts;
+import io.isochron.executor.exchange.Task;
 import io.isochron.executor.fragment.Layout;
 import io.isochron.executor.fragment.Program;
 import io.isochron.executor.fragment.Work;
@@ -24,7 +26,6 @@ import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Narrowing;
 import io.isochron.executor.plan.ScanColumn;
 import io.isochron.executor.plan.TableRef;
-import io.isochron.executor.rows.Cursors;
 import io.isochron.executor.rows.Memory;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.RowErrors;
@@ -48,6 +49,7 @@ public final class TableRead {
   private static final List<Integer> ALL_SHARDS = IntStream.range(0, Shards.COUNT).boxed().toList();
 
   private static final int SMALL_PROGRAM_BYTES = 16 << 10;
+  private static final String COPIES = "the copies of a query";
 
   /** For each shard: one that is kept for another try, and one on its way. */
   private static final int PROGRAM_COPIES = 2;
@@ -156,36 +158,80 @@ public final class TableRead {
     return table.period() == TableRef.Period.HISTORY || table.period() == TableRef.Period.CHANGES;
   }
 
+  /** Where a read's rows come from. */
+  private sealed interface Source {}
+
+  /** The work's columns, of rows that were looked up or that need no reading. */
+  private record AtHand(RowCursor columns) implements Source {}
+
+  private record Scanned(ShardScans scans, TableRead read) implements Source {}
+
   /**
    * Starts the read. Gives the results of the work on each part of the table, in a fixed order.
+   * Rows that are only passed on, and are scanned, come in a part for each of all the shards.
    *
-   * @param limit replaces the work's own, if it has one
+   * @param limit replaces the work's own
    * @param byKey whether to merge the parts by their first column, which is then the key
    */
-  public RowCursor open(
-      QueryContext context, Evaluators evaluators, Memory memory, long limit, boolean byKey) {
+  public Parts open(QueryContext context, Task task, long limit, boolean byKey) {
     Work limited = work.limitedTo(limit);
+    return switch (source(context, task, limit, byKey)) {
+      case AtHand(RowCursor columns) ->
+          Parts.of(limited.over(columns, task.evaluators(), task.memory()));
+      case Scanned(ShardScans scans, TableRead read) -> {
+        Memory.Share copies = task.memory().share(COPIES);
+        if (!canCopy(scans, copies)) {
+          RowCursor columns = read.computedHere(scans, task, byKey);
+          yield Parts.of(limited.over(columns, task.evaluators(), task.memory()));
+        }
+        Parts parts =
+            byKey
+                ? Parts.of(scans.byKey(task))
+                : scans.scan().ordered() && scans.shards().size() > 1
+                    ? scans.byShard()
+                    : Parts.of(scans.byShard().gather(task));
+        yield parts.onClose(copies::close);
+      }
+    };
+  }
+
+  /** Starts a read whose work is to group. The groups of all shards may take {@code bytes}. */
+  public PartialGroups openGroups(QueryContext context, Task task, long bytes) {
+    return switch (source(context, task, bytes / Shards.COUNT, false)) {
+      case AtHand(RowCursor columns) -> new PartialGroups(Parts.of(work.over(columns, task.evaluators(), task.memory())), Parts.none(), false);
+      case Scanned(ShardScans scans, TableRead read) -> {
+        Memory.Share copies = task.memory().share(COPIES);
+        if (!canCopy(scans, copies)) {
+          yield new PartialGroups(Parts.none(), Parts.of(read.computedHere(scans, task, false)), true);
+        }
+        PartialGroups groups = PartialGroups.of(scans, task);
+        yield new PartialGroups(groups.partial(), groups.raw().onClose(copies::close), groups.hasRaw());
+      }
+    };
+  }
+
+  private Source source(QueryContext context, Task task, long limit, boolean byKey) {
+    Evaluators evaluators = task.evaluators();
     OpenTable open = context.open(table, arguments(evaluators));
     if (!evaluators.allHold(gates)) {
-      return () -> null;
+      return new AtHand(() -> null);
     }
     List<Expr> failing = deferrable.stream().filter(it -> valuesFail(it, evaluators)).toList();
     if (!failing.isEmpty()) {
-      return testingInPlace(failing).open(context, evaluators, memory, limit, byKey);
+      return testingInPlace(failing).source(context, task, limit, byKey);
     }
     RowCursor rows;
     if (lookup != null) {
-      rows = lookup.open(open, evaluators, memory, context::checkCancelled);
+      rows = lookup.open(open, evaluators, task.memory(), task::checkCancelled);
     } else {
       Ranges ranges = new Ranges(restrictions, layout, evaluators);
       if (ranges.isEmpty()) {
-        return () -> null;
+        return new AtHand(() -> null);
       }
       FewRows sought = fewRows(ranges, evaluators, open.last());
       Optional<List<KeyedRow>> few = sought == null ? Optional.empty() : open.fewRows(sought);
       if (few.isEmpty()) {
-        return start(
-            scans(open, ranges, limited, context, evaluators), limited, evaluators, memory, byKey);
+        return new Scanned(scans(open, ranges, work.limitedTo(limit), context, evaluators), this);
       }
       List<KeyedRow> found = new ArrayList<>(few.get());
       if (byKey) {
@@ -193,31 +239,25 @@ public final class TableRead {
       }
       rows = RowCursor.of(reader.apply(KeyedRow.batch(found, wholeIds)));
     }
-    return limited.over(
-        rows.map(evaluators.sieve(conditions, limited.columns())), evaluators, memory);
+    return new AtHand(rows.map(evaluators.sieve(conditions, work.columns())));
   }
 
-  /** Each shard gets its own copy of the program. If those are too large, only the rows travel. */
-  private RowCursor start(
-      ShardScans scans, Work limited, Evaluators evaluators, Memory memory, boolean byKey) {
+  /** Each shard gets its own copy of the program, if there is room for those. */
+  private static boolean canCopy(ShardScans scans, Memory.Share copies) {
     long bytes = scans.program().byteSize();
-    if (bytes <= SMALL_PROGRAM_BYTES) {
-      return scans.rows(byKey);
-    }
-    Memory.Share copies = memory.share("the copies of a query");
-    if (copies.trySet(PROGRAM_COPIES * bytes * scans.shards().size())) {
-      return Cursors.lazy(() -> scans.rows(byKey)).onClose(copies::close);
-    }
+    return bytes <= SMALL_PROGRAM_BYTES
+        || copies.trySet(PROGRAM_COPIES * bytes * scans.shards().size());
+  }
+
+  /** The work's columns, from scans that send every row and get no conditions. */
+  private RowCursor computedHere(ShardScans scans, Task task, boolean byKey) {
     List<Expr> all = ExprTrees.columns(layout.columns().stream().map(ScanColumn::type).toList());
-    List<Expr> carried = new ArrayList<>(byKey ? limited.columns().subList(0, 1) : List.of());
+    List<Expr> carried = new ArrayList<>(byKey ? work.columns().subList(0, 1) : List.of());
     carried.addAll(all);
-    UnaryOperator<Rows> sieve = evaluators.sieve(conditions, limited.columns());
-    RowCursor rows =
-        scans
-            .passing(carried)
-            .rows(byKey)
-            .map(it -> sieve.apply(it.columnRange(it.width() - all.size(), it.width())));
-    return limited.over(rows, evaluators, memory);
+    UnaryOperator<Rows> sieve = task.evaluators().sieve(conditions, work.columns());
+    ShardScans plain = scans.passing(carried);
+    return (byKey ? plain.byKey(task) : plain.byShard().gather(task))
+        .map(it -> sieve.apply(it.columnRange(it.width() - all.size(), it.width())));
   }
 
   private static boolean valuesFail(Expr restriction, Evaluators evaluators) {
@@ -274,8 +314,7 @@ public final class TableRead {
             limited.map(it -> bind(it, evaluators)),
             context.timeZone().getId());
 
-    return new ShardScans(
-        open, scan, program, shards(ranges, scan.keys(), evaluators), context::checkCancelled);
+    return new ShardScans(open, scan, program, shards(ranges, scan.keys(), evaluators));
   }
 
   /** Replaces what only the gateway knows with its value, or with the error that it gives. */
@@ -323,6 +362,15 @@ public final class TableRead {
 
   /** The line that EXPLAIN shows. */
   public String describe() {
+    return describe(work);
+  }
+
+  /** The same, for shards that send their rows and leave the work to the gateway. */
+  public String describeRows() {
+    return describe(new Work.Pass(work.columns(), Work.ALL));
+  }
+
+  private String describe(Work shown) {
     List<String> notes = new ArrayList<>();
     if (table.period() != TableRef.Period.CURRENT) {
       notes.add(table.period().name().toLowerCase(Locale.ROOT).replace('_', ' '));
@@ -335,7 +383,7 @@ public final class TableRead {
     if (lookup == null && !conditions.isEmpty()) {
       notes.add("filter");
     }
-    switch (work) {
+    switch (shown) {
       case Work.Pass _ -> {}
       case Work.Top _ -> notes.add("top rows");
       case Work.Group _ -> notes.add("partial aggregate");

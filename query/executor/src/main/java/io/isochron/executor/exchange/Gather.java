@@ -1,0 +1,134 @@
+package io.isochron.executor.exchange;
+
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.executor.rows.Cursors;
+import io.isochron.executor.rows.Memory;
+import io.isochron.executor.rows.RowCursor;
+import io.isochron.executor.rows.Rows;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads parts in turn, while other threads work ahead on the next ones. No thread waits for the
+ * reader: one that is far enough ahead puts its part aside, for which there must be memory to spare.
+ */
+final class Gather implements RowCursor {
+  private final Parts parts;
+  private final Task leader;
+  private final Memory.Share spare;
+  private final Deque<Slot> open = new ArrayDeque<>();
+  private final Deque<Rows> ready = new ArrayDeque<>();
+  private int nextPart;
+
+  /** Nothing is read ahead until the first part has given something, which may be all it takes. */
+  private boolean readsAhead;
+
+  private volatile boolean closed;
+
+  Gather(Parts parts, Task leader) {
+    this.parts = parts;
+    this.leader = leader;
+    spare = leader.buffers().share("reading ahead");
+    leader.prepareForks();
+  }
+
+  /** One open part. */
+  private final class Slot {
+    final Task.Fork task = leader.fork(Gather.this::checkOpen);
+    final RowCursor rows;
+    final List<Rows> batches = new ArrayList<>();
+    CompletableFuture<Done> filling = CompletableFuture.completedFuture(Done.DONE);
+    boolean ended;
+    volatile boolean isAwaited;
+
+    Slot(int part) {
+      rows = Cursors.lazy(() -> parts.open(part, task));
+    }
+
+    void startFilling() {
+      isAwaited = !readsAhead;
+      filling = leader.resources().start(this::fill);
+    }
+
+    private void fill() {
+      for (long weight = 0; weight < task.sizes().leaf() && !(isAwaited && weight > 0); ) {
+        checkOpen();
+        Rows batch = rows.next();
+        if (batch == null) {
+          ended = true;
+          return;
+        }
+        batches.add(batch);
+        weight += Sizes.weight(batch);
+      }
+    }
+
+    void close() {
+      leader.resources().await(filling, () -> {});
+      rows.close();
+      task.close();
+    }
+  }
+
+  private void checkOpen() {
+    if (closed) {
+      throw Stage.unwanted();
+    }
+  }
+
+  @Override
+  public @Nullable Rows next() {
+    while (ready.isEmpty()) {
+      leader.admit(Long.MAX_VALUE);
+      openMore();
+      Slot head = open.peek();
+      if (head == null) {
+        return null;
+      }
+      head.isAwaited = true;
+      leader.resources().await(head.filling, leader::checkCancelled);
+      readsAhead = true;
+      ready.addAll(head.batches);
+      head.batches.clear();
+      if (head.filling.isCompletedExceptionally()) {
+        if (ready.isEmpty()) {
+          Futures.join(head.filling);
+        }
+      } else if (head.ended) {
+        open.remove().close();
+      } else {
+        head.startFilling();
+      }
+    }
+    return ready.remove();
+  }
+
+  private void openMore() {
+    while (nextPart < parts.count() && (open.isEmpty() || hasRoomForMore())) {
+      open.add(new Slot(nextPart++));
+      open.getLast().startFilling();
+    }
+  }
+
+  /** It leaves half of the query's buffers to whatever reads its rows. */
+  private boolean hasRoomForMore() {
+    long bytes = open.size() * leader.sizes().taskBytes();
+    return readsAhead
+        && open.size() < leader.threads()
+        && bytes <= leader.buffers().limit() / 2
+        && spare.trySet(bytes);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    open.forEach(Slot::close);
+    open.clear();
+    spare.close();
+  }
+}

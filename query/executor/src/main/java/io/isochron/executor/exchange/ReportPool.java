@@ -1,0 +1,158 @@
+package io.isochron.executor.exchange;
+
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
+import io.isochron.core.run.Turns;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
+
+/**
+ * The threads and the scratch space that a gateway's queries share. Each thread comes with the
+ * memory of a task. Only so many reports run at once, and the others wait in line. Thread-safe.
+ */
+public final class ReportPool {
+  private static final Duration CHECK_EVERY = Duration.ofMillis(20);
+
+  /** A report whose client has asked for nothing for this long gives up its turn to the line. */
+  private static final Duration LONGEST_IDLE = Duration.ofSeconds(1);
+
+  private static final long BUSY = Long.MIN_VALUE;
+
+  private final Scheduler scheduler;
+  private final Scratch scratch;
+  private final Sizes sizes;
+  private final int threads;
+  private final Turns turns;
+
+  /** The queries that have a turn. Guarded by this. */
+  private final Set<Lease> admitted = new LinkedHashSet<>();
+
+  /**
+   * A pool in which so many reports run at once, each on up to so many threads.
+   *
+   * @param scheduler must fail only the request whose work throws
+   */
+  public ReportPool(Scheduler scheduler, Scratch scratch, Sizes sizes, int threads, int reports) {
+    this.scheduler = scheduler;
+    this.scratch = scratch;
+    this.sizes = sizes;
+    this.threads = threads;
+    turns = new Turns(reports);
+  }
+
+  /** The resources of one run of a query. */
+  public Resources lease() {
+    return new Lease();
+  }
+
+  private synchronized boolean isAdmitted(Lease lease) {
+    return admitted.contains(lease);
+  }
+
+  private synchronized void enter(Lease lease) {
+    admitted.add(lease);
+  }
+
+  private void dismiss(Predicate<Lease> which) {
+    int leaving;
+    synchronized (this) {
+      int before = admitted.size();
+      admitted.removeIf(which);
+      leaving = before - admitted.size();
+    }
+    for (int i = 0; i < leaving; i++) {
+      turns.giveBack();
+    }
+  }
+
+  private final class Lease implements Resources {
+    private final Queue<Scratch.File> files = new ConcurrentLinkedQueue<>();
+    private volatile boolean isReport;
+    private volatile long idleSince = BUSY;
+
+    @Override
+    public Sizes sizes() {
+      return sizes;
+    }
+
+    @Override
+    public int threads() {
+      return threads;
+    }
+
+    @Override
+    public CompletableFuture<Done> start(Runnable work) {
+      return scheduler.compute(Scheduler.Pool.REPORT, Futures.asSupplier(work));
+    }
+
+    @Override
+    public void await(CompletableFuture<?> work, Runnable check) {
+      while (!scheduler.awaitDone(work, CHECK_EVERY)) {
+        check.run();
+      }
+    }
+
+    @Override
+    public void admit(Runnable check) {
+      if (isAdmitted(this)) {
+        return;
+      }
+      isReport = true;
+      CompletableFuture<Done> turn = turns.take();
+      try {
+        // Each wait hangs a callback on the future, so a long one checks less often.
+        while (!scheduler.awaitDone(turn, CHECK_EVERY.multipliedBy(5))) {
+          check.run();
+          dismiss(Lease::isLongIdle);
+        }
+      } catch (RuntimeException e) {
+        turns.abandon(turn);
+        throw e;
+      }
+      enter(this);
+    }
+
+    private boolean isLongIdle() {
+      long since = idleSince;
+      return since != BUSY && scheduler.nanoTime() - since > LONGEST_IDLE.toNanos();
+    }
+
+    @Override
+    public void setIdle(boolean idle) {
+      if (isReport) {
+        idleSince = idle ? scheduler.nanoTime() : BUSY;
+      }
+    }
+
+    @Override
+    public boolean hasScratch() {
+      return true;
+    }
+
+    @Override
+    public Scratch.File newFile() {
+      Scratch.File file = scratch.newFile();
+      files.add(file);
+      return file;
+    }
+
+    @Override
+    public long spilledBytes() {
+      return files.stream().mapToLong(Scratch.File::size).sum();
+    }
+
+    @Override
+    public void close() {
+      if (isReport) {
+        dismiss(this::equals);
+      }
+      files.forEach(Scratch.File::close);
+    }
+  }
+}

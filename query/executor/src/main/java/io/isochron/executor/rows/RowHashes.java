@@ -1,0 +1,85 @@
+package io.isochron.executor.rows;
+
+import io.isochron.core.batch.Vector;
+import io.isochron.core.schema.DataType;
+import io.isochron.executor.value.ValueOrder;
+import java.util.List;
+import java.util.function.IntBinaryOperator;
+import java.util.stream.IntStream;
+
+/** Hashes rows of key columns, so that equal keys have equal hashes on every node. */
+public final class RowHashes {
+  private static final long GOLDEN = 0x9E3779B97F4A7C15L;
+  private static final long OF_NULL = 0x2545F4914F6CDD1DL;
+
+  private static final int MOST_IN_A_BUCKET = 64;
+
+  private RowHashes() {}
+
+  /** The hash of each row's first columns, which have these types. */
+  public static long[] of(Rows rows, List<DataType> types) {
+    long[] hashes = null;
+    for (int i = 0; i < types.size(); i++) {
+      Vector values = rows.column(i);
+      long[] own = KeyBits.hashes(canonical(values, types.get(i)));
+      for (int row = 0; values.mayHaveNulls() && row < own.length; row++) {
+        own[row] = values.isNull(row) ? OF_NULL : own[row];
+      }
+      for (int row = 0; hashes != null && row < own.length; row++) {
+        long mixed = hashes[row] * GOLDEN;
+        own[row] += mixed ^ mixed >>> 29;
+      }
+      hashes = own;
+    }
+    return hashes == null ? new long[rows.count()] : hashes;
+  }
+
+  /** The row numbers in the order of their hashes as unsigned numbers, and then of the keys. */
+  public static int[] order(Rows keys, List<DataType> types) {
+    long[] hashes = of(keys, types);
+    int[] order = new int[hashes.length];
+    long differing = 0;
+    for (long hash : hashes) {
+      differing |= hash ^ hashes[0];
+    }
+    // Hashes are spread evenly below the bits that they share, so most buckets get a row or two.
+    int shared = Long.numberOfLeadingZeros(differing);
+    int bits = Math.max(1, Integer.SIZE - Integer.numberOfLeadingZeros(hashes.length));
+    int[] next = new int[(1 << bits) + 1];
+    for (long hash : hashes) {
+      next[1 + (int) (hash << shared >>> Long.SIZE - bits)]++;
+    }
+    int fullest = 0;
+    for (int bucket = 1; bucket < next.length; bucket++) {
+      fullest = Math.max(fullest, next[bucket]);
+      next[bucket] += next[bucket - 1];
+    }
+    for (int row = 0; row < hashes.length; row++) {
+      order[next[(int) (hashes[row] << shared >>> Long.SIZE - bits)]++] = row;
+    }
+    Collation collation = Collation.ascending(types);
+    IntBinaryOperator compare =
+        (one, other) ->
+            hashes[one] != hashes[other]
+                ? Long.compareUnsigned(hashes[one], hashes[other])
+                : collation.compare(keys, one, keys, other);
+    if (fullest > MOST_IN_A_BUCKET) {
+      return IntStream.of(order).boxed().sorted(compare::applyAsInt).mapToInt(it -> it).toArray();
+    }
+    for (int i = 1; i < order.length; i++) {
+      int row = order[i];
+      int place = i;
+      for (; place > 0 && compare.applyAsInt(order[place - 1], row) > 0; place--) {
+        order[place] = order[place - 1];
+      }
+      order[place] = row;
+    }
+    return order;
+  }
+
+  private static Vector canonical(Vector values, DataType type) {
+    return ValueOrder.isLoose(type)
+        ? Collation.ascending(List.of(type)).encode(new Rows(values.size(), values))
+        : values;
+  }
+}
