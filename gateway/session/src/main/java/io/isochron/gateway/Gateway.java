@@ -7,8 +7,10 @@ import io.isochron.coordinator.read.Progress;
 import io.isochron.coordinator.read.Reads;
 import io.isochron.coordinator.read.ScanTurns;
 import io.isochron.coordinator.write.Writes;
+import io.isochron.core.disk.Disk;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Scheduler;
+import io.isochron.executor.exchange.ReportPool;
 import io.isochron.gateway.change.ChangeLayout;
 import io.isochron.gateway.read.PlanCache;
 import io.isochron.gateway.session.Cluster;
@@ -46,9 +48,10 @@ public final class Gateway implements AutoCloseable {
    * Starts taking clients, and answering the cluster's pings.
    *
    * @param seats on the network's own loops, so that a point read never changes thread
+   * @param disk the node's, on which it keeps a folder of scratch files
    */
   public static Gateway start(
-      GatewaySettings settings, Catalog catalog, Network network, Scheduler threads, Seats seats) {
+      GatewaySettings settings, Catalog catalog, Network network, Scheduler threads, Seats seats, Disk disk) {
     Scheduler scheduler = threads.forRequests();
     Cluster cluster =
         new Cluster(
@@ -60,6 +63,7 @@ public final class Gateway implements AutoCloseable {
             new Archiver(catalog, network, scheduler),
             new Traffic(catalog, network, scheduler),
             new ScanTurns(scheduler, settings.queryMemoryBytes() / 2),
+            ReportPool.of(scheduler, disk, settings.queryMemoryBytes()),
             settings.queryMemoryBytes());
     cluster.traffic().start();
     scheduler.start(Planner::warmUp);

@@ -109,7 +109,7 @@ final class SmallCluster {
                     CATALOGS.getLast(),
                     network,
                     SCHEDULER,
-                    new Seats(network.bulkLoops(), network.lookupLoops())));
+                    new Seats(network.bulkLoops(), network.lookupLoops()), disk.folder(node.name())));
           }
         });
     return gateways;

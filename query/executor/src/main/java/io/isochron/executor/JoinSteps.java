@@ -119,12 +119,14 @@ final class JoinSteps {
         });
   }
 
+  /** Whether few rows were scanned or looked up depends on the engine, so they never go by shard. */
   private Parts join(Lookahead[] inputs, Run run, Task task) {
     boolean isFiltered =
         filterByOther(1 - first, inputs, run, task) || filterByOther(first, inputs, run, task);
     if (isFiltered
         || !byShard
         || isAtMost(inputs[first], FEW_ROWS)
+        || isAtMost(inputs[1 - first], FEW_ROWS)
         || Stream.of(inputs).anyMatch(it -> it.count() != Shards.COUNT)) {
       return joiner.run(task, inputs[0], inputs[1]);
     }

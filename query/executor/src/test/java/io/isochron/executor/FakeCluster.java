@@ -87,7 +87,7 @@ final class FakeCluster implements QueryContext {
     return first;
   }
 
-  private List<String> outcome(Plan plan) {
+  List<String> outcome(Plan plan) {
     List<String> lines = new ArrayList<>();
     try {
       run(plan, lines);

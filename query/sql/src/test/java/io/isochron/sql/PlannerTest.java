@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.Shards;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.plan.Plan;
 import io.isochron.sql.statement.Source;
@@ -177,10 +178,24 @@ final class PlannerTest {
             List.of(
                 "select 1 from t where exists (select 1 from u where u.a = t.a and u.id <> t.b)",
                 "select 1 from t where a in (select a from u)",
+                "select count(*) filter (where exists (select 1 from u where u.a = t.a)) from t",
+                "select sum((select max(id) from u where u.a = t.a)) filter (where b > 1) from t",
+                "select sum((select max(id) from u where u.a = t.a)) over (order by id) from t",
                 "select 1 from t where b = 1 or not exists (select 1 from u where u.a = t.a)",
                 "select (select count(*) + 1 from u where u.a = t.a) from t"))
         .allSatisfy(
             sql -> assertThat(database.plan(sql).plan().toString()).doesNotContain("Subquery"));
+  }
+
+  @Test
+  void aSubqueryInAnAggregateOrItsKeyIsNotRunForEachRow() {
+    database.run("create table many (k int primary key, v int)");
+    database.run("insert into many select i, i * 2 from generate_series(1, 300) g (i)");
+    assertThat(rows("select sum(case when k in (select v from many) then 1 else 0 end) from many"))
+        .containsExactly("150");
+    assertThat(rows("select k in (select v from many), count(*) from many group by 1"))
+        .containsExactly("f|150", "t|150");
+    assertThat(database.table("many").scans).isLessThan(10 * Shards.COUNT);
   }
 
   @Test

@@ -67,6 +67,13 @@ final class RandomQueries {
     if (chance(1, 4)) {
       String key = any(own);
       values = List.of(key, key, aggregate(own), aggregate(own));
+      if (depth > 0 && chance(1, 3)) {
+        // The sum reads a column of its own query, or it would belong to an enclosing one.
+        String sum =
+            "sum(%s + %s) filter (where %s)"
+                .formatted(any(own), value(own, List.of(), depth), condition(own, List.of(), depth));
+        values = List.of(key, key, sum, aggregate(own));
+      }
       ending =
           " group by " + key + (chance(1, 2) ? " having " + condition(values, List.of(), 0) : "");
     }

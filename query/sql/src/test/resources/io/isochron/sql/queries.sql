@@ -251,3 +251,17 @@ select exists (select 1), exists (select 1 where false) = false, exists (select 
 select * from ((select 2 as x) union all (select 1) order by 1 limit 1) t
 with w as ((select id from t order by id limit 2) union (select 0) order by id desc offset 1) select * from w
 select * from (((select 2 as x) except (select 1) fetch first row only)) a join ((select 2 as x) limit 1) b using (x)
+select sum(case when a in (select a from u) then 1 else 0 end), count(*) filter (where not exists (select 1 from u where u.a = t.a)) from t
+select a in (select a from u), (select max(id) from u where u.a = t.a), count(*) from t group by 1, 2
+select sum((select sum(10 / (u.id - 1)) from u where u.a = t.a)) filter (where a = 20) from t
+select id, sum((select max(id) from u where u.a = t.a)) over (partition by b in (select id from u) order by id) from t
+select string_agg((select max(id) from u where u.a = s.a)::text, ',') from (select a from t order by id desc) s
+select sum(s), sum(m), sum(c) from (select sum(i) over (order by i rows between 2 following and unbounded following) s, min(i % 977) over (order by i rows between 3 preceding and 5 following) m, count(*) over (order by i / 7 range between current row and unbounded following) c from generate_series(1, 9000) g (i)) w
+select sum(r * i), sum(l), sum(n) from (select i, rank() over w r, lead(i, 40) over w l, ntile(7) over w n from generate_series(1, 600) g (i) window w as (partition by case when i % 3 > 0 then 0 else i % 50 end order by i)) w
+select i % 2, percentile_disc(0.3) within group (order by i * 7 % 101 desc), percentile_cont(0.55) within group (order by nullif(i % 37, 3)), count(distinct i % 41), sum(distinct i % 13), sum(i), string_agg(i::text, '' order by i % 5, i) from generate_series(1, 300) g (i) group by 1
+select count(*), count(x), count(y), sum(x), sum(y) from (select x, nullif(case when x % 4 > 0 then 1 else x end, 8) k from generate_series(1, 90) g (x)) a full join (select y, nullif(case when y % 3 > 0 then 1 else y end, 9) k from generate_series(1, 80) g (y)) b on a.k = b.k and x + 30 < y
+select count(*), sum(x) from generate_series(1, 90) g (x) where not exists (select 1 from generate_series(1, 90) h (y) where y / 40 = x / 30)
+select count(*), sum(x) from generate_series(1, 90) g (x) where exists (select 1 from generate_series(1, 70) h (y) where y > x + 9)
+select count(*), count(distinct (i % 20) * 1.0), count(distinct (i % 3 - 1)::float8 * 0) from generate_series(1, 200) g (i)
+select count(*) from (select round(i % 30, i % 4) n, (i % 5) * interval '24 hours' from generate_series(1, 300) g (i) except all select j, (j % 5) * interval '1 day' from generate_series(1, 90) h (j)) e
+select i from generate_series(1, 500) g (i) order by repeat('x', i % 3) desc, i * 31 % 17, i limit 9 offset 333

@@ -87,7 +87,7 @@ final class ScratchCluster implements AutoCloseable {
             catalogs.getLast(),
             network,
             scheduler,
-            new Seats(network.bulkLoops(), network.lookupLoops()));
+            new Seats(network.bulkLoops(), network.lookupLoops()), disk.folder(Node.GATEWAY));
   }
 
   private NettyNetwork network(String role) {

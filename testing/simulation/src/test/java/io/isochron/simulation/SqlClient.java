@@ -8,6 +8,7 @@ import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.Futures;
+import io.isochron.executor.exchange.ReportPool;
 import io.isochron.gateway.SqlSession;
 import io.isochron.gateway.change.ChangeLayout;
 import io.isochron.gateway.read.PlanCache;
@@ -20,6 +21,7 @@ import io.isochron.pgwire.RowSource;
 import io.isochron.pgwire.Session;
 import io.isochron.pgwire.Startup;
 import java.time.Duration;
+import io.isochron.testkit.sim.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +62,7 @@ final class SqlClient implements Client {
             gateway.archiver(),
             gateway.traffic(),
             new ScanTurns(gateway.process(), 0),
+            ReportPool.of(gateway.process(), new SimDisk(0).mount(), 64 << 20),
             64 << 20);
     Startup startup =
         new Startup(User.ADMIN, "db", Map.of("max_wait", "" + Sessions.MAX_WAIT.toMillis()));

@@ -278,7 +278,7 @@ class LimitsTest extends OnCluster {
     first.refusal("42P02", "SELECT $65536");
     first.refusal("42622", "SELECT 1 AS " + "n".repeat(64));
     first.refusal("54000", "CREATE VIEW v AS SELECT '" + "x".repeat(1_000_001) + "' AS x");
-    first.refusal(NO_MEMORY, "SELECT n FROM generate_series(1, 100000000) n ORDER BY -n");
+    first.refusal(NO_MEMORY, "SELECT array_agg(n) FROM generate_series(1, 10000000) n");
   }
 
   @Test

@@ -3,9 +3,9 @@ package io.isochron.gateway.read;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget.Account;
-import io.isochron.core.run.Scheduler;
 import io.isochron.executor.context.OpenTable;
 import io.isochron.executor.context.QueryContext;
+import io.isochron.executor.exchange.Resources;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.rows.RowCursor;
@@ -13,12 +13,8 @@ import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Settings;
 import java.time.ZoneId;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
 /** One run of one statement, as the executor sees it. */
 public class Run implements QueryContext {
@@ -116,13 +112,8 @@ public class Run implements QueryContext {
   }
 
   @Override
-  public <T> List<T> map(int count, IntFunction<T> task) {
-    Scheduler scheduler = session.cluster().scheduler();
-    List<CompletableFuture<T>> running =
-        IntStream.range(0, count)
-            .mapToObj(i -> scheduler.compute(Scheduler.Pool.QUERY, () -> task.apply(i)))
-            .toList();
-    return running.stream().map(session.cancellation()::await).toList();
+  public Resources newResources() {
+    return session.cluster().reports().lease();
   }
 
   @Override

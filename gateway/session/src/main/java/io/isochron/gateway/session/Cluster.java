@@ -11,6 +11,7 @@ import io.isochron.coordinator.write.Writes;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Scheduler;
+import io.isochron.executor.exchange.ReportPool;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.gateway.traffic.Traffic;
 import java.time.Duration;
@@ -23,7 +24,7 @@ import java.util.stream.Collectors;
 /**
  * What all of a gateway's sessions share.
  *
- * @param queryMemoryBytes the most that one statement may hold for sorts, groups, joins and keys
+ * @param queryMemoryBytes the most that one statement may hold of what cannot spill
  */
 public record Cluster(
     Catalog catalog,
@@ -34,6 +35,7 @@ public record Cluster(
     Archiver archiver,
     Traffic traffic,
     ScanTurns scanTurns,
+    ReportPool reports,
     long queryMemoryBytes) {
   /** The engines that a table is in unless it names others, as far as the cluster has them. */
   private static final List<String> STANDARD_ENGINES =

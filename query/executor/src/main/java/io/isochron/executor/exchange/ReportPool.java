@@ -1,5 +1,6 @@
 package io.isochron.executor.exchange;
 
+import io.isochron.core.disk.Disk;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
@@ -22,6 +23,10 @@ public final class ReportPool {
   /** A report whose client has asked for nothing for this long gives up its turn to the line. */
   private static final Duration LONGEST_IDLE = Duration.ofSeconds(1);
 
+  /** What a report may need outside the pool's threads: a join's table, and one task put aside. */
+  private static final long BYTES_A_REPORT = 48 << 20;
+
+  private static final int MOST_REPORTS = 64;
   private static final long BUSY = Long.MIN_VALUE;
 
   private final Scheduler scheduler;
@@ -44,6 +49,16 @@ public final class ReportPool {
     this.sizes = sizes;
     this.threads = threads;
     turns = new Turns(reports);
+  }
+
+  /** The pool of a gateway that has this disk, and lets a query hold so many bytes. */
+  public static ReportPool of(Scheduler scheduler, Disk disk, long queryBytes) {
+    return new ReportPool(
+        scheduler,
+        new Scratch(disk.folder("scratch")),
+        Sizes.STANDARD,
+        scheduler.threads(Scheduler.Pool.REPORT),
+        Math.clamp(queryBytes / BYTES_A_REPORT, 1, MOST_REPORTS));
   }
 
   /** The resources of one run of a query. */

@@ -14,6 +14,8 @@ import io.isochron.executor.fragment.Program;
 import io.isochron.executor.fragment.ShardRows;
 import io.isochron.executor.fragment.Work;
 import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.ExprTrees;
+import io.isochron.executor.plan.ScanColumn;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
 import java.util.ArrayList;
@@ -21,6 +23,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One program, to be run over some shards of a table. */
@@ -43,8 +47,22 @@ record ShardScans(OpenTable table, Scan scan, Program program, List<Integer> sha
         .onClose(() -> pages.forEach(PageCursor::close));
   }
 
-  /** The same scans, giving these columns of every row. */
-  ShardScans passing(List<Expr> columns) {
+  /** The columns of the program's work, from scans that send every row and get no conditions. */
+  Parts computedHere(Task task, boolean byKey) {
+    List<Expr> wanted = program.work().columns();
+    List<Expr> all =
+        ExprTrees.columns(program.layout().columns().stream().map(ScanColumn::type).toList());
+    ShardScans plain =
+        passing(Stream.concat(wanted.stream().limit(byKey ? 1 : 0), all.stream()).toList());
+    return (byKey ? Parts.of(plain.byKey(task)) : plain.byShard())
+        .map(
+            evaluators -> {
+              UnaryOperator<Rows> sieve = evaluators.sieve(program.conditions(), wanted);
+              return it -> sieve.apply(it.columnRange(it.width() - all.size(), it.width()));
+            });
+  }
+
+  private ShardScans passing(List<Expr> columns) {
     Program plain =
         new Program(
             program.layout(),

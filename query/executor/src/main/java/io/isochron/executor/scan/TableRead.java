@@ -39,7 +39,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -164,7 +163,7 @@ public final class TableRead {
   /** The work's columns, of rows that were looked up or that need no reading. */
   private record AtHand(RowCursor columns) implements Source {}
 
-  private record Scanned(ShardScans scans, TableRead read) implements Source {}
+  private record Scanned(ShardScans scans) implements Source {}
 
   /**
    * Starts the read. Gives the results of the work on each part of the table, in a fixed order.
@@ -178,11 +177,13 @@ public final class TableRead {
     return switch (source(context, task, limit, byKey)) {
       case AtHand(RowCursor columns) ->
           Parts.of(limited.over(columns, task.evaluators(), task.memory()));
-      case Scanned(ShardScans scans, TableRead read) -> {
+      case Scanned(ShardScans scans) -> {
         Memory.Share copies = task.memory().share(COPIES);
         if (!canCopy(scans, copies)) {
-          RowCursor columns = read.computedHere(scans, task, byKey);
-          yield Parts.of(limited.over(columns, task.evaluators(), task.memory()));
+          Parts columns = scans.computedHere(task, byKey);
+          yield limited instanceof Work.Pass && limit == Work.ALL
+              ? columns
+              : Parts.of(limited.over(columns.gather(task), task.evaluators(), task.memory()));
         }
         Parts parts =
             byKey
@@ -199,10 +200,10 @@ public final class TableRead {
   public PartialGroups openGroups(QueryContext context, Task task, long bytes) {
     return switch (source(context, task, bytes / Shards.COUNT, false)) {
       case AtHand(RowCursor columns) -> new PartialGroups(Parts.of(work.over(columns, task.evaluators(), task.memory())), Parts.none(), false);
-      case Scanned(ShardScans scans, TableRead read) -> {
+      case Scanned(ShardScans scans) -> {
         Memory.Share copies = task.memory().share(COPIES);
         if (!canCopy(scans, copies)) {
-          yield new PartialGroups(Parts.none(), Parts.of(read.computedHere(scans, task, false)), true);
+          yield new PartialGroups(Parts.none(), scans.computedHere(task, false), true);
         }
         PartialGroups groups = PartialGroups.of(scans, task);
         yield new PartialGroups(groups.partial(), groups.raw().onClose(copies::close), groups.hasRaw());
@@ -231,7 +232,7 @@ public final class TableRead {
       FewRows sought = fewRows(ranges, evaluators, open.last());
       Optional<List<KeyedRow>> few = sought == null ? Optional.empty() : open.fewRows(sought);
       if (few.isEmpty()) {
-        return new Scanned(scans(open, ranges, work.limitedTo(limit), context, evaluators), this);
+        return new Scanned(scans(open, ranges, work.limitedTo(limit), context, evaluators));
       }
       List<KeyedRow> found = new ArrayList<>(few.get());
       if (byKey) {
@@ -249,16 +250,7 @@ public final class TableRead {
         || copies.trySet(PROGRAM_COPIES * bytes * scans.shards().size());
   }
 
-  /** The work's columns, from scans that send every row and get no conditions. */
-  private RowCursor computedHere(ShardScans scans, Task task, boolean byKey) {
-    List<Expr> all = ExprTrees.columns(layout.columns().stream().map(ScanColumn::type).toList());
-    List<Expr> carried = new ArrayList<>(byKey ? work.columns().subList(0, 1) : List.of());
-    carried.addAll(all);
-    UnaryOperator<Rows> sieve = task.evaluators().sieve(conditions, work.columns());
-    ShardScans plain = scans.passing(carried);
-    return (byKey ? plain.byKey(task) : plain.byShard().gather(task))
-        .map(it -> sieve.apply(it.columnRange(it.width() - all.size(), it.width())));
-  }
+  
 
   private static boolean valuesFail(Expr restriction, Evaluators evaluators) {
     return ExprTrees.operands(restriction).stream()

@@ -8,11 +8,13 @@ import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Plan.JoinKind;
 import io.isochron.executor.plan.SortKey;
+import io.isochron.executor.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,13 +44,61 @@ final class Unnesting {
     }
     if (node instanceof Node.Extend(Node input, List<Definition<Expr>> definitions)) {
       Outer outer = new Outer(input);
-      List<Definition<Expr>> replaced =
-          definitions.stream()
-              .map(it -> new Definition<>(it.column(), outer.replace(it.value(), false)))
-              .toList();
+      List<Definition<Expr>> replaced = map(definitions, it -> outer.replace(it, false));
       return new Node.Extend(outer.node, replaced);
     }
-    return node instanceof Node.Limit limit ? valuesLast(limit) : node;
+    return switch (node) {
+      case Node.Limit limit -> valuesLast(limit);
+      case Node.Group group -> joinedBelow(group);
+      case Node.Window window -> joinedBelow(window);
+      default -> node;
+    };
+  }
+
+  /** A join may change the order of rows, so it is not put between a sort and a call that sees it. */
+  private Node joinedBelow(Node.Group group) {
+    if (group.calls().stream().anyMatch(it -> it.value().followsOrder()) && isSorted(group.input())) {
+      return group;
+    }
+    Outer outer = new Outer(group.input());
+    List<Definition<Expr>> keys = map(group.keys(), it -> outer.replace(it, false));
+    List<Definition<AggregateCall>> calls = map(group.calls(), outer::replace);
+    return new Node.Group(outer.node, keys, calls);
+  }
+
+  private Node joinedBelow(Node.Window window) {
+    if (isSorted(window.input())) {
+      return window;
+    }
+    Outer outer = new Outer(window.input());
+    UnaryOperator<Expr> joined = it -> outer.replace(it, false);
+    List<Expr> partition = ExprTrees.map(window.partition(), joined);
+    List<SortKey> order = window.order().stream().map(key -> key.map(joined)).toList();
+    List<Definition<WindowCall>> calls =
+        map(
+            window.calls(),
+            call ->
+                switch (call) {
+                  case WindowCall.Aggregated it ->
+                      new WindowCall.Aggregated(outer.replace(it.call()), it.frame());
+                  case WindowCall.Positional it ->
+                      new WindowCall.Positional(
+                          it.name(), ExprTrees.map(it.arguments(), joined), it.frame(), it.type());
+                });
+    return new Node.Window(outer.node, partition, order, calls);
+  }
+
+  private static boolean isSorted(Node node) {
+    return switch (node) {
+      case Node.Sort _ -> true;
+      case Node.Filter _, Node.Extend _, Node.Limit _, Node.Repeat _ ->
+          isSorted(Nodes.inputs(node).getFirst());
+      default -> false;
+    };
+  }
+
+  private static <T> List<Definition<T>> map(List<Definition<T>> definitions, UnaryOperator<T> f) {
+    return definitions.stream().map(it -> new Definition<>(it.column(), f.apply(it.value()))).toList();
   }
 
   /**
@@ -103,6 +153,13 @@ final class Unnesting {
       } else {
         filter(replace(condition, false));
       }
+    }
+
+    /** Only the rows that pass a call's filter reach its values. */
+    AggregateCall replace(AggregateCall call) {
+      Expr filter = replace(call.filter(), false);
+      boolean guarded = !filter.equals(Expr.Literal.TRUE);
+      return call.withFilter(filter).map(it -> it.equals(filter) ? it : replace(it, guarded));
     }
 
     /** {@code guarded} says that some rows may not reach the expression, or even all. */
