@@ -183,7 +183,7 @@ public final class Wiring {
       BackupCatalogServer.serve(network, catalog, scheduler);
       vitals = new MemberVitals(catalog, scheduler, member::isLeader);
     } else if (node.role().equals(Node.GATEWAY)) {
-      vitals = startGateway(catalog, peers, health);
+      vitals = startGateway(catalog, peers, health, disk);
     } else {
       vitals = startHost(catalog, peers, disk);
     }
@@ -304,7 +304,7 @@ public final class Wiring {
     }
   }
 
-  private Vitals startGateway(Catalog catalog, Network peers, Health health) {
+  private Vitals startGateway(Catalog catalog, Network peers, Health health, Disk disk) {
     Secrets secrets = file.secrets();
     GatewaySettings settings =
         GatewaySettings.of(
@@ -321,7 +321,7 @@ public final class Wiring {
                     catalog,
                     peers,
                     scheduler,
-                    new Seats(network.bulkLoops(), network.lookupLoops())));
+                    new Seats(network.bulkLoops(), network.lookupLoops()), disk));
     Runnable stop =
         () -> {
           health.dependOn(() -> Optional.of("it is stopping, and lets its transactions finish"));
