@@ -51,7 +51,12 @@ public final class Gateway implements AutoCloseable {
    * @param disk the node's, on which it keeps a folder of scratch files
    */
   public static Gateway start(
-      GatewaySettings settings, Catalog catalog, Network network, Scheduler threads, Seats seats, Disk disk) {
+      GatewaySettings settings,
+      Catalog catalog,
+      Network network,
+      Scheduler threads,
+      Seats seats,
+      Disk disk) {
     Scheduler scheduler = threads.forRequests();
     Cluster cluster =
         new Cluster(

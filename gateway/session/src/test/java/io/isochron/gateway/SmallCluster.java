@@ -109,7 +109,8 @@ final class SmallCluster {
                     CATALOGS.getLast(),
                     network,
                     SCHEDULER,
-                    new Seats(network.bulkLoops(), network.lookupLoops()), disk.folder(node.name())));
+                    new Seats(network.bulkLoops(), network.lookupLoops()),
+                    disk.folder(node.name())));
           }
         });
     return gateways;

@@ -42,7 +42,6 @@ final class JoinSteps {
   private record Side(
       Plan plan, Step step, List<Expr> keys, List<Integer> filterable, int fewRows) {}
 
-  
   private final JoinCondition condition;
   private final List<Side> sides;
 
@@ -119,7 +118,9 @@ final class JoinSteps {
         });
   }
 
-  /** Whether few rows were scanned or looked up depends on the engine, so they never go by shard. */
+  /**
+   * Whether few rows were scanned or looked up depends on the engine, so they never go by shard.
+   */
   private Parts join(Lookahead[] inputs, Run run, Task task) {
     boolean isFiltered =
         filterByOther(1 - first, inputs, run, task) || filterByOther(first, inputs, run, task);

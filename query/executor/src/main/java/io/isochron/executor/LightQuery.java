@@ -113,7 +113,8 @@ public final class LightQuery {
 
   /** What a run will read, at a delta that is yet to be chosen; null if it needs a scan. */
   public @Nullable Input input(QueryContext context) {
-    Evaluators evaluators = new Run(context, Resources.NONE, null, MemoryBudget.unlimited().hold("")).evaluators();
+    Evaluators evaluators =
+        new Run(context, Resources.NONE, null, MemoryBudget.unlimited().hold("")).evaluators();
     FewRows rows = read.fewRows(evaluators);
     return rows == null ? null : new Input(rows, read.arguments(evaluators));
   }

@@ -64,7 +64,8 @@ final class OrderedSteps {
     }
     Step rows = Steps.of(input);
     if (order.isEmpty()) {
-      return limited("Limit", rows, limit, (run, offset, wanted) -> between(run.open(rows), offset, wanted));
+      return limited(
+          "Limit", rows, limit, (run, offset, wanted) -> between(run.open(rows), offset, wanted));
     }
     List<DataType> types = input.types();
     List<SortKey> total = thenBy(order, ExprTrees.columns(types));

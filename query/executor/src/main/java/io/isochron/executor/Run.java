@@ -42,8 +42,6 @@ final class Run extends Worker {
 
   private static final int KEPT_ANSWER_BYTES = 256;
 
-  
-
   /** The last failure is kept too, since a batch that fails is tried again in halves. */
   private record Subquery(
       Step step,
@@ -51,11 +49,12 @@ final class Run extends Worker {
       Map<List<Expr.Literal>, IsochronException> lastFailure) {}
 
   private final QueryContext context;
-  
+
   private final Map<Expr.SessionCall, Vector> sessionValues;
   private final IdentityHashMap<Plan, Subquery> subqueries;
   private final List<Expr.Literal> outerValues;
   private final @Nullable Trace trace;
+
   /** The constants that forks may ask for, and that are yet to be computed. */
   private final Deque<Expr> pending = new ArrayDeque<>(0);
 
@@ -150,21 +149,20 @@ final class Run extends Worker {
   }
 
   @Override
-  public Fork fork(Runnable checkCancelled) {
-    return new Forked(checkCancelled);
+  public Fork fork(Runnable checkCancelled, boolean isPaid) {
+    long freeBuffers = isPaid ? Math.min(sizes().sharedTable(), buffers().limit()) : 0;
+    return new Forked(
+        isPaid ? memory().forTask(sizes().taskBytes()) : memory().apart(),
+        buffers().forTask(freeBuffers),
+        checkCancelled);
   }
 
   /** The work of this run on another thread. */
   private final class Forked extends Worker implements Fork {
     private final Runnable check;
 
-    Forked(Runnable check) {
-      super(
-          Run.this.resources(),
-          Run.this.memory().forTask(Run.this.sizes().taskBytes()),
-          Run.this
-              .buffers()
-              .forTask(Math.min(Run.this.sizes().sharedTable(), Run.this.buffers().limit())));
+    Forked(Memory memory, Memory buffers, Runnable check) {
+      super(Run.this.resources(), memory, buffers);
       this.check = check;
     }
 

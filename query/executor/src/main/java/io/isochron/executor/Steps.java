@@ -86,7 +86,8 @@ final class Steps {
 
   /** The step that computes some columns from a plan's rows, unless those are its own. */
   static Step withColumns(Plan plan, List<Expr> columns) {
-    return of(columns.equals(ExprTrees.columns(plan.types())) ? plan : new Plan.Project(plan, columns));
+    return of(
+        columns.equals(ExprTrees.columns(plan.types())) ? plan : new Plan.Project(plan, columns));
   }
 
   static Step project(Step input, List<Expr> columns) {
@@ -155,7 +156,6 @@ final class Steps {
   }
 
   /** A step's rows, which are opened when they are first looked into. */
-
   static Lookahead lookahead(Run run, Task task, Step step) {
     return new Lookahead(Parts.lazy(() -> run.parts(step)), task);
   }

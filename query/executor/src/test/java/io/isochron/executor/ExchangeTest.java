@@ -40,7 +40,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Work that is split over threads and scratch files gives one answer, and leaves nothing behind. */
+/**
+ * Work that is split over threads and scratch files gives one answer, and leaves nothing behind.
+ */
 class ExchangeTest {
   private static final Sizes SMALL = new Sizes(4000, 40);
 
@@ -53,7 +55,10 @@ class ExchangeTest {
                       i ->
                           "%d|%s|%de%d"
                               .formatted(
-                                  i, i % 2 == 0 ? "7" : i % 11 == 0 ? "null" : "" + i / 3, i % 9 - 4, i % 30))
+                                  i,
+                                  i % 2 == 0 ? "7" : i % 11 == 0 ? "null" : "" + i / 3,
+                                  i % 9 - 4,
+                                  i % 30))
                   .toList());
 
   private final Plan scan = table.scan();
@@ -101,7 +106,7 @@ class ExchangeTest {
       for (int seed = 1; seed < 4; seed++) {
         FakeCluster cluster = spilling(seed, Pools.of(SMALL, 1 + seed));
         cluster.bufferLimit = List.of(0, 30_000, 1 << 28).get(seed - 1);
-        
+
         assertThat(cluster.outcome(plan)).as("seed %d of %s", seed, plan).isEqualTo(first);
       }
       List<String> unsplit = new FakeCluster(table, 0).outcome(plan);

@@ -60,17 +60,15 @@ final class MemoryDatabase implements Tables, QueryContext {
 
   /** How queries are run. */
   enum Mode {
-    USUAL(Sizes.STANDARD, 4, 1 << 30),
-    SPLIT_ON_ONE_THREAD(TINY, 1, 1 << 30),
-    SPLIT_ON_THREADS(TINY, 4, 1 << 30),
-    SPILLED(TINY, 3, 0);
+    USUAL(4, 1 << 30),
+    SPLIT_ON_ONE_THREAD(1, 1 << 30),
+    SPLIT_ON_THREADS(4, 1 << 30),
+    SPILLED(3, 0);
 
-    private final Sizes sizes;
     private final int threads;
     private final long bufferBytes;
 
-    Mode(Sizes sizes, int threads, long bufferBytes) {
-      this.sizes = sizes;
+    Mode(int threads, long bufferBytes) {
       this.threads = threads;
       this.bufferBytes = bufferBytes;
     }
@@ -248,7 +246,9 @@ final class MemoryDatabase implements Tables, QueryContext {
 
   @Override
   public Resources newResources() {
-    return new ReportPool(SCHEDULER, SCRATCH, mode.sizes, mode.threads, 1).lease();
+    return new ReportPool(
+            SCHEDULER, SCRATCH, mode == Mode.USUAL ? Sizes.STANDARD : TINY, mode.threads, 1)
+        .lease();
   }
 
   @Override

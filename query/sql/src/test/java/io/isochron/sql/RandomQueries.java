@@ -71,7 +71,8 @@ final class RandomQueries {
         // The sum reads a column of its own query, or it would belong to an enclosing one.
         String sum =
             "sum(%s + %s) filter (where %s)"
-                .formatted(any(own), value(own, List.of(), depth), condition(own, List.of(), depth));
+                .formatted(
+                    any(own), value(own, List.of(), depth), condition(own, List.of(), depth));
         values = List.of(key, key, sum, aggregate(own));
       }
       ending =

@@ -87,7 +87,8 @@ final class ScratchCluster implements AutoCloseable {
             catalogs.getLast(),
             network,
             scheduler,
-            new Seats(network.bulkLoops(), network.lookupLoops()), disk.folder(Node.GATEWAY));
+            new Seats(network.bulkLoops(), network.lookupLoops()),
+            disk.folder(Node.GATEWAY));
   }
 
   private NettyNetwork network(String role) {

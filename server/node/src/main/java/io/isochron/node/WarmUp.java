@@ -132,7 +132,8 @@ final class WarmUp {
 
   private static Program report(
       Layout layout, List<Expr> conditions, List<Expr> keys, AggregateCall... calls) {
-    return new Program(layout, null, conditions, new Work.Group(keys, List.of(calls), Work.ALL), "UTC");
+    return new Program(
+        layout, null, conditions, new Work.Group(keys, List.of(calls), Work.ALL), "UTC");
   }
 
   private static Layout layout(Column... columns) {

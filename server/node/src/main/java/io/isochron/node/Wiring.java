@@ -321,7 +321,8 @@ public final class Wiring {
                     catalog,
                     peers,
                     scheduler,
-                    new Seats(network.bulkLoops(), network.lookupLoops()), disk));
+                    new Seats(network.bulkLoops(), network.lookupLoops()),
+                    disk));
     Runnable stop =
         () -> {
           health.dependOn(() -> Optional.of("it is stopping, and lets its transactions finish"));

@@ -146,7 +146,9 @@ public final class Groups {
     return results(shown, Collation.ascending(keyTypes).sort(shown, memory));
   }
 
-  /** Every group with its results, in the order of the keys' {@link RowHashes}, then of the keys. */
+  /**
+   * Every group with its results, in the order of the keys' {@link RowHashes}, then of the keys.
+   */
   RowCursor inHashOrder() {
     Rows shown = keys();
     return results(shown, RowHashes.order(shown, keyTypes));

@@ -145,12 +145,15 @@ public final class HashAggregation implements HashPartitions.Operator {
     }
   }
 
-  /** If hardly any of the first rows share a group, there will be more groups than a table holds. */
+  /**
+   * If hardly any of the first rows share a group, there will be more groups than a table holds.
+   */
   private boolean isFull(Table table, long bytes) {
     int size = table.groups.size();
     boolean many = size > leader.sizes().fewRows();
     boolean isFull =
-        !keyTypes.isEmpty() && bytes > leader.sizes().leaf() || many && table.rows < size + size / 8;
+        !keyTypes.isEmpty() && bytes > leader.sizes().leaf()
+            || many && table.rows < size + size / 8;
     if (isFull && table.rows < 2L * size) {
       hasSent = true;
       bypasses = true;

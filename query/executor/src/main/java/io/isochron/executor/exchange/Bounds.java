@@ -37,7 +37,8 @@ final class Bounds {
     int start = others.start(row);
     int end = Math.min(start + shared, others.end(row));
     int first = keys.start(0);
-    int order = Arrays.compareUnsigned(others.data(), start, end, keys.data(), first, first + shared);
+    int order =
+        Arrays.compareUnsigned(others.data(), start, end, keys.data(), first, first + shared);
     if (order != 0) {
       return order < 0 ? 0 : 2 * keys.size();
     }

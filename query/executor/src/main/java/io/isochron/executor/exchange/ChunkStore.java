@@ -11,7 +11,9 @@ import io.isochron.executor.rows.Rows;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps batches in memory while there is some to spare, and else in a scratch file. Thread-safe. */
+/**
+ * Keeps batches in memory while there is some to spare, and else in a scratch file. Thread-safe.
+ */
 public final class ChunkStore implements AutoCloseable {
   /** The objects and the slack around one column's values. */
   private static final int BYTES_A_COLUMN = 96;

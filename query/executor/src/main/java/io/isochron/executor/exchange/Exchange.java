@@ -49,6 +49,7 @@ public final class Exchange implements AutoCloseable {
   /** Deals out all the parts, and closes them. A router's error is that of its row. */
   public static Exchange scatter(
       Task task, Parts input, int fanOut, Function<Task, Router> routers) {
+
     return fill(
         task,
         input,
@@ -58,7 +59,9 @@ public final class Exchange implements AutoCloseable {
           Writer writer = exchange.new Writer(part, reader.sizes());
           input
               .open(part, reader)
-              .map(it -> it.beside(new Rows(it.count(), new LongVector(router.route(it), it.count()))))
+              .map(
+                  it ->
+                      it.beside(new Rows(it.count(), new LongVector(router.route(it), it.count()))))
               .drain(
                   it ->
                       writer.add(
@@ -74,6 +77,7 @@ public final class Exchange implements AutoCloseable {
 
   private static Exchange fill(Task task, Parts input, int fanOut, Filler filler) {
     try (input) {
+      task.admit(fanOut > 1 ? Long.MAX_VALUE : 0);
       Exchange exchange = new Exchange(task, input.count(), fanOut);
       try {
         Stage.run(task, input.count(), (part, reader) -> filler.fill(exchange, part, reader));
@@ -134,7 +138,8 @@ public final class Exchange implements AutoCloseable {
       }
       if (partitionOf.length < count + rows.count()) {
         partitionOf =
-            Arrays.copyOf(partitionOf, Bytes.grown(partitionOf.length, (long) count + rows.count()));
+            Arrays.copyOf(
+                partitionOf, Bytes.grown(partitionOf.length, (long) count + rows.count()));
       }
       for (int i = 0; i < columns.length; i++) {
         columns[i].appendRange(rows.column(i), 0, rows.count());

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads parts in turn, while other threads work ahead on the next ones. No thread waits for the
- * reader: one that is far enough ahead puts its part aside, for which there must be memory to spare.
+ * reader: one that is far enough ahead puts its part aside, for which there must be memory to
+ * spare.
  */
 final class Gather implements RowCursor {
   private final Parts parts;
@@ -39,14 +40,19 @@ final class Gather implements RowCursor {
 
   /** One open part. */
   private final class Slot {
-    final Task.Fork task = leader.fork(Gather.this::checkOpen);
+    final boolean isPaid;
+    final Task.Fork task;
+    final Memory.Share ahead;
     final RowCursor rows;
     final List<Rows> batches = new ArrayList<>();
     CompletableFuture<Done> filling = CompletableFuture.completedFuture(Done.DONE);
     boolean ended;
     volatile boolean isAwaited;
 
-    Slot(int part) {
+    Slot(int part, boolean isPaid) {
+      this.isPaid = isPaid;
+      task = leader.fork(Gather.this::checkOpen, isPaid);
+      ahead = task.memory().share("reading ahead");
       rows = Cursors.lazy(() -> parts.open(part, task));
     }
 
@@ -56,7 +62,8 @@ final class Gather implements RowCursor {
     }
 
     private void fill() {
-      for (long weight = 0; weight < task.sizes().leaf() && !(isAwaited && weight > 0); ) {
+      long most = task.sizes().leaf() / (isPaid ? 1 : 8);
+      for (long weight = 0; weight < most && !(isAwaited && weight > 0); ) {
         checkOpen();
         Rows batch = rows.next();
         if (batch == null) {
@@ -64,6 +71,7 @@ final class Gather implements RowCursor {
           return;
         }
         batches.add(batch);
+        ahead.setPastLimit(ahead.bytes() + batch.byteSize());
         weight += Sizes.weight(batch);
       }
     }
@@ -72,6 +80,7 @@ final class Gather implements RowCursor {
       leader.resources().await(filling, () -> {});
       rows.close();
       task.close();
+      spare.add(isPaid ? -task.sizes().taskBytes() : 0);
     }
   }
 
@@ -95,6 +104,7 @@ final class Gather implements RowCursor {
       readsAhead = true;
       ready.addAll(head.batches);
       head.batches.clear();
+      head.ahead.set(Math.min(head.ahead.bytes(), ready.stream().mapToLong(Rows::byteSize).sum()));
       if (head.filling.isCompletedExceptionally()) {
         if (ready.isEmpty()) {
           Futures.join(head.filling);
@@ -109,19 +119,20 @@ final class Gather implements RowCursor {
   }
 
   private void openMore() {
-    while (nextPart < parts.count() && (open.isEmpty() || hasRoomForMore())) {
-      open.add(new Slot(nextPart++));
+    while (nextPart < parts.count() && (open.isEmpty() || readsAhead)) {
+      boolean isPaid = readsAhead && open.size() < leader.threads() && reserve();
+      if (!isPaid && !open.isEmpty()) {
+        return;
+      }
+      open.add(new Slot(nextPart++, isPaid));
       open.getLast().startFilling();
     }
   }
 
   /** It leaves half of the query's buffers to whatever reads its rows. */
-  private boolean hasRoomForMore() {
-    long bytes = open.size() * leader.sizes().taskBytes();
-    return readsAhead
-        && open.size() < leader.threads()
-        && bytes <= leader.buffers().limit() / 2
-        && spare.trySet(bytes);
+  private boolean reserve() {
+    long bytes = spare.bytes() + leader.sizes().taskBytes();
+    return bytes <= leader.buffers().limit() / 2 && spare.trySet(bytes);
   }
 
   @Override

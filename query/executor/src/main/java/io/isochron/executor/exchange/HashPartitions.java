@@ -80,11 +80,17 @@ public final class HashPartitions {
     return Parts.of(
             inputs.getFirst().fanOut(),
             (part, task) ->
-                open(inputs.stream().map(it -> it.partition(part)).toList(), usedBits, wholeLoad, task))
+                open(
+                    inputs.stream().map(it -> it.partition(part)).toList(),
+                    usedBits,
+                    wholeLoad,
+                    task))
         .onClose(() -> inputs.forEach(Exchange::close));
   }
 
-  /** A partition that has nearly all of what it was split from would gain nothing by another split. */
+  /**
+   * A partition that has nearly all of what it was split from would gain nothing by another split.
+   */
   private RowCursor open(List<Spool> inputs, int usedBits, long wholeLoad, Task task) {
     if (inputs.stream().allMatch(it -> it.rows() == 0)) {
       return () -> null;

@@ -22,6 +22,10 @@ public final class Lookahead implements Parts {
   private final Task leader;
   private final ChunkStore store;
   private final Memory.Share spare;
+
+  /** Pays for the parts that have been put aside, where {@link #spare} does not. */
+  private final Memory.Share aside;
+
   private List<Part> parts = List.of();
 
   /** Whether the rows are so few that they are given as one part. */
@@ -32,6 +36,7 @@ public final class Lookahead implements Parts {
     this.leader = leader;
     store = new ChunkStore(leader);
     spare = leader.buffers().share("reading ahead");
+    aside = leader.memory().apart().share("reading ahead");
   }
 
   /** The same stream, in one part if it is light and proves short. */
@@ -142,12 +147,14 @@ public final class Lookahead implements Parts {
     return rows <= mostRows && weight <= mostWeight;
   }
 
-  /** Whether the whole stream has at most so many rows and so much weight. Only before it is read. */
+  /**
+   * Whether the whole stream has at most so many rows and so much weight. Only before it is read.
+   */
   public boolean isAtMost(long mostRows, long mostWeight) {
     if (parts.isEmpty()) {
       parts = IntStream.range(0, input.count()).mapToObj(Part::new).toList();
       for (Part part : parts.size() == 1 || leader.threads() == 1 ? List.<Part>of() : parts) {
-        part.own = leader.fork(() -> part.reader.checkCancelled());
+        part.own = leader.fork(() -> part.reader.checkCancelled(), true);
       }
     }
     if (input.isLight() || parts.size() == 1) {
@@ -165,7 +172,9 @@ public final class Lookahead implements Parts {
             parts.get(number).reader = task;
             parts.get(number).readAhead(mostRows, mostWeight);
           });
-      spare.set(Math.min(spare.bytes(), parts.stream().mapToLong(Part::heldBytes).sum()));
+      long held = parts.stream().mapToLong(Part::heldBytes).sum();
+      spare.set(Math.min(spare.bytes(), held));
+      aside.setPastLimit(held - spare.bytes());
     }
     boolean isSmall = rows() <= mostRows && weight() <= mostWeight;
     isFew |= isSmall && rows() <= leader.sizes().fewRows();
@@ -232,5 +241,6 @@ public final class Lookahead implements Parts {
     input.close();
     store.close();
     spare.close();
+    aside.close();
   }
 }

@@ -20,9 +20,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Runs an operator over ranges of some keys, in their order. The bounds come from a sample, and each
- * is a range by itself, so that a split always gains and a heavy key ends up alone. Rows with equal
- * keys keep their order.
+ * Runs an operator over ranges of some keys, in their order. The bounds come from a sample, and
+ * each is a range by itself, so that a split always gains and a heavy key ends up alone. Rows with
+ * equal keys keep their order.
  */
 public final class RangePartitions {
   private static final int MOST_BOUNDS = 255;

@@ -21,7 +21,7 @@ public final class ReportPool {
   private static final Duration CHECK_EVERY = Duration.ofMillis(20);
 
   /** A report whose client has asked for nothing for this long gives up its turn to the line. */
-  private static final Duration LONGEST_IDLE = Duration.ofSeconds(1);
+  private static final Duration LONGEST_IDLE = Duration.ofMillis(200);
 
   /** What a report may need outside the pool's threads: a join's table, and one task put aside. */
   private static final long BYTES_A_REPORT = 48 << 20;

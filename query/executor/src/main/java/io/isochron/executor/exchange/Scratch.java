@@ -65,7 +65,7 @@ public final class Scratch {
     private final ReentrantLock lock = new ReentrantLock();
     private @Nullable BlockWriter writer;
     private volatile @Nullable BlockReader reader;
-    private volatile long size;
+    private final AtomicLong size = new AtomicLong();
     private boolean closed;
 
     private File(String name) {
@@ -81,7 +81,7 @@ public final class Scratch {
           throw SqlState.CANCELLED.error("the query has ended");
         }
         take(bytes);
-        size += bytes;
+        size.addAndGet(bytes);
         BlockWriter out = writer == null ? new BlockWriter(disk, name, KIND) : writer;
         writer = out;
         List<BlockRef> places = blocks.stream().map(out::append).toList();
@@ -100,7 +100,7 @@ public final class Scratch {
     }
 
     long size() {
-      return size;
+      return size.get();
     }
 
     @Override
@@ -110,7 +110,7 @@ public final class Scratch {
           BlockReader _ = reader) {
         if (!closed) {
           closed = true;
-          giveBack(size);
+          giveBack(size.get());
           disk.delete(name);
         }
       } finally {

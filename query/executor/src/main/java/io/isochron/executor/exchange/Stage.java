@@ -71,7 +71,8 @@ public final class Stage {
               if (part >= wanted.get()) {
                 throw unwanted();
               }
-            });
+            },
+            true);
     Runnable work =
         () -> {
           try (task) {

@@ -21,8 +21,12 @@ public interface Task {
   /** Whether it may hand work to other threads and wait for them. Only a query's own thread may. */
   boolean leads();
 
-  /** A task for one part of the work of this one, which leads. It has memory of its own. */
-  default Fork fork(Runnable checkCancelled) {
+  /**
+   * A task for one part of the work of this one, which leads. It has memory of its own.
+   *
+   * @param isPaid whether {@link Sizes#taskBytes} are set aside for it, as they are for a thread
+   */
+  default Fork fork(Runnable checkCancelled, boolean isPaid) {
     throw new IllegalStateException("only a task that leads can fork");
   }
 

@@ -35,6 +35,7 @@ final class HashJoin implements RowCursor {
     NO_STREAMED_ALONE,
     ONLY_HELD_ALONE
   }
+
   /** When a row of one side is given without a partner. */
   private enum Alone {
     NEVER,

@@ -134,7 +134,8 @@ public final class Joiner implements HashPartitions.Operator {
       case RIGHT -> inBlocks(false, inputs, HashJoin.Scope.NO_STREAMED_ALONE, task);
       case SEMI, ANTI ->
           condition.residual().isEmpty()
-              ? joined(false, firstOfEachKey(right, task), left.drain(task), HashJoin.Scope.ALL, task)
+              ? joined(
+                  false, firstOfEachKey(right, task), left.drain(task), HashJoin.Scope.ALL, task)
               : inBlocks(true, inputs, HashJoin.Scope.NO_STREAMED_ALONE, task);
       case FULL ->
           Cursors.concat(
@@ -161,7 +162,8 @@ public final class Joiner implements HashPartitions.Operator {
     return right.drain(task).map(rows -> seen.addNew(keys.apply(rows)).of(rows));
   }
 
-  private RowCursor inBlocks(boolean holdsLeft, List<Spool> inputs, HashJoin.Scope scope, Task task) {
+  private RowCursor inBlocks(
+      boolean holdsLeft, List<Spool> inputs, HashJoin.Scope scope, Task task) {
     Blocks blocks = new Blocks(inputs.get(holdsLeft ? 0 : 1).read(task), task.sizes().leaf());
     Spool streamed = inputs.get(holdsLeft ? 1 : 0);
     return Cursors.inTurn(

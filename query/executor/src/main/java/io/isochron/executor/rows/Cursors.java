@@ -96,8 +96,6 @@ public final class Cursors {
     return limited.onClose(input::close);
   }
 
-  
-
   /** The first {@code count} of these rows, in that order and in batches of the usual size. */
   public static RowCursor inOrder(Rows rows, int[] order, int count) {
     int step = Rows.perBatch(rows.widestRow());

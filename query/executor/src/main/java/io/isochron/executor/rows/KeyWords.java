@@ -28,7 +28,6 @@ final class KeyWords {
   private final List<DataType> types;
   private final int width;
   private final StringTable longStrings = new StringTable();
-  
 
   KeyWords(List<DataType> types) {
     this.types = types;

@@ -47,6 +47,11 @@ public final class Memory {
     return new Memory(limit, hold, 1, share("one part of a query"), freeBytes);
   }
 
+  /** The memory of a task that has no thread to pay for it. It has a limit of its own. */
+  public Memory apart() {
+    return new Memory(limit, hold).forTask(0);
+  }
+
   public synchronized long used() {
     return used;
   }

@@ -36,7 +36,8 @@ public record PartialGroups(Parts partial, Parts raw, boolean hasRaw) {
       }
       return new PartialGroups(
           partial.drainParts(task).onClose(store::close),
-          shard == Shards.COUNT ? Parts.none() : scans.withoutWork(shard).byShard(), shard < Shards.COUNT);
+          shard == Shards.COUNT ? Parts.none() : scans.withoutWork(shard).byShard(),
+          shard < Shards.COUNT);
     } catch (RuntimeException e) {
       store.close();
       throw e;

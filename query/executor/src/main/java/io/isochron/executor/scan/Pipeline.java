@@ -95,8 +95,6 @@ public record Pipeline(Plan.TableScan scan, List<Expr> conditions, List<Expr> co
         scanAlso(ScanColumn.Hidden.KEY, ScanColumn.Hidden.SYS_FROM), conditions, columns);
   }
 
-  
-
   private Plan.TableScan scanAlso(ScanColumn... more) {
     return new Plan.TableScan(
         scan.table(), Stream.concat(scan.columns().stream(), Stream.of(more)).toList());

@@ -32,10 +32,13 @@ record ShardScans(OpenTable table, Scan scan, Program program, List<Integer> sha
   /** In the order of their first column, which is then the key. */
   RowCursor byKey(Task task) {
     List<PageCursor> pages = start();
-    return new ShardMerge(pages.stream().map(it -> new ShardRows(it, task::checkCancelled)).toList());
+    return new ShardMerge(
+        pages.stream().map(it -> new ShardRows(it, task::checkCancelled)).toList());
   }
 
-  /** A part for each of all the table's shards. Only those of an ordered scan suit other threads. */
+  /**
+   * A part for each of all the table's shards. Only those of an ordered scan suit other threads.
+   */
   Parts byShard() {
     List<PageCursor> pages = start();
     return Parts.light(

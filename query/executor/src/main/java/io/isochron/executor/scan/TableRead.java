@@ -199,14 +199,17 @@ public final class TableRead {
   /** Starts a read whose work is to group. The groups of all shards may take {@code bytes}. */
   public PartialGroups openGroups(QueryContext context, Task task, long bytes) {
     return switch (source(context, task, bytes / Shards.COUNT, false)) {
-      case AtHand(RowCursor columns) -> new PartialGroups(Parts.of(work.over(columns, task.evaluators(), task.memory())), Parts.none(), false);
+      case AtHand(RowCursor columns) ->
+          new PartialGroups(
+              Parts.of(work.over(columns, task.evaluators(), task.memory())), Parts.none(), false);
       case Scanned(ShardScans scans) -> {
         Memory.Share copies = task.memory().share(COPIES);
         if (!canCopy(scans, copies)) {
           yield new PartialGroups(Parts.none(), scans.computedHere(task, false), true);
         }
         PartialGroups groups = PartialGroups.of(scans, task);
-        yield new PartialGroups(groups.partial(), groups.raw().onClose(copies::close), groups.hasRaw());
+        yield new PartialGroups(
+            groups.partial(), groups.raw().onClose(copies::close), groups.hasRaw());
       }
     };
   }
@@ -249,8 +252,6 @@ public final class TableRead {
     return bytes <= SMALL_PROGRAM_BYTES
         || copies.trySet(PROGRAM_COPIES * bytes * scans.shards().size());
   }
-
-  
 
   private static boolean valuesFail(Expr restriction, Evaluators evaluators) {
     return ExprTrees.operands(restriction).stream()

@@ -43,7 +43,8 @@ final class FrameAggregate implements Computation {
   /** Going backwards, the state of the partition's last rows: one batch of them, two, and so on. */
   private final List<byte[]> tails = new ArrayList<>();
 
-  FrameAggregate(WindowCall.Aggregated window, RowReader arguments, RowReader marks, Growth growth) {
+  FrameAggregate(
+      WindowCall.Aggregated window, RowReader arguments, RowReader marks, Growth growth) {
     this.window = window;
     this.arguments = arguments;
     this.growth = growth;

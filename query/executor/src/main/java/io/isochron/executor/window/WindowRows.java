@@ -59,7 +59,9 @@ final class WindowRows implements RowCursor {
         .onClose(growth::close);
   }
 
-  /** The rows, with a last column that says how each stands to the one before; see {@link Peers}. */
+  /**
+   * The rows, with a last column that says how each stands to the one before; see {@link Peers}.
+   */
   private static Spool marked(Windows window, RowCursor sorted, ChunkStore store) {
     Spool spool = new Spool();
     Collation collation = new Collation(window.keys);

@@ -79,6 +79,8 @@ public final class Windows implements RangePartitions.Operator {
   public RowCursor openOneKey(Spool rows, Task task) {
     List<SortKey> order = keys.subList(plan.partition().size(), keys.size());
     return WindowRows.of(
-        this, ExternalSort.sort(task, rows.drainParts(task), values.types(), order, 0, Work.ALL), task);
+        this,
+        ExternalSort.sort(task, rows.drainParts(task), values.types(), order, 0, Work.ALL),
+        task);
   }
 }

@@ -55,9 +55,12 @@ final class Unnesting {
     };
   }
 
-  /** A join may change the order of rows, so it is not put between a sort and a call that sees it. */
+  /**
+   * A join may change the order of rows, so it is not put between a sort and a call that sees it.
+   */
   private Node joinedBelow(Node.Group group) {
-    if (group.calls().stream().anyMatch(it -> it.value().followsOrder()) && isSorted(group.input())) {
+    if (group.calls().stream().anyMatch(it -> it.value().followsOrder())
+        && isSorted(group.input())) {
       return group;
     }
     Outer outer = new Outer(group.input());
@@ -98,7 +101,9 @@ final class Unnesting {
   }
 
   private static <T> List<Definition<T>> map(List<Definition<T>> definitions, UnaryOperator<T> f) {
-    return definitions.stream().map(it -> new Definition<>(it.column(), f.apply(it.value()))).toList();
+    return definitions.stream()
+        .map(it -> new Definition<>(it.column(), f.apply(it.value())))
+        .toList();
   }
 
   /**
