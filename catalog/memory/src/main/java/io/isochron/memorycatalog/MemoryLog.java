@@ -7,6 +7,7 @@ import io.isochron.catalog.member.CatalogServer;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.member.ReplicatedLog;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.Replicated;
 import io.isochron.catalog.wire.Standing;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.run.Scheduler;
@@ -74,6 +75,11 @@ public final class MemoryLog implements ReplicatedLog {
   @Override
   public Standing.Lead lead(long term) {
     return new Standing.Lead(index, voters);
+  }
+
+  @Override
+  public Replicated replicated() {
+    return new Replicated(index, voters.current().iterator().next());
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
+import io.isochron.catalog.wire.Replicated;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Signal;
 import java.time.Duration;
@@ -67,6 +68,9 @@ public interface Catalog {
    * The last delta committed by a time, or 0. The time must be before {@code state().stampedAt()}.
    */
   long deltaAt(Instant time, Deadline deadline);
+
+  /** How much of the log every voter has. It rests on no clock, and stays true. */
+  Replicated replicated(Deadline deadline);
 
   /** The member that last answered as leader. A hint. */
   Optional<String> leader();

@@ -7,6 +7,7 @@ import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
+import io.isochron.catalog.wire.Replicated;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Signal;
@@ -120,6 +121,11 @@ final class LaggingCatalog implements Catalog {
   @Override
   public long deltaAt(Instant time, Deadline deadline) {
     return real.deltaAt(time, deadline);
+  }
+
+  @Override
+  public Replicated replicated(Deadline deadline) {
+    return real.replicated(deadline);
   }
 
   @Override

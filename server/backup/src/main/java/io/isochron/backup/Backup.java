@@ -44,6 +44,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -209,9 +210,7 @@ public final class Backup {
   }
 
   private List<DeltaRecord> lastDelta() {
-    return state.lastDelta() == 0
-        ? List.of()
-        : gather(state.lastDelta() - 1, 1, BackupMethods.DELTAS, CatalogMethods.Deltas::deltas);
+    return state.lastDelta() == 0 ? List.of() : gatherDeltas(deltaCount() - 1, 1);
   }
 
   static CatalogState latest(RetryingCalls calls) {
@@ -232,7 +231,7 @@ public final class Backup {
 
   private Contents run() {
     List<Runnable> tasks = new ArrayList<>();
-    for (long after = 0; after < state.lastDelta(); after += DELTAS_A_FILE) {
+    for (long after = 0; after < deltaCount(); after += DELTAS_A_FILE) {
       long from = after;
       tasks.add(() -> copyDeltas(from));
     }
@@ -270,26 +269,43 @@ public final class Backup {
     return sealed;
   }
 
+  private long deltaCount() {
+    return state.gaps().countUpTo(state.lastDelta());
+  }
+
+  /** So many deltas, after the first {@code after} of them. */
+  private List<DeltaRecord> gatherDeltas(long after, int count) {
+    return gather(
+        got -> state.gaps().numberOf(after + got),
+        count,
+        BackupMethods.DELTAS,
+        CatalogMethods.Deltas::deltas);
+  }
+
   private void copyDeltas(long after) {
-    int count = (int) Math.min(DELTAS_A_FILE, state.lastDelta() - after);
     List<DeltaRecord> got =
-        gather(after, count, BackupMethods.DELTAS, CatalogMethods.Deltas::deltas);
+        gatherDeltas(after, (int) Math.min(DELTAS_A_FILE, deltaCount() - after));
     deltas.put(after, place.putDeltas("deltas-" + (after + 1) + suffix, got));
   }
 
   private void copyEvents(long after) {
     int count = (int) Math.min(EVENTS_A_FILE, state.audit().lastEvent() - after);
     List<EventRecord> got =
-        gather(after, count, BackupMethods.EVENTS, CatalogMethods.Events::events);
+        gather(taken -> after + taken, count, BackupMethods.EVENTS, CatalogMethods.Events::events);
     events.put(after, place.putEvents("events-" + (after + 1) + suffix, got));
   }
 
-  /** So many records of the catalog's history, from the pages that a method gives. */
+  /**
+   * So many records of the catalog's history, from the pages that a method gives.
+   *
+   * @param after from how many records have come, the number that the next one follows
+   */
   private <P, T> List<T> gather(
-      long after, int count, Method<Long, P> method, Function<P, List<T>> records) {
+      IntToLongFunction after, int count, Method<Long, P> method, Function<P, List<T>> records) {
     List<T> got = new ArrayList<>();
     while (got.size() < count) {
-      List<T> more = records.apply(calls.ask(members(now.nodes()), method, after + got.size()));
+      List<T> more =
+          records.apply(calls.ask(members(now.nodes()), method, after.applyAsLong(got.size())));
       if (more.isEmpty()) {
         throw SqlState.ROLLED_BACK.error("the catalog lost deltas during the backup; run it again");
       }

@@ -133,7 +133,7 @@ final class RetryingCalls {
       LOG.debug("{} does not say how far it is: {}", node.name(), e.getMessage());
       return;
     }
-    if (!lineage.recoveries().containsAll(seen.lineage().recoveries())) {
+    if (!lineage.recoveries().containsAll(seen.followed().recoveries())) {
       throw SqlState.ROLLED_BACK.error(
           "the catalog was recovered during the backup; take a new one, in an empty place");
     }

@@ -14,7 +14,6 @@ import io.isochron.catalog.machine.Step;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
-import io.isochron.catalog.state.MovedHistory;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.Piece;
@@ -51,7 +50,7 @@ class AcrossRecoveryTest {
       log(new Entry(Instant.EPOCH, new Request.Bootstrap(new UUID(1, 2), List.of(member))));
       if (isRecovered) {
         Request recover =
-            new Request.Recover(List.of(MEMBER), List.of(), List.of(), MovedHistory.UNKNOWN);
+            new Request.Recover(List.of(MEMBER), List.of(), List.of(), 0, 1L << 50, null);
         log(Entry.untimed(recover).beginning(1));
       }
       submit(new Command.Open("ada", new Command.Claim(List.of(), null, label, false)));

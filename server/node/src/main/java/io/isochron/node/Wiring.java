@@ -6,13 +6,12 @@ import io.isochron.backup.Receiver;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.client.KnownMembers;
-import io.isochron.catalog.feed.Offers;
 import io.isochron.catalog.raft.CatalogMember;
 import io.isochron.catalog.raft.MemberSettings;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
-import io.isochron.catalog.state.NotedHistory;
 import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.Followed;
 import io.isochron.client.OperatorMethods;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.config.ClusterConfig;
@@ -30,7 +29,6 @@ import io.isochron.console.health.MemberVitals;
 import io.isochron.console.health.Vitals;
 import io.isochron.console.http.HttpServer;
 import io.isochron.console.web.Console;
-import io.isochron.core.bytes.Codec;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.disk.WriteBackDisk;
 import io.isochron.core.error.IsochronException;
@@ -46,8 +44,7 @@ import io.isochron.gateway.Gateway;
 import io.isochron.gateway.GatewaySettings;
 import io.isochron.host.Host;
 import io.isochron.host.HostSettings;
-import io.isochron.host.cold.ArchivedRanges;
-import io.isochron.host.stage.LastSweep;
+import io.isochron.host.follow.FollowedLog;
 import io.isochron.nodeapi.HealthCalls;
 import io.isochron.pgwire.Seats;
 import io.isochron.rpc.NettyNetwork;
@@ -197,7 +194,7 @@ public final class Wiring {
 
   /**
    * A run that is cut off from the catalog does not hear of the recovery that ends it, and goes on
-   * holding lost deltas under numbers that are used again.
+   * holding lost deltas.
    */
   private static long eraOfThisRun(Catalog catalog) {
     CatalogState state = catalog.state();
@@ -209,30 +206,13 @@ public final class Wiring {
 
   /** From the disk, since there is no catalog to wait for then. */
   private void answerRecoveries(DataFolder folder) {
-    Offers offers = new Offers(scheduler);
-    network.serve(
-        CatalogMethods.LAST_SWEEP,
-        _ -> scheduler.spawn(() -> new LastSweep(scheduler, hostDisk(folder)).read()));
-    network.serve(CatalogMethods.NOTES, _ -> scheduler.spawn(() -> offers.offer(notes(folder))));
-    network.serve(
-        CatalogMethods.NOTES_PIECE, wanted -> scheduler.spawn(() -> offers.piece(wanted)));
-  }
-
-  private byte[] notes(DataFolder folder) {
-    return Codec.of(NotedHistory.All.class)
-        .encode(
-            folder.cluster().isEmpty()
-                ? new NotedHistory.All(Map.of())
-                : scheduler.call(
-                    Scheduler.Pool.SYNC, () -> ArchivedRanges.readAll(hostDisk(folder))));
-  }
-
-  private Disk hostDisk(DataFolder folder) {
-    UUID cluster =
-        folder
-            .cluster()
-            .orElseThrow(() -> SqlState.UNAVAILABLE.error(node.name() + " has no data"));
-    return folder.disk(cluster).folder(HOST);
+    Supplier<Followed> read =
+        () ->
+            folder
+                .cluster()
+                .flatMap(cluster -> FollowedLog.read(folder.disk(cluster).folder(HOST)))
+                .orElse(Followed.NOTHING);
+    network.serve(CatalogMethods.FOLLOWED, _ -> scheduler.compute(Scheduler.Pool.SYNC, read));
   }
 
   private Map<String, String> listedMembers() {

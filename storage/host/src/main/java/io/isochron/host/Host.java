@@ -10,7 +10,6 @@ import io.isochron.core.run.Scheduler;
 import io.isochron.engine.Engine;
 import io.isochron.engine.fragment.Fragments;
 import io.isochron.engine.server.ServerEngine;
-import io.isochron.host.cold.ArchivedRanges;
 import io.isochron.host.cold.ColdDuty;
 import io.isochron.host.cold.ColdHistory;
 import io.isochron.host.cold.ColdScrub;
@@ -19,7 +18,6 @@ import io.isochron.host.cold.Lister;
 import io.isochron.host.cold.StoreOwnership;
 import io.isochron.host.cold.StoreProbe;
 import io.isochron.host.cold.Sweeper;
-import io.isochron.host.copy.AppliedLineage;
 import io.isochron.host.copy.ApplyRounds;
 import io.isochron.host.copy.Copies;
 import io.isochron.host.copy.HostServices;
@@ -31,10 +29,11 @@ import io.isochron.host.copy.RestoreFiles;
 import io.isochron.host.copy.ServerWatch;
 import io.isochron.host.copy.Throttle;
 import io.isochron.host.copy.UpkeepPacer;
+import io.isochron.host.follow.Deletions;
+import io.isochron.host.follow.FollowedLog;
 import io.isochron.host.read.FillServer;
 import io.isochron.host.read.LookupServer;
 import io.isochron.host.read.ScanServer;
-import io.isochron.host.stage.LastSweep;
 import io.isochron.host.stage.SettleServer;
 import io.isochron.host.stage.SmallStages;
 import io.isochron.host.stage.StageFetcher;
@@ -70,17 +69,17 @@ public final class Host {
       ColdStore coldStore,
       Fragments fragments) {
     disk.sync(); // A run that was killed may have left its folders visible and not yet durable.
-    AppliedLineage lineage = new AppliedLineage(catalog, scheduler, disk);
+    FollowedLog followed = new FollowedLog(catalog, scheduler, disk);
+    Deletions deletions =
+        new Deletions(
+            catalog,
+            scheduler,
+            followed,
+            () -> disk.freeBytes() < settings.stage().roomBytes() || engine.shortage().isPresent());
     Peers peers = new Peers(catalog, network, scheduler);
     MemoryBudget memory = new MemoryBudget(settings.memoryBytes(), "engine node");
     Stages stages =
-        new Stages(
-            catalog,
-            scheduler,
-            disk.folder("stage"),
-            new LastSweep(scheduler, disk),
-            settings.stage(),
-            memory);
+        new Stages(catalog, scheduler, disk.folder("stage"), deletions, settings.stage(), memory);
     StageFetcher fetcher = new StageFetcher(peers, stages);
     StageMerge merge = new StageMerge(disk, settings.stage().mergeBytes(), settings.scanBytes());
     Throttle throttle = new Throttle(scheduler, settings.applyRowsPerSecond());
@@ -90,7 +89,7 @@ public final class Host {
     RedoLog redo =
         new RedoLog(
             catalog.state().recoveries(),
-            lineage.kept(),
+            followed.kept(),
             scheduler,
             disk.folder("redo"),
             settings.redoBytes(),
@@ -99,7 +98,7 @@ public final class Host {
         scheduler,
         "erasing purged tables from the redo log",
         settings.checkpointDelay(),
-        () -> redo.erase(table -> !catalog.state().tables().containsKey(table)));
+        () -> redo.erase(deletions::isGone));
     ColdDuty duty = ColdDuty.start(peers, network);
     StoreOwnership ownership =
         StoreOwnership.start(
@@ -125,16 +124,17 @@ public final class Host {
             sources,
             rebuilds,
             redo,
-            lineage,
+            followed,
+            deletions,
             new ApplyRounds(scheduler),
             exports::confirmLate,
             settings.checkpointDelay());
     ColdHistory cold =
         new ColdHistory(
             catalog, new ColdReader(coldStore, memory.part(settings.memoryBytes() / 8)));
-    ArchivedRanges archived = new ArchivedRanges(catalog, scheduler, disk, cold);
-    new LostDeltas(context, archived).undo();
-    archived.follow();
+    new LostDeltas(context).undo();
+    followed.start();
+    deletions.start();
     Copies copies = new Copies(context, settings.verifyPause());
 
     if (engine instanceof ServerEngine served) {
@@ -148,7 +148,8 @@ public final class Host {
     new SettleServer(scheduler, stages, settings.stage()).serve(network);
     new ScanServer(peers, copies, cold, exports, fragments, memory, settings.scanBytes())
         .serve(network);
-    Sweeper.start(catalog, scheduler, coldStore, ownership, duty, settings.coldNamesAtOnce());
+    Sweeper.start(
+        catalog, scheduler, coldStore, ownership, duty, deletions, settings.coldNamesAtOnce());
     Lister.start(peers, network, coldStore, ownership, duty, settings.unlistedBytes());
     ColdScrub.start(catalog, scheduler, coldStore, ownership, duty, settings.coldNamesAtOnce());
     HealthServer health =

@@ -6,6 +6,7 @@ import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.member.ReplicatedLog;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.Replicated;
 import io.isochron.catalog.wire.Standing;
 import io.isochron.core.error.SqlState;
 import io.isochron.testkit.sim.SimDisk;
@@ -261,6 +262,13 @@ final class IdealLog {
       return leads
           ? new Standing.Lead(commitIndex, new Standing.Electorate(1, seats.keySet(), Set.of()))
           : null;
+    }
+
+    @Override
+    public Replicated replicated() {
+      var slowest =
+          Collections.min(seats.entrySet(), Comparator.comparingInt(it -> it.getValue().held));
+      return new Replicated(Math.min(commitIndex, slowest.getValue().held), slowest.getKey());
     }
 
     @Override

@@ -187,7 +187,7 @@ final class Simulation {
               .noneMatch(
                   file ->
                       file.startsWith("host/")
-                          && !file.matches("host/(lineage|swept|archived/[0-9]+)(\\.new)?")),
+                          && !file.matches("host/(lineage|followed)(\\.new)?")),
           node.name() + " keeps stages or fences");
     }
     return Done.DONE;

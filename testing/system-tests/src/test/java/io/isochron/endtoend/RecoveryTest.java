@@ -17,14 +17,14 @@ import org.junit.jupiter.api.TestMethodOrder;
 class RecoveryTest extends OnRecoveredCluster {
   private static final int MANY = 200_000;
 
+  private long kept;
+  private long lost;
+  private String lostAt;
+
   private static String rows(int count, int value) {
     return IntStream.range(0, count)
         .mapToObj(id -> id + "," + value + "\n")
         .collect(Collectors.joining());
-  }
-
-  private long load(int value) throws Exception {
-    return load("t", 1000, value);
   }
 
   /** Sets the same rows each time, and waits until every copy has them on its disk. */
@@ -40,85 +40,127 @@ class RecoveryTest extends OnRecoveredCluster {
     return delta;
   }
 
-  @Test
-  @Order(1)
-  void noCopyServesALostDeltaUnderItsReusedNumber() throws Exception {
-    first.run("CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER)");
-    load(1);
-    cluster.kill("catalog-1");
-    backUp("catalog-1", "backup");
-    long lost = load(2);
-    disconnect();
-    cluster.down();
-    backUp("column-1", "backup");
-
-    rollBack("catalog-1", "backup");
-    cluster.start("catalog-1");
-    cluster.recover(plan());
-    connect();
-    assertThat(first.rowsOfEveryEngine("SELECT sum(n) FROM t")).containsExactly("1000");
-    assertThat(load(3)).isEqualTo(lost);
-
-    // As if this node had been down all along.
-    cluster.kill("column-1");
-    rollBack("column-1", "backup");
-    cluster.start("column-1");
-    first.run("SET max_wait = '5min'", "SELECT await_applied(" + lost + ")");
-    assertThat(first.rowsOfEveryEngine("SELECT sum(n) FROM t")).containsExactly("3000");
+  private void awaitNoRow(String query) throws Exception {
+    while (!first.rows(query).isEmpty()) {
+      Thread.sleep(100);
+    }
   }
 
-  /** Every node stops, so nothing but the engines' disks shows what the lost entries did. */
+  /** One member is down while the others let go of much, and then they are lost. */
   @Test
-  @Order(2) // By then catalog-1 is the only member.
-  void theDeltasThatAreKeptCanBeReadThoughLostEntriesMovedTheirData() throws Exception {
-    // One of two members has every entry, and cannot elect itself while the other stays down.
-    cluster.add("catalog");
+  @Order(1)
+  void allThatTheSurvivorsLogNamesIsStillThere() throws Exception {
     String create = "CREATE TABLE %s (id INTEGER PRIMARY KEY, n INTEGER) WITH (engines = '%s')";
-    first.run(
-        create.formatted("moved", "row, column"),
-        create.formatted("trimmed", "row, column"),
-        create.formatted("staged", "row, column, analytic"));
+    first.run("CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER)");
+    for (String table : List.of("moved", "trimmed", "archived", "purged")) {
+      first.run(create.formatted(table, "row, column"));
+    }
+    first.run(create.formatted("staged", "row, column, analytic"));
     load("moved", MANY, 1);
-    load("trimmed", MANY, 1);
-    long trimmedAt = load("trimmed", MANY, 2);
+    load("purged", 1000, 1);
+    load("archived", 1000, 1);
+    load("t", 1000, 1);
+    long oldest = load("trimmed", MANY, 1);
+    load("trimmed", MANY, 2);
+    first.run("ALTER TABLE archived ARCHIVE HISTORY BEFORE DELTA " + load("archived", 1000, 2));
     cluster.kill(
         "analytic-1"); // So that the next stage is still unreleased in the log that is kept.
     first.copyIn("staged", rows(MANY, 1));
-    long kept = first.commit();
+    kept = first.commit();
+    // A restarted member copies the leader's log, so this one is sure to have that delta.
     cluster.kill("catalog-1");
-    backUp("catalog-1", "backup");
-    cluster.up();
-    first.run(
-        "ALTER TABLE moved SET (engines = 'memory, analytic')",
-        "ALTER TABLE trimmed TRUNCATE HISTORY BEFORE DELTA " + trimmedAt);
-    while (!first
-        .rows("SELECT 1 FROM sys.shards WHERE table_name = 'moved' AND engine IN ('row', 'column')")
-        .isEmpty()) {
-      Thread.sleep(100);
-    }
-    load("trimmed", MANY, 3);
+    cluster.start("catalog-1");
+    cluster.awaitServing("catalog-1");
+    cluster.kill("catalog-1");
+    cluster.start("analytic-1");
+    first.run("SET max_wait = '1min'", "ALTER TABLE moved SET (engines = 'memory, analytic')");
+    first.run("ALTER TABLE trimmed TRUNCATE HISTORY BEFORE DELTA " + load("trimmed", MANY, 3));
+    first.run("ALTER TABLE archived TRUNCATE HISTORY BEFORE DELTA " + load("archived", 1000, 3));
+    awaitNoRow(
+        "SELECT 1 FROM sys.shards WHERE table_name = 'moved' AND engine IN ('row', 'column')");
+    lost = load("t", 1000, 2);
+    first.run("SELECT await_applied(" + lost + ")");
+    first.run("DROP TABLE purged PURGE");
+    lostAt = first.rows("SELECT committed_at FROM sys.deltas WHERE delta = " + lost).getFirst();
     disconnect();
     cluster.down();
+    backUp("memory-1", "late");
 
-    rollBack("catalog-1", "backup");
     wipe("column-1");
     cluster.start("catalog-1");
-    Recovery plan = plan();
+    plan(); // Waits for the member.
+    Recovery plan = cluster.planRecovery();
     assertThat(plan.lastDelta()).isEqualTo(kept);
+    assertThat(plan.seenLater())
+        .hasEntrySatisfying("row-1", it -> assertThat(it).isGreaterThanOrEqualTo(lost));
     cluster.recover(plan);
     connect();
-    first.run("SET max_wait = '1min'");
-    assertThat(first.rows("SELECT sum(n) FROM trimmed")).containsExactly("400000");
-    // As the manual says. It lets the emptied node be rebuilt without what has gone.
-    first.run(
-        "ALTER TABLE trimmed TRUNCATE HISTORY BEFORE DELTA " + trimmedAt,
-        "SELECT await_applied(" + kept + ")");
+    first.run("SET max_wait = '5min'", "SELECT await_applied(read_delta())");
+    assertThat(first.rowsOfEveryEngine("SELECT sum(n) FROM t")).containsExactly("1000");
     for (String engine : List.of("row", "column")) {
       first.run("SET engine = '" + engine + "'");
       assertThat(
               first.rows(
-                  "SELECT (SELECT sum(n) FROM moved), (SELECT sum(n) FROM trimmed), (SELECT sum(n) FROM staged)"))
-          .containsExactly("200000,400000,200000");
+                  """
+                  SELECT (SELECT sum(n) FROM moved), (SELECT sum(n) FROM staged), (SELECT sum(n) FROM purged),
+                    (SELECT sum(n) FROM trimmed), (SELECT sum(n) FROM trimmed FOR SYSTEM_TIME AS OF DELTA %d),
+                    (SELECT sum(n) FROM archived), (SELECT sum(n) FROM archived FOR SYSTEM_TIME AS OF DELTA %1$d)
+                  """
+                      .formatted(oldest)))
+          .containsExactly("200000,200000,1000,400000,200000,2000,1000");
     }
+  }
+
+  @Test
+  @Order(2)
+  void noWayOfNamingALostDeltaIsAnswered() throws Exception {
+    for (String statement :
+        List.of(
+            "SELECT sum(n) FROM t FOR SYSTEM_TIME AS OF DELTA #",
+            "SELECT n FROM t FOR SYSTEM_TIME AS OF DELTA # WHERE id = 1",
+            "SET delta = #; SELECT n FROM t WHERE id = 1",
+            "SELECT * FROM changes('t', 1, #)",
+            "SELECT * FROM changes('t', #, " + first.number("SELECT read_delta()") + ")",
+            "SELECT await_applied(#)",
+            "CHECK TABLE t AS OF DELTA #",
+            "CREATE TAG lost AS OF DELTA #",
+            "RESTORE TABLE t TO DELTA #",
+            "REVERT DELTA #",
+            "SELECT n FROM t FOR SYSTEM_TIME AS OF TIMESTAMP '" + lostAt + "'")) {
+      second.refusal("72000", statement.replace("#", Long.toString(lost)));
+      second.run("RESET delta");
+    }
+  }
+
+  @Test
+  @Order(3)
+  void aNodeThatWasDownAllAlongServesNoLostDelta() throws Exception {
+    assertThat(load("t", 500, 3)).isGreaterThan(lost);
+    cluster.kill("memory-1");
+    rollBack("memory-1", "late");
+    cluster.start("memory-1");
+    first.run("SET max_wait = '5min'", "SELECT await_applied(read_delta())");
+    assertThat(first.rowsOfEveryEngine("SELECT sum(n) FROM t")).containsExactly("2000");
+  }
+
+  @Test
+  @Order(4)
+  void historyIsListedArchivedUndoneAndCountedAcrossTheGap() throws Exception {
+    long next = first.number("SELECT read_delta()");
+    String around = "SELECT delta, kind FROM sys.%s WHERE delta >= " + kept + " ORDER BY delta";
+    for (String view : List.of("deltas", "recent_deltas")) {
+      assertThat(first.rows(around.formatted(view)))
+          .containsExactly(kept + ",write", (next - 1) + ",recover", next + ",write");
+    }
+    assertThat(first.commit("REVERT DELTA " + next)).isEqualTo(next + 1);
+    first.run("ALTER TABLE t ARCHIVE HISTORY BEFORE DELTA " + (next + 1));
+    awaitNoStages("row-1");
+    assertThat(
+            first.rowsOfEveryEngine(
+                "SELECT count(*), sum(n) FROM changes('t', %d, %d)".formatted(kept, next)))
+        .containsExactly("500,1500");
+
+    first.run("ALTER TABLE t SET (retain_history = '3 deltas')");
+    awaitNoRow("SELECT 1 FROM sys.tables WHERE table_name = 't' AND oldest_delta <> " + kept);
   }
 }

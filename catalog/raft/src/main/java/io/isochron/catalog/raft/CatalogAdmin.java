@@ -177,12 +177,11 @@ public final class CatalogAdmin {
         unheard,
         preview.keptIndex(),
         preview.helper(),
-        preview.guide(),
         preview.lastDelta(),
+        // With no majority elsewhere, no later leader can have given out the log's last numbers.
+        couldHaveCommitted ? preview.confirmedDelta() : preview.lastDelta(),
         preview.seenLater(),
-        preview.tablesAtRisk(),
-        preview.unheardSealers(),
-        couldHaveCommitted ? preview.unheardNotes() : Set.of(),
+        preview.nodesToAsk(),
         couldHaveCommitted);
   }
 
@@ -203,7 +202,8 @@ public final class CatalogAdmin {
             plan.clusterId(),
             plan.last(),
             plan.keptIndex(),
-            plan.guide() != null,
+            plan.confirmedDelta(),
+            peers.scheduler().now(),
             plan.highestTerm(),
             plan.voters(),
             List.copyOf(givenUp),

@@ -7,8 +7,10 @@ import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.raft.MemberMethods.Force;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.Node;
 import io.isochron.core.error.SqlState;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -52,12 +54,15 @@ final class InitialRaftStates {
   }
 
   /** The state after a recovery, from what it keeps. */
-  static RaftImage recovered(Salvage kept, Force force, RandomGenerator random) {
+  static RaftImage recovered(KeptLog kept, Force force, Instant now, RandomGenerator random) {
     Replica replica = kept.replica();
+    CatalogState state = kept.state();
+    Witnesses witnesses = kept.witnesses();
+    long highestIndex = Math.max(state.index(), witnesses.highestIndex());
     Position position =
         new Position(
             force.highestTerm() + RECOVERY_GAP,
-            Math.max(force.expected().index(), kept.highestIndex())
+            Math.max(force.expected().index(), highestIndex)
                 + RECOVERY_GAP
                 + random.nextLong(RECOVERY_SPREAD));
     Request recover =
@@ -65,7 +70,13 @@ final class InitialRaftStates {
             List.copyOf(force.voters().keySet()),
             force.givenUp(),
             force.configured(),
-            kept.moved());
+            Math.max(force.confirmedDelta(), kept.confirmedDelta()),
+            DeltaGaps.nextNumber(
+                Math.max(state.lastDelta(), witnesses.highestDelta()),
+                state.stampedAt(),
+                now.isAfter(force.orderedAt()) ? now : force.orderedAt(),
+                random),
+            witnesses.latestClaims(state));
     replica
         .apply(position.index(), Entry.untimed(recover).beginning(position.term()).encode())
         .accepted();

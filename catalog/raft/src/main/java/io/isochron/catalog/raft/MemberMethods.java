@@ -9,6 +9,7 @@ import io.isochron.catalog.wire.Piece;
 import io.isochron.core.run.Done;
 import io.isochron.rpc.Lane;
 import io.isochron.rpc.Method;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -94,18 +95,17 @@ final class MemberMethods {
       long lastDelta,
       List<Node> nodes,
       @Nullable String helper,
-      @Nullable String guide,
+      long confirmedDelta,
       Map<String, Long> seenLater,
-      List<String> tablesAtRisk,
-      Set<String> unheardSealers,
-      Set<String> unheardNotes) {}
+      Set<String> nodesToAsk) {}
 
   /**
    * Makes a member's whole log the truth.
    *
    * @param expected where its log ended when the operator was told what could be lost
    * @param keptIndex that of the state which it could then reach
-   * @param guided whether a node could then say where lost entries had moved history
+   * @param confirmedDelta as in the plan
+   * @param orderedAt by the operator's clock, so that no one clock decides the next delta's number
    * @param highestTerm of all the members that answered
    * @param givenUp every other member that any of them knows of
    * @param configured the nodes that the operator has listed
@@ -114,7 +114,8 @@ final class MemberMethods {
       UUID clusterId,
       Position expected,
       long keptIndex,
-      boolean guided,
+      long confirmedDelta,
+      Instant orderedAt,
       long highestTerm,
       Map<String, String> voters,
       List<String> givenUp,

@@ -30,24 +30,22 @@ final class MemberRecovery {
     return member.exclusively(
         () -> {
           RaftImage image = member.image();
-          Salvage salvage = salvage(image);
-          CatalogState state = salvage.replica().state();
+          KeptLog kept = keptLog(image);
+          CatalogState state = kept.state();
           return new Preview(
               image.last(),
               state.index(),
               state.lastDelta(),
               List.copyOf(state.nodes().values()),
-              salvage.helper(),
-              salvage.guide() == null ? null : salvage.guide().node(),
-              salvage.seenLater(),
-              salvage.tablesAtRisk(),
-              salvage.unheardSealers(),
-              salvage.unheardNotes());
+              kept.helper(),
+              kept.confirmedDelta(),
+              kept.witnesses().seenLater(state),
+              kept.witnesses().unheard());
         });
   }
 
-  private Salvage salvage(RaftImage image) {
-    return Salvage.of(member.name(), image, () -> member.restore(image), peers);
+  private KeptLog keptLog(RaftImage image) {
+    return KeptLog.of(member.name(), image, () -> member.restore(image), peers);
   }
 
   /**
@@ -80,9 +78,8 @@ final class MemberRecovery {
             member.sendToGate();
             requireUnchanged(force);
           }
-          Salvage kept = salvage(member.image());
-          if (kept.replica().state().index() != force.keptIndex()
-              || force.guided() != (kept.guide() != null)) {
+          KeptLog kept = keptLog(member.image());
+          if (kept.state().index() != force.keptIndex()) {
             throw movedOn();
           }
           member.silently(
@@ -92,7 +89,8 @@ final class MemberRecovery {
                     "Recovering the catalog from the log of {}, with voters {}",
                     member.name(),
                     force.voters().keySet());
-                member.store(InitialRaftStates.recovered(kept, force, scheduler.random()));
+                member.store(
+                    InitialRaftStates.recovered(kept, force, scheduler.now(), scheduler.random()));
               });
         });
   }

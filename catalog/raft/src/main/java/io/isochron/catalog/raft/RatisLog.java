@@ -7,6 +7,7 @@ import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.member.ReplicatedLog;
+import io.isochron.catalog.wire.Replicated;
 import io.isochron.catalog.wire.Standing;
 import io.isochron.core.disk.LocalDisk;
 import io.isochron.core.disk.SystemErrors;
@@ -327,6 +328,29 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
     voters().current().keySet().forEach(member -> held.put(member, rpc.matchIndex(member)));
     held.remove(name());
     return held;
+  }
+
+  @Override
+  public Replicated replicated() {
+    long term = term();
+    Standing.Lead lead = lead(term);
+    Replicated least = new Replicated(lead == null ? 0 : lead.committed(), name());
+    for (String voter : voters().all().keySet()) {
+      long held = voter.equals(name()) ? synced() : heldBy(voter);
+      least = held < least.index() ? new Replicated(held, voter) : least;
+    }
+    // What a follower held in another term may have been replaced since.
+    return term() == term ? least : new Replicated(0, name());
+  }
+
+  /**
+   * A follower that copied the log at its gate has acknowledged no entry, but has committed them.
+   */
+  private long heldBy(String follower) {
+    return division.getCommitInfos().stream()
+        .filter(info -> info.getServer().getId().toStringUtf8().equals(follower))
+        .mapToLong(info -> info.getCommitIndex())
+        .reduce(rpc.matchIndex(follower), Math::max);
   }
 
   CompletableFuture<?> handOverTo(String member) {

@@ -1,10 +1,8 @@
 package io.isochron.catalog.raft;
 
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
-import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -16,14 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param unheard the voters that did not answer, or that have lost their data
  * @param keptIndex the last entry that is kept
  * @param helper the node that supplies entries which that log lacks, if any
- * @param guide the node that knows where lost entries moved history, if any
  * @param lastDelta the last delta that is kept
+ * @param confirmedDelta the last of those whose number no other write can have had
  * @param seenLater nodes that have heard of a later delta, with its number; those will be lost
- * @param tablesAtRisk those whose data lost entries are known to have put out of reach
- * @param unheardSealers the engine nodes that alone can tell whether the rows of the log's last
- *     writes are gone, and that did not answer
- * @param unheardNotes the engine nodes that may know of cold files which lost entries replaced, and
- *     that did not answer
+ * @param nodesToAsk the engine nodes that did not answer, and should be started for another plan
  * @param couldHaveCommitted whether the unheard voters were enough to commit on their own
  */
 public record Recovery(
@@ -35,20 +29,11 @@ public record Recovery(
     Set<String> unheard,
     long keptIndex,
     @Nullable String helper,
-    @Nullable String guide,
     long lastDelta,
+    long confirmedDelta,
     Map<String, Long> seenLater,
-    List<String> tablesAtRisk,
-    Set<String> unheardSealers,
-    Set<String> unheardNotes,
+    Set<String> nodesToAsk,
     boolean couldHaveCommitted) {
-
-  /** The engine nodes that should be started before the plan is made again. */
-  public Set<String> nodesToAsk() {
-    Set<String> nodes = new TreeSet<>(unheardSealers);
-    nodes.addAll(unheardNotes);
-    return nodes;
-  }
 
   /** What the operator should read before agreeing. */
   public String describe() {
@@ -62,24 +47,14 @@ public record Recovery(
     if (helper != null) {
       lines.add("Keep %s running until this is done.".formatted(helper));
     }
-    if (guide != null) {
+    if (!nodesToAsk.isEmpty()) {
       lines.add(
-          "Keep %s running until this is done: it knows where lost entries archived history, and what they truncated."
-              .formatted(guide));
-    }
-    if (!unheardSealers.isEmpty()) {
-      lines.add(
-          "Start %s first, and plan again. That log ends in writes that may never have committed, and only those nodes can tell. If such a write is kept and its rows are gone, its tables WILL be unreadable from there on."
-              .formatted(unheardSealers));
-    }
-    if (!unheardNotes.isEmpty()) {
-      lines.add(
-          "Start %s if you can, and plan again. If lost entries replaced cold files, only the engine nodes know where that history is now."
-              .formatted(unheardNotes));
+          "Start %s if you can, and plan again. An engine node's disk shows which deltas committed, and whether that log is too old for its data."
+              .formatted(nodesToAsk));
     }
     if (!seenLater.isEmpty()) {
       lines.add(
-          "Acknowledged deltas WILL be lost, and their numbers used again. These nodes have seen later ones: %s."
+          "Acknowledged deltas WILL be lost. These nodes have seen later ones: %s."
               .formatted(seenLater));
     } else if (couldHaveCommitted) {
       lines.add(
@@ -89,17 +64,16 @@ public record Recovery(
       lines.add(
           "No acknowledged delta will be lost, unless a member that answered is running on an old or damaged disk.");
     }
-    if (!tablesAtRisk.isEmpty()) {
+    if (confirmedDelta < lastDelta) {
       lines.add(
-          "Lost entries archived, truncated or purged the tables %s. What they removed WILL be unreadable, even at the deltas that are kept."
-              .formatted(tablesAtRisk));
-    } else if (couldHaveCommitted || !seenLater.isEmpty()) {
-      lines.add(
-          "If lost entries truncated or purged a table, or rewrote its cold files, unseen by the nodes that answered, what they removed will be unreadable, even at the deltas that are kept.");
+          "No node that answered has seen the deltas after %d commit. Their changes are kept, but reads at their numbers will be refused, since other writes may have had those."
+              .formatted(confirmedDelta));
     }
     if (couldHaveCommitted || !seenLater.isEmpty()) {
       lines.add("Rights, views, tags and policies go back to how that log has them.");
     }
+    lines.add(
+        "Delta numbers will jump far ahead, so that none is used twice. Reads at the skipped ones will be refused.");
     lines.add(
         "Its members will be %s. Any other must stay stopped, or be emptied and added again."
             .formatted(voters.keySet()));

@@ -19,6 +19,7 @@ final class RestoredHistory {
   private final UUID clusterId;
   private final History history;
   private long lastDelta;
+  private long deltaCount;
   private long lastEvent;
   private byte[] encodedState = Bytes.EMPTY;
   private int stateBytes;
@@ -38,9 +39,9 @@ final class RestoredHistory {
   void add(List<DeltaRecord> deltas, List<EventRecord> events) {
     for (DeltaRecord delta : deltas) {
       if (delta.delta() > lastDelta) {
-        requireWhole(lastDelta == delta.delta() - 1);
         history.add(delta);
-        lastDelta++;
+        lastDelta = delta.delta();
+        deltaCount++;
       }
     }
     for (EventRecord event : events) {
@@ -75,7 +76,9 @@ final class RestoredHistory {
   }
 
   History.Image historyOf(CatalogState state) {
-    requireWhole(lastDelta == state.lastDelta() && lastEvent == state.audit().lastEvent());
+    requireWhole(
+        deltaCount == state.gaps().countUpTo(state.lastDelta())
+            && lastEvent == state.audit().lastEvent());
     return history.image();
   }
 

@@ -9,13 +9,10 @@ import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.client.KnownMembers;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
-import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Node;
-import io.isochron.catalog.state.NotedHistory;
 import io.isochron.catalog.wire.CatalogMethods;
-import io.isochron.catalog.wire.Piece;
+import io.isochron.catalog.wire.Followed;
 import io.isochron.catalog.wire.Standing;
-import io.isochron.core.bytes.Codec;
 import io.isochron.core.disk.LocalDisk;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -37,7 +34,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -256,25 +252,12 @@ final class Members implements AutoCloseable {
         });
   }
 
-  /** Starts an engine node that waits for the catalog, and last deleted stages by this lineage. */
-  void startHavingSwept(String name, Lineage lineage) {
+  /** Starts an engine node that waits for the catalog, and whose disk says this. */
+  void startHaving(String name, Followed followed) {
     stop(name);
     Run run = new Run(name);
     runs.put(name, run);
-    run.serve(CatalogMethods.LAST_SWEEP, _ -> CompletableFuture.completedFuture(lineage));
-  }
-
-  /** Starts an engine node that waits for the catalog, and last noted the tables of this state. */
-  void startHavingNoted(String name, CatalogState state) {
-    Map<Integer, NotedHistory> tables = new TreeMap<>();
-    state.tables().forEach((id, table) -> tables.put(id, NotedHistory.of(state, table)));
-    byte[] notes = Codec.of(NotedHistory.All.class).encode(new NotedHistory.All(tables));
-    stop(name);
-    Run run = new Run(name);
-    runs.put(name, run);
-    run.serve(
-        CatalogMethods.NOTES,
-        _ -> CompletableFuture.completedFuture(new Piece(0, notes.length, notes)));
+    run.serve(CatalogMethods.FOLLOWED, _ -> CompletableFuture.completedFuture(followed));
   }
 
   /** The network goes first, so the others see a crash. */
@@ -454,10 +437,16 @@ final class Members implements AutoCloseable {
     return delta;
   }
 
-  /** The catalog has exactly the deltas that {@link #commit} acknowledged, and takes another. */
+  /**
+   * The catalog has exactly the deltas that {@link #commit} acknowledged and one for each recovery,
+   * and takes another.
+   */
   void assertHolds(Catalog catalog, long deltas) {
-    assertThat(Futures.join(catalog.fresh(PATIENCE)).lastDelta()).isEqualTo(deltas);
+    CatalogState state = Futures.join(catalog.fresh(PATIENCE));
+    assertThat(state.gaps().countUpTo(state.lastDelta()))
+        .isEqualTo(deltas + state.recoveries().size());
     assertThat(catalog.deltas(0, Integer.MAX_VALUE, deadline()))
+        .filteredOn(delta -> !"recover".equals(delta.kind()))
         .extracting(DeltaRecord::label)
         .containsExactlyElementsOf(
             LongStream.rangeClosed(1, deltas).mapToObj(delta -> "label-" + delta).toList());

@@ -19,6 +19,8 @@ import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.View;
+import io.isochron.catalog.wire.Followed;
+import io.isochron.catalog.wire.Replicated;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
@@ -35,9 +37,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class RecoveryTest {
@@ -184,143 +183,102 @@ class RecoveryTest {
     return catalog.state().table("t", 1).orElseThrow().id();
   }
 
-  /** Delta 1 creates a table and 21 is the last that is kept. Lost entries do the rest. */
-  private static Recovery loseAMove(Members members, long horizon, boolean changesTheTable) {
-    return loseAMove(members, horizon, changesTheTable, 5);
-  }
-
-  private static Recovery loseAMove(
-      Members members, long horizon, boolean changesTheTable, long floor) {
-    Catalog catalog = members.join("gateway-1");
-    int table = createTable(members, catalog);
-    return loseTheMajority(
-        members,
-        catalog,
-        () -> {
-          if (changesTheTable) {
-            catalog.submit(
-                new Command.DropTable(table, false, false, "ada", null), members.deadline());
-          }
-          members.commit(catalog, 3);
-          Stream.of(
-                  new Command.ClaimColdStore(7, 0, 7),
-                  new Command.Archive(table, 0, new ColdRange(0, horizon, List.of(FILE))),
-                  new Command.RaiseFloor(table, floor, null))
-              .forEach(command -> catalog.submit(command, members.deadline()));
-          outgrowWhatNodesKeep(members, catalog);
-        });
-  }
-
   private static CatalogState recover(Members members, Recovery plan) {
     members.admin().recover(plan, members.nodes(), members.deadline());
     return members.join("gateway-2").state();
   }
 
-  @ParameterizedTest
-  @CsvSource({"10, true, 10", "21, true, 21", "23, false, 21"})
-  void historyThatLostEntriesArchivedIsStillFound(long horizon, boolean changed, long through) {
-    try (Members members = new Members(root, THREE, 20).form()) {
-      Recovery plan = loseAMove(members, horizon, changed);
-      CatalogState state = recover(members, plan);
-      members.awaitHalt("gateway-1");
-
-      TableHistory history = state.table("t", 21).orElseThrow().history();
-      assertThat(history.files().map(ColdFile::name)).containsExactly(FILE.name());
-      assertThat(history.cold().getFirst().through()).isEqualTo(through);
-      assertThat(history.horizon()).isEqualTo(through);
-      assertThat(history.floor()).isEqualTo(5);
-      assertThat(history.epoch()).isEqualTo(1);
-      assertThat(state.coldClaims().marks()).extracting(ColdClaims.Mark::token).containsExactly(7L);
-      assertThat(state.lastDelta()).isEqualTo(21);
-      assertThat(plan.tablesAtRisk()).isEmpty();
-    }
+  private static long awaitReplicated(Members members, Catalog catalog) {
+    long index = catalog.state().index();
+    members.await(
+        "every voter has it", () -> catalog.replicated(members.deadline()).index() >= index);
+    return index;
   }
 
   @Test
-  void aPlanIsRefusedOnceTheNodeThatKnewWhereHistoryWentHasStopped() {
-    try (Members members = new Members(root, THREE, 20).form()) {
-      Recovery plan = loseAMove(members, 10, true);
-      members.stop("gateway-1");
-
-      assertThatThrownBy(() -> recover(members, plan)).hasMessageContaining("look at it again");
-    }
-  }
-
-  @Test
-  void filesThatMixKeptAndLostDeltasAreLeftToTheEngines() {
-    try (Members members = new Members(root, THREE, 20).form()) {
-      Recovery plan = loseAMove(members, 23, true);
-      CatalogState state = recover(members, plan);
-      members.awaitHalt("gateway-1");
-
-      assertThat(plan.tablesAtRisk()).isEmpty();
-      assertThat(state.table("t", 21).orElseThrow().horizon()).isZero();
-      assertThat(state.table("t", 21).orElseThrow().floor()).isEqualTo(5);
-      assertThat(state.table("t", 21).orElseThrow().history().cold()).isEmpty();
-      assertThat(state.coldClaims()).isNull();
-    }
-  }
-
-  @Test
-  void thePlanNamesATableThatLostEntriesChangedAndTruncatedPastTheLastKeptDelta() {
-    try (Members members = new Members(root, THREE, 20).form()) {
-      Recovery plan = loseAMove(members, 23, true, 23);
-      CatalogState state = recover(members, plan);
-      members.awaitHalt("gateway-1");
-
-      assertThat(plan.tablesAtRisk()).containsExactly("t");
-      assertThat(state.table("t", 21).orElseThrow().history().cold()).isEmpty();
-      assertThat(state.coldClaims()).isNull();
-    }
-  }
-
-  @Test
-  void coldFilesThatLostEntriesRewroteAreFoundThoughEveryNodeHasRestarted() {
+  void anEntryCountsAsReplicatedOnlyOnceAnAbsentVoterHasReturnedOrBeenRemoved() {
     try (Members members = new Members(root, THREE, 20).form()) {
       Catalog catalog = members.join("gateway-1");
-      int table = createTable(members, catalog);
-      ColdRange range = new ColdRange(0, 1, List.of(FILE));
-      catalog.submit(new Command.Archive(table, 0, range), members.deadline());
-      CatalogState before = catalog.state();
-      Command rewrite = new Command.Archive(table, 1, range.withFiles(List.of(FILE.copiedTo("g"))));
-      Recovery blind =
-          loseTheMajority(
-              members,
-              catalog,
-              () -> {
-                catalog.submit(rewrite, members.deadline());
-                members.stop("gateway-1");
-              });
-      assertThat(blind.describe()).contains("Start [row-1, row-2] if you can");
+      String absent = without(THREE, members.leaderAmong(THREE)).getFirst();
+      for (boolean returns : List.of(true, false)) {
+        members.stop(absent);
+        long before = catalog.state().index();
+        members.commit(catalog, 30);
+        Replicated held = catalog.replicated(members.deadline());
+        assertThat(held.index()).isLessThan(before + 10);
+        assertThat(held.slowest()).isEqualTo(absent);
 
-      members.startHavingNoted("row-1", before);
-      members.startHavingNoted("row-2", catalog.state());
+        if (returns) {
+          members.start(absent);
+        } else {
+          members.admin().removeMember(absent, members.deadline());
+        }
+        awaitReplicated(members, catalog);
+      }
+    }
+  }
+
+  /**
+   * Delta 1 creates a table and 21 is the last that is kept. Returns the last state, which is lost.
+   */
+  private static CatalogState loseAMove(Members members) {
+    Catalog catalog = members.join("gateway-1");
+    int table = createTable(members, catalog);
+    loseTheMajority(
+        members,
+        catalog,
+        () -> {
+          members.commit(catalog, 3);
+          Stream.of(
+                  new Command.ClaimColdStore(7, 0, 7),
+                  new Command.Archive(table, 0, new ColdRange(0, 23, List.of(FILE))),
+                  new Command.RaiseFloor(table, 5, null))
+              .forEach(command -> catalog.submit(command, members.deadline()));
+          members.stop("gateway-1");
+        });
+    return catalog.state();
+  }
+
+  private static void startEnginesAt(Members members, Followed followed) {
+    SEALERS.forEach(name -> members.startHaving(name, followed));
+  }
+
+  @Test
+  void whatLostEntriesDidToHistoryIsUndoneButForTheirClaimOnTheColdStore() {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      CatalogState lost = loseAMove(members);
+      assertThat(members.admin().planRecovery().describe()).contains("Start [row-1, row-2]");
+
+      startEnginesAt(members, Followed.NOTHING.upTo(lost));
       Recovery plan = planAsking(members, members.admin());
-      assertThat(plan.describe()).contains("Keep row-2 running");
-      TableHistory history = recover(members, plan).table("t", 21).orElseThrow().history();
-      assertThat(history.files().map(ColdFile::name)).containsExactly("g");
+      assertThat(plan.seenLater()).isEqualTo(Map.of("row-1", 24L, "row-2", 24L));
+      assertThat(plan.describe()).contains("WILL be lost").doesNotContain("No node that answered");
+
+      CatalogState state = recover(members, plan);
+      assertThat(state.table("t", 21).orElseThrow().history())
+          .isEqualTo(TableHistory.whole(null, null));
+      assertThat(state.coldClaims().marks()).extracting(ColdClaims.Mark::token).containsExactly(7L);
     }
   }
 
   @Test
-  void aMoveThatNeverCommittedAndWhoseFilesWereSweptIsNotKept() {
-    try (Members members = new Members(root, THREE, 200).form()) {
-      Catalog catalog = members.join("gateway-1");
-      int table = createTable(members, catalog);
-      Command move = new Command.Archive(table, 0, new ColdRange(0, 1, List.of(FILE)));
-      String old = loseALeaderWith(members, catalog, move);
-      Catalog later = members.join("gateway-1");
-      later.submit(new Command.EndEpoch(table, 0), members.deadline());
-      goOnWithout(members, old, later);
-      SEALERS.forEach(name -> members.startHavingNoted(name, later.state()));
+  void aFolderThatIsOlderThanWhatAnEngineNodeDeletedByIsRefused() {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      CatalogState lost = loseAMove(members);
+      Recovery blind = members.admin().planRecovery();
 
-      CatalogAdmin admin = members.adminThrough(old);
-      admin.recover(planAsking(members, admin), members.nodes(), members.deadline());
-      TableHistory history =
-          members.join("gateway-1").state().table("t", 1).orElseThrow().history();
-      assertThat(history.horizon()).isZero();
-      assertThat(history.cold()).isEmpty();
+      startEnginesAt(members, Followed.NOTHING.upTo(lost).havingDeletedBy(blind.keptIndex()));
+      assertThat(planAsking(members, members.admin()).lastDelta()).isEqualTo(21);
+
+      members.startHaving("row-2", Followed.NOTHING.upTo(lost).havingDeletedBy(lost.index()));
+      assertThatThrownBy(() -> planAsking(members, members.admin()))
+          .hasMessageContainingAll("too old", "[row-2]", "restore a backup");
+      assertThatThrownBy(() -> recover(members, blind)).hasMessageContaining("too old");
     }
+  }
+
+  private static void assertRefused(CatalogState state, long delta, String why) {
+    assertThatThrownBy(() -> state.requireCommitted(delta)).hasMessageContaining(why);
   }
 
   /** Recovers a stopped cluster from one member's folder. */
@@ -338,7 +296,7 @@ class RecoveryTest {
       members.stopAll(THREE);
       members.copyFolder("catalog-1", "copy");
       Catalog first = recoverFrom(members, "catalog-1");
-      members.commit(first, 1);
+      long given = members.commit(first, 1);
       members.stop("gateway-1");
       members.stop("catalog-1");
       members.copyFolder("copy", "catalog-1");
@@ -350,6 +308,8 @@ class RecoveryTest {
       assertThat(List.of(Lineage.NONE.era(), first.state().lineage().era(), second.lineage().era()))
           .doesNotHaveDuplicates();
       assertThat(second.lineage().lastSharedDelta(first.state().lineage())).isZero();
+      assertThat(second.lastDelta()).as("though no node has a trace of it").isGreaterThan(given);
+      assertRefused(second, given, "was skipped");
     }
   }
 
@@ -402,7 +362,7 @@ class RecoveryTest {
       members.stopAll(without(THREE, old));
 
       CatalogState state = recoverFrom(members, old).state();
-      assertThat(state.lastDelta()).as("the log that is kept has that number").isEqualTo(taken);
+      assertRefused(state, taken, "kept its changes");
       assertThat(state.lastDeltaSharedWith(catalog.state().lineage())).isEqualTo(taken - 1);
       // So nodes may not go by this alone: RedoLogTest has a log that is cut below it.
       assertThat(state.recoveries()).containsExactly(taken);
@@ -434,13 +394,9 @@ class RecoveryTest {
         write, List.of(staged), List.of(new Command.Seal(staged, sealers)), null);
   }
 
-  /** Has the other members go on without one, stops all, and gives the lineage that they made. */
-  private static Lineage goOnWithout(Members members, String old) {
-    return goOnWithout(members, old, members.join("gateway-1"));
-  }
-
-  private static Lineage goOnWithout(Members members, String old, Catalog gateway) {
-    Lineage later = gateway.state().lineage();
+  /** Has the other members go on without one, stops all, and gives how far a node followed them. */
+  private static Followed goOnWithout(Members members, String old) {
+    Followed later = Followed.NOTHING.upTo(members.join("gateway-1").state());
     members.stop("gateway-1");
     members.stopAll(without(THREE, old));
     members.start(old);
@@ -449,54 +405,56 @@ class RecoveryTest {
   }
 
   @Test
-  void aWriteWhoseStageALaterLeaderHadDeletedIsNotKept() {
+  void aWriteThatALaterLeaderRolledBackIsNotKept() {
     try (Members members = new Members(root, THREE, 200).form()) {
       Catalog catalog = members.join("gateway-1");
       String old = loseALeaderWith(members, catalog, stage(members, catalog));
-      Lineage later = goOnWithout(members, old);
+      Followed later = goOnWithout(members, old);
       CatalogAdmin admin = members.adminThrough(old);
 
-      Recovery blind = admin.planRecovery();
-      assertThat(blind.lastDelta()).isEqualTo(2);
-      assertThat(blind.describe()).contains("Start [row-1, row-2] first");
+      startEnginesAt(members, Followed.NOTHING.upTo(catalog.state()));
+      Recovery unsure = planAsking(members, admin);
+      assertThat(List.of(unsure.confirmedDelta(), unsure.lastDelta())).containsExactly(1L, 2L);
+      assertThat(unsure.describe()).contains("the deltas after 1 commit");
 
-      members.startHavingSwept("row-1", catalog.state().lineage());
-      assertThat(planAsking(members, admin).lastDelta()).as("row-1 has the stage").isEqualTo(2);
-
-      members.startHavingSwept("row-1", later);
+      members.startHaving("row-1", later);
       admin.recover(planAsking(members, admin), members.nodes(), members.deadline());
       CatalogState state = members.join("gateway-1").state();
-      assertThat(state.lastDelta()).isEqualTo(1);
+      assertThat(state.lastRecovery()).isEqualTo(1);
       assertThat(state.stages()).isEmpty();
     }
   }
 
+  /** The sealers still have that stage, since the old leader never had the later term. */
   @Test
-  @ExpectedToFail("without a sealer nothing tells it from a write that was acknowledged")
-  void aWriteWhoseStageIsGoneIsNotKeptThoughItsSealersAnswerTooLate() {
+  void theStageOfAWriteThatIsKeptUnheardCouldNotHaveBeenDeleted() {
     try (Members members = new Members(root, THREE, 200).form()) {
       Catalog catalog = members.join("gateway-1");
       String old = loseALeaderWith(members, catalog, stage(members, catalog));
-      Lineage later = goOnWithout(members, old);
+      Catalog later = members.join("gateway-1");
+      assertThat(later.replicated(members.deadline()).index())
+          .isLessThan(later.state().lineage().termBeganAt());
+      goOnWithout(members, old);
       CatalogAdmin admin = members.adminThrough(old);
-      Recovery blind = admin.planRecovery();
-      admin.recover(blind, members.nodes(), members.deadline());
+      admin.recover(admin.planRecovery(), members.nodes(), members.deadline());
 
-      members.startHavingSwept("row-1", later);
-      assertThat(members.join("gateway-1").state().lastDelta()).isEqualTo(1);
+      CatalogState state = members.join("gateway-1").state();
+      assertThat(state.stages()).hasSize(1);
+      assertRefused(state, 2, "kept its changes");
     }
   }
 
   @Test
-  void aStagedWriteThatCommittedIsKeptThoughItsStageHasGoneSince() {
+  void aStagedWriteThatCommittedIsKeptUnderItsNumber() {
     try (Members members = new Members(root, THREE, 200).form()) {
       Catalog catalog = members.join("gateway-1");
       catalog.submit(stage(members, catalog), members.deadline());
       String old = members.leaderAmong(THREE);
       members.stopAll(List.of("gateway-1", old));
-      members.startHavingSwept("row-1", goOnWithout(members, old));
+      startEnginesAt(members, goOnWithout(members, old));
 
-      assertThat(planAsking(members, members.adminThrough(old)).lastDelta()).isEqualTo(2);
+      Recovery plan = planAsking(members, members.adminThrough(old));
+      assertThat(List.of(plan.confirmedDelta(), plan.lastDelta())).containsExactly(2L, 2L);
     }
   }
 
@@ -528,7 +486,10 @@ class RecoveryTest {
       members.admin().recover(plan, members.nodes(), members.deadline());
 
       members.awaitHalt("gateway-1");
-      members.assertHolds(members.join("gateway-1"), 20);
+      Catalog again = members.join("gateway-1");
+      members.assertHolds(again, 20);
+      again.state().requireCommitted(20);
+      assertRefused(again.state(), 23, "was skipped");
       assertThatThrownBy(() -> members.admin().recover(plan, members.nodes(), members.deadline()))
           .hasMessageContaining("needs no recovery");
     }

@@ -3,7 +3,6 @@ package io.isochron.catalog.client;
 import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
-import io.isochron.catalog.feed.Offers;
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.state.Boot;
@@ -15,7 +14,7 @@ import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.CatalogMethods.Proposal;
 import io.isochron.catalog.wire.CatalogMethods.Query;
 import io.isochron.catalog.wire.CatalogMethods.Search;
-import io.isochron.core.bytes.Codec;
+import io.isochron.catalog.wire.Replicated;
 import io.isochron.core.error.Failure;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -149,22 +148,8 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     poller.start();
     boot = start(nodeName, address, heapBytes);
     follower.guard(boot);
-    serveRecoveries(network);
-  }
-
-  private void serveRecoveries(Network network) {
-    Offers offers = new Offers(scheduler);
     network.serve(
         CatalogMethods.LAST_SEEN, _ -> CompletableFuture.completedFuture(follower.seen()));
-    network.serve(
-        CatalogMethods.LAST_STATE,
-        _ ->
-            scheduler.compute(
-                Scheduler.Pool.QUERY,
-                () -> offers.offer(Codec.of(CatalogState.class).encode(state()))));
-    network.serve(
-        CatalogMethods.LAST_STATE_PIECE,
-        wanted -> CompletableFuture.completedFuture(offers.piece(wanted)));
   }
 
   /** Members may have been added since the node was configured. */
@@ -327,6 +312,11 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   public List<EventRecord> events(long after, Deadline deadline) {
     var request = new CatalogMethods.EventsAfter(follower.known(clusterId), after);
     return ask(CatalogMethods.EVENTS, request, deadline).events();
+  }
+
+  @Override
+  public Replicated replicated(Deadline deadline) {
+    return ask(CatalogMethods.REPLICATED, boot, deadline);
   }
 
   private CatalogMethods.Found search(Query query, Deadline deadline) {

@@ -2,6 +2,7 @@ package io.isochron.catalog.history;
 
 import io.isochron.catalog.history.Segment.Series;
 import io.isochron.catalog.machine.Labels;
+import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
 import io.isochron.core.bytes.Since;
@@ -64,6 +65,7 @@ public final class History implements Labels {
 
   private final Disk disk;
   private volatile View view;
+  private volatile DeltaGaps gaps = DeltaGaps.NONE;
 
   /** Starts empty, whatever the disk holds. One thread may add while another spills. */
   public History(Disk disk, int segmentDeltas) {
@@ -74,6 +76,11 @@ public final class History implements Labels {
             new LabelIndex(disk),
             TreePMap.empty(),
             Annals.empty(disk, Series.EVENTS, Math.ceilDiv(segmentDeltas, DELTAS_AN_EVENT)));
+  }
+
+  /** Says which numbers no delta has. It must precede the deltas that follow a gap. */
+  public void skip(DeltaGaps skipped) {
+    gaps = skipped;
   }
 
   public synchronized void add(DeltaRecord delta) {
@@ -160,14 +167,14 @@ public final class History implements Labels {
     return file.series().equals(Series.EVENTS.name());
   }
 
-  /** Up to {@code limit} deltas after one, in order. */
+  /** Up to {@code limit} deltas after a number, in order. */
   public List<DeltaRecord> after(long delta, int limit) {
-    return view.deltas.after(delta, limit);
+    return view.deltas.after(gaps.countUpTo(delta), limit);
   }
 
   /** As {@link #after}, but it may end early so as to fit a message. */
   public List<DeltaRecord> oneMessageAfter(long delta, int limit) {
-    return view.deltas.oneMessageAfter(Math.max(0, delta), limit);
+    return view.deltas.oneMessageAfter(gaps.countUpTo(Math.max(0, delta)), limit);
   }
 
   /** Up to {@code limit} events after one, in order. */

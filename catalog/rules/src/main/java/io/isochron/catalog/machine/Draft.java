@@ -1,17 +1,21 @@
 package io.isochron.catalog.machine;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.LogZones;
 import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.Backlog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdClaims;
+import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.Tag;
+import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.error.Failure;
@@ -275,6 +279,12 @@ final class Draft {
         new DeltaRecord(nextDelta(), stamp, write, label, user, changed, rows, fingerprint, null);
   }
 
+  /** Makes this entry a delta that changes no table, and whose number ends a gap. */
+  void skipTo(long number, long confirmed, String kind) {
+    lineage = lineage.plus(new DeltaGaps.Gap(confirmed, before.lastDelta(), number, stamp, null));
+    delta = new DeltaRecord(number, stamp, 0, null, User.ADMIN, List.of(), 0, null, kind);
+  }
+
   /** Answers with a refusal, yet keeps what this entry has changed. */
   void refuseKeepingChanges(IsochronException error) {
     refusal = Failure.of(error);
@@ -291,7 +301,9 @@ final class Draft {
         outcome,
         delta == null
             ? List.of()
-            : List.of(delta.ofKind(recorder.kind().orElse(DeltaRecord.WRITE))),
+            : List.of(
+                delta.ofKind(
+                    recorder.kind().orElse(requireNonNullElse(delta.kind(), DeltaRecord.WRITE)))),
         recorder.events(stamp, next.lastDelta()));
   }
 

@@ -2,6 +2,7 @@ package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.bytes.Format;
@@ -47,9 +48,14 @@ final class Nodes {
     recover.givenUp().forEach(draft.recorder::left);
     draft.recoveries =
         Stream.concat(draft.recoveries.stream(), Stream.of(draft.before.lastDelta())).toList();
+    draft.skipTo(recover.nextDelta(), recover.confirmedDelta(), "recover");
     draft.recorder.addOnceTimed(
-        Deeds.fork(
-            "recover", draft.before, "the catalog goes on with " + String.join(", ", members)));
+        Deed.of(
+            "recover",
+            "cluster " + draft.clusterId,
+            "the numbers between deltas %d and %d are skipped; the catalog goes on with %s"
+                .formatted(
+                    draft.before.lastDelta(), recover.nextDelta(), String.join(", ", members))));
     // A lost entry may have committed their definitions, which must then not be taken back.
     draft.writes.values().stream()
         .filter(write -> !write.undo().due())
@@ -62,7 +68,7 @@ final class Nodes {
       }
     }
     recover.configured().forEach(node -> readmit(draft, node));
-    Retention.adopt(draft, recover.moved());
+    draft.coldClaims = recover.coldClaims();
   }
 
   /** A node that only lost entries had added may hold the only copies of some shards. */

@@ -3,7 +3,7 @@ package io.isochron.catalog.machine;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.ClockDoubts.Span;
-import io.isochron.catalog.state.MovedHistory;
+import io.isochron.catalog.state.ColdClaims;
 import io.isochron.catalog.state.Node;
 import io.isochron.core.bytes.Since;
 import java.util.List;
@@ -53,17 +53,22 @@ public sealed interface Request {
   record Unseat(String member) implements Request {}
 
   /**
-   * After a recovery: keeps only these catalog members, and ends every run of every node.
+   * After a recovery: keeps only these catalog members, and ends every run of every node. No log
+   * stores it, since the recovered catalog begins with a snapshot.
    *
    * @param givenUp members that count as having left, though only the lost entries may have listed
    *     them
    * @param configured nodes that are let in, unless they are catalog members or have left
-   * @param moved what the lost entries are known to have done with old versions
+   * @param confirmedDelta the last delta that is known to have committed under its number
+   * @param nextDelta the number of the delta that this entry is, beyond any that was given out
+   * @param coldClaims the latest that any node knows
    */
   record Recover(
       List<String> members,
-      @Since(2) List<String> givenUp,
-      @Since(2) List<Node> configured,
-      @Since(2) MovedHistory moved)
+      List<String> givenUp,
+      List<Node> configured,
+      long confirmedDelta,
+      long nextDelta,
+      @Nullable ColdClaims coldClaims)
       implements Request {}
 }

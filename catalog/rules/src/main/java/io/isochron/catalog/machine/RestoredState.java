@@ -3,7 +3,6 @@ package io.isochron.catalog.machine;
 import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.state.Backlog;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
@@ -49,7 +48,7 @@ public final class RestoredState {
     draft.stages = TreePMap.empty();
     draft.backlog = Backlog.NONE;
     draft.recoveries = List.of();
-    draft.lineage = Lineage.NONE;
+    draft.lineage = old.lineage().withoutStretches();
     nodes.forEach(node -> Nodes.admit(draft, node));
     for (Table table : old.tables().values()) {
       List<String> copies = copies(table, nodes);

@@ -1,6 +1,5 @@
 package io.isochron.catalog.machine;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.catalog.Command;
@@ -10,7 +9,6 @@ import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.ColdRoom;
-import io.isochron.catalog.state.MovedHistory;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.core.error.SqlState;
@@ -35,7 +33,7 @@ final class Retention {
 
   static void raiseFloor(Draft draft, Command.RaiseFloor raise) {
     Table table = draft.table(raise.table());
-    draft.before.requireCommitted(raise.floor());
+    draft.before.requireReached(raise.floor());
     Tags.requireNoneBefore(draft, table, raise.floor());
     TableHistory old = table.history();
     if (raise.byPolicy() != null && !raise.byPolicy().equals(old.retainFor())) {
@@ -74,7 +72,7 @@ final class Retention {
     Table table = draft.table(archive.table());
     TableHistory old = table.history();
     ColdRange added = archive.range();
-    draft.before.requireCommitted(added.through());
+    draft.before.requireReached(added.through());
     requireEpoch(table, archive.epoch());
     if (added.through() > old.horizon()) {
       ColdRoom.of(draft.before).requireSome();
@@ -196,16 +194,6 @@ final class Retention {
     draft.coldClaims =
         requireNonNullElse(draft.coldClaims, ColdClaims.NONE)
             .with(mark, claim.stored(), sender.node(), claim.place());
-  }
-
-  static void adopt(Draft draft, MovedHistory moved) {
-    moved
-        .tables()
-        .forEach(
-            (id, history) -> draft.put(requireNonNull(draft.tables.get(id)).withHistory(history)));
-    if (moved.claims() != null) {
-      draft.coldClaims = moved.claims();
-    }
   }
 
   private static ColdRange marked(ColdRange range, Command.MarkColdFile mark) {

@@ -7,6 +7,7 @@ import io.isochron.catalog.history.History;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
+import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.ClockDoubts;
 import io.isochron.catalog.state.ClockReading;
 import io.isochron.catalog.state.DeltaRecord;
@@ -18,6 +19,7 @@ import io.isochron.catalog.wire.CatalogMethods.Leading;
 import io.isochron.catalog.wire.CatalogMethods.News;
 import io.isochron.catalog.wire.CatalogMethods.Proposal;
 import io.isochron.catalog.wire.CatalogMethods.Query;
+import io.isochron.catalog.wire.Replicated;
 import io.isochron.catalog.wire.Standing;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -84,6 +86,7 @@ public final class CatalogServer {
     network.serve(
         CatalogMethods.STATE, wanted -> CompletableFuture.completedFuture(source.piece(wanted)));
     network.serve(CatalogMethods.PROBE, this::stand);
+    network.serve(CatalogMethods.REPLICATED, this::replicated);
     network.serve(
         CatalogMethods.HISTORY, search -> search(search.known(), () -> answer(search.query())));
     network.serve(
@@ -143,6 +146,15 @@ public final class CatalogServer {
   private CompletableFuture<News> poll(Known known) {
     requireLeaderOf(known.clusterId());
     return source.poll(known);
+  }
+
+  /** A run that a recovery has ended would take this log's indexes for those of its own. */
+  private CompletableFuture<Replicated> replicated(Boot asker) {
+    requireLeaderOf(replica.clusterId());
+    if (!replica.state().isCurrent(asker)) {
+      throw SqlState.NODE_UNREACHABLE.error("this run of " + asker.node() + " has ended");
+    }
+    return CompletableFuture.completedFuture(log.replicated());
   }
 
   private CompletableFuture<Standing> stand(CatalogMethods.Probe probe) {

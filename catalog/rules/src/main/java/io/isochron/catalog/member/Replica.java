@@ -75,6 +75,7 @@ public final class Replica {
     Entry decoded = Entry.decode(logged);
     boolean begins = decoded.audited() && term > state().lineage().term();
     Step step = machine.apply(index, begins ? decoded.beginning(term) : decoded);
+    history.skip(step.state().gaps());
     step.deltas().forEach(history::add);
     step.events().forEach(history::add);
     if (step.state().index() == index) {
@@ -114,6 +115,7 @@ public final class Replica {
   }
 
   public void restore(Image image, History.Source source) {
+    history.skip(image.machine().state().gaps());
     history.restore(image.history(), source);
     machine = new Machine(image.machine(), history);
     feed.reset(image.machine().state());

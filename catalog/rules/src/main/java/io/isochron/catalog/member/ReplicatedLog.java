@@ -2,6 +2,7 @@ package io.isochron.catalog.member;
 
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Outcome;
+import io.isochron.catalog.wire.Replicated;
 import io.isochron.catalog.wire.Standing;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -38,4 +39,7 @@ public interface ReplicatedLog {
    * change of voters after it. It may say no when in doubt.
    */
   boolean isQuietAfter(long index);
+
+  /** At a leader, what every voter has. It may say less when in doubt, and does not block. */
+  Replicated replicated();
 }

@@ -225,7 +225,19 @@ public record CatalogState(
     return Math.min(lastDelta, lineage.lastSharedDelta(other));
   }
 
+  /** The numbers up to {@link #lastDelta} that name no delta. */
+  public DeltaGaps gaps() {
+    return lineage.gaps();
+  }
+
+  /** Refuses a number that does not name one committed state. Every delta from a user must pass. */
   public void requireCommitted(long delta) {
+    requireReached(delta);
+    gaps().requireReadable(delta);
+  }
+
+  /** Refuses a number that is yet to come. A mark in a table's history may lie in a gap. */
+  public void requireReached(long delta) {
     if (delta < 0 || delta > lastDelta) {
       throw SqlState.INVALID_PARAMETER.error(
           "delta %d does not exist; the latest is %d".formatted(delta, lastDelta));

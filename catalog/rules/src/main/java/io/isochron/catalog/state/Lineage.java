@@ -1,24 +1,34 @@
 package io.isochron.catalog.state;
 
+import io.isochron.core.bytes.Since;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePVector;
 
 /**
- * Who made which of a state's deltas. A recovery uses the numbers of lost deltas again, and may
- * keep a delta whose number went to another, so a number alone does not say which write is meant.
+ * Who made which of a state's deltas. A log may end in deltas that never committed, and whose
+ * numbers a later leader gave to other writes, so there a number alone does not say which is meant.
  *
  * <p>A term has one leader, who never changes its own log. So two states have the same deltas for
  * as long as they have the same stretches.
  *
  * @param stretches oldest first; of format 1's time, only the recoveries
+ * @param gaps the numbers that recoveries have skipped; those of formats 1 and 2 skipped none
  */
-public record Lineage(List<Stretch> stretches) {
+public record Lineage(List<Stretch> stretches, @Since(3) DeltaGaps gaps) {
   public static final Lineage NONE = new Lineage(List.of());
+
+  /** One that has skipped no number. */
+  public Lineage(List<Stretch> stretches) {
+    this(stretches, DeltaGaps.NONE);
+  }
 
   /**
    * The entries of one term, or the one entry of a recovery.
@@ -50,7 +60,23 @@ public record Lineage(List<Stretch> stretches) {
   }
 
   public Lineage plus(Stretch next) {
-    return new Lineage(TreePVector.from(stretches).plus(next));
+    return new Lineage(
+        TreePVector.from(stretches).plus(next),
+        next.recovery ? gaps : gaps.endedAt(next.stampedAt));
+  }
+
+  public Lineage plus(DeltaGaps.Gap gap) {
+    return new Lineage(stretches, gaps.plus(gap));
+  }
+
+  /** What a new cluster takes over with the deltas, since it has no terms yet. */
+  public Lineage withoutStretches() {
+    return new Lineage(List.of(), gaps);
+  }
+
+  /** The index of the first entry of the latest stretch, or 0. */
+  public long termBeganAt() {
+    return stretches.isEmpty() ? 0 : stretches.getLast().index();
   }
 
   /** What identifies each recovery. */
@@ -85,10 +111,18 @@ public record Lineage(List<Stretch> stretches) {
 
   /** Up to this number, a delta that both have is the same. The greatest, if they never part. */
   public long lastSharedDelta(Lineage other) {
-    return Math.min(before(firstNotIn(other)), before(other.firstNotIn(this)));
+    return leastOfParting(other, Stretch::afterDelta);
   }
 
-  private static long before(@Nullable Stretch stretch) {
-    return stretch == null ? Long.MAX_VALUE : stretch.afterDelta();
+  /** The same for the index of an entry. */
+  public long lastSharedIndex(Lineage other) {
+    return leastOfParting(other, Stretch::afterIndex);
+  }
+
+  private long leastOfParting(Lineage other, ToLongFunction<Stretch> before) {
+    return Stream.of(firstNotIn(other), other.firstNotIn(this))
+        .filter(Objects::nonNull)
+        .mapToLong(before)
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 }

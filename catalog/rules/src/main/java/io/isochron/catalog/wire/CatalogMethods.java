@@ -2,11 +2,10 @@ package io.isochron.catalog.wire;
 
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
+import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
-import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Node;
-import io.isochron.catalog.state.NotedHistory;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
@@ -72,29 +71,13 @@ public final class CatalogMethods {
   public static final Method<Done, Seen> LAST_SEEN =
       Method.of("catalog.last-seen", Lane.CONTROL, Done.class, Seen.class);
 
-  /** The same nodes set their whole state aside for the caller, and give its first piece. */
-  public static final Method<Done, Piece> LAST_STATE =
-      Method.of("catalog.last-state", Lane.BULK, Done.class, Piece.class);
+  /** Answered by every engine node from its disk, even while it waits for the catalog. */
+  public static final Method<Done, Followed> FOLLOWED =
+      Method.of("catalog.followed", Lane.CONTROL, Done.class, Followed.class);
 
-  public static final Method<Piece.Wanted, Piece> LAST_STATE_PIECE =
-      Method.of("catalog.last-state-piece", Lane.BULK, Piece.Wanted.class, Piece.class);
-
-  /**
-   * The lineage of the state by which an engine node last deleted stages. It answers from its disk,
-   * even while it waits for the catalog.
-   */
-  public static final Method<Done, Lineage> LAST_SWEEP =
-      Method.of("catalog.last-sweep", Lane.CONTROL, Done.class, Lineage.class);
-
-  /**
-   * An engine node sets its {@link NotedHistory.All} aside, and gives their first piece. It answers
-   * as it does {@link #LAST_SWEEP}.
-   */
-  public static final Method<Done, Piece> NOTES =
-      Method.of("catalog.notes", Lane.BULK, Done.class, Piece.class);
-
-  public static final Method<Piece.Wanted, Piece> NOTES_PIECE =
-      Method.of("catalog.notes-piece", Lane.BULK, Piece.Wanted.class, Piece.class);
+  /** Answered by the leader, to a run that has not ended. */
+  public static final Method<Boot, Replicated> REPLICATED =
+      Method.of("catalog.replicated", Lane.CONTROL, Boot.class, Replicated.class);
 
   /** Answered by every member. */
   public static final Method<Done, Time> CLOCK =

@@ -9,6 +9,7 @@ import io.isochron.catalog.member.CatalogServer;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.member.ReplicatedLog;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.Replicated;
 import io.isochron.catalog.wire.Standing;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
@@ -104,6 +105,11 @@ final class SimCatalog {
       return believesItLeads
           ? new Standing.Lead(applied, new Standing.Electorate(1, new TreeSet<>(MEMBERS), Set.of()))
           : null;
+    }
+
+    @Override
+    public Replicated replicated() {
+      return new Replicated(0, name);
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.isochron.catalog.machine.Rules;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Deed;
+import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
 import io.isochron.core.disk.Disk;
@@ -65,6 +66,29 @@ class HistoryTest {
     assertThat(history.after(-5, Integer.MAX_VALUE)).isEqualTo(DELTAS);
     assertThat(history.after(1000, 5)).isEmpty();
     assertThat(history.lastBy(Instant.ofEpochSecond(9))).isEmpty();
+  }
+
+  @Test
+  void deltasAreFoundOnBothSidesOfSkippedNumbers() {
+    long next = 1L << 51;
+    List<DeltaRecord> deltas = new ArrayList<>(DELTAS.subList(0, 450));
+    for (long number = next; number < next + 500; number++) {
+      deltas.add(
+          new DeltaRecord(
+              number, Instant.EPOCH, 0, "at " + number, "ada", List.of(), 0, null, null));
+    }
+    history.skip(DeltaGaps.NONE.plus(new DeltaGaps.Gap(450, 450, next, Instant.EPOCH, null)));
+    deltas.forEach(history::add);
+    history.spill();
+
+    assertThat(history.after(0, Integer.MAX_VALUE)).isEqualTo(deltas);
+    for (long skipped : List.of(450L, 451L, next - 1)) {
+      assertThat(history.after(skipped, 2)).isEqualTo(deltas.subList(450, 452));
+    }
+    for (DeltaRecord delta : deltas.subList(450, 950)) {
+      assertThat(history.oneMessageAfter(delta.delta() - 1, 1)).containsExactly(delta);
+      assertThat(history.labelled(delta.label())).contains(delta);
+    }
   }
 
   @Test

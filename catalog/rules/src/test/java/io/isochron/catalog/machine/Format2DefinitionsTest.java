@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.Premise;
-import io.isochron.catalog.state.MovedHistory;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Reservation;
 import io.isochron.catalog.state.User;
@@ -172,9 +171,7 @@ class Format2DefinitionsTest {
 
   @Test
   void aRecoveryKeepsItSinceItsCommitMayBeAmongTheLostEntries() {
-    script
-        .log(new Request.Recover(List.of(), List.of(), List.of(), MovedHistory.UNKNOWN))
-        .accepted();
+    script.log(new Request.Recover(List.of(), List.of(), List.of(), 0, 1L << 50, null)).accepted();
     assertThat(script.state().writes()).isEmpty();
     assertThat(script.state().tables()).containsKey(table);
   }

@@ -4,22 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Age;
-import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.ColdRoom;
-import io.isochron.catalog.state.Lineage;
-import io.isochron.catalog.state.MovedHistory;
-import io.isochron.catalog.state.NotedHistory;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.SqlState;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -192,68 +186,6 @@ class RetentionTest {
     script.submit(underWay);
     assertThat(history().cold().stream().flatMap(ColdRange::names)).containsExactly("right", "4-6");
     assertThat(history().sum(ColdRange::rows)).isEqualTo(4);
-  }
-
-  @Test
-  void aRecoveryKeepsTheListingsThatLostEntriesMade() {
-    CatalogState kept = script.state();
-    script.submit(move(0, 4, 3));
-    script.submit(listing("listed"));
-    TableHistory moved = MovedHistory.between(kept, script.state()).tables().get(table);
-    assertThat(moved.listings().map(ColdListing::name)).containsExactly("listed");
-  }
-
-  private Optional<TableHistory> corrected(CatalogState kept) {
-    NotedHistory note = NotedHistory.of(script.state(), script.state().tables().get(table));
-    assertThat(note.isAheadOf(kept.index(), kept.lineage())).isTrue();
-    return MovedHistory.UNKNOWN.correctedBy(kept, table, note).map(it -> it.tables().get(table));
-  }
-
-  private void assertCorrected(CatalogState kept, long floor, long horizon, String... files) {
-    TableHistory moved = corrected(kept).orElseThrow();
-    assertThat(moved.files().map(ColdFile::name)).containsExactly(files);
-    assertThat(moved.floor()).isEqualTo(floor);
-    assertThat(moved.horizon()).isEqualTo(horizon);
-  }
-
-  @Test
-  void aRecoveryTakesFromANoteOnlyTheFilesThatReplacedItsOwn() {
-    script.submit(move(0, 2));
-    script.submit(move(2, 4));
-    CatalogState kept = script.state();
-    script.submit(move(4, 6));
-    script.submit(move(6, 8));
-    assertThat(corrected(kept)).isEmpty();
-
-    script.submit(move(2, 6));
-    assertCorrected(kept, 0, 6, "0-2", "2-6");
-
-    script.submit(new Command.RaiseFloor(table, 3));
-    script.submit(move(3, 6));
-    assertCorrected(kept, 3, 6, "3-6");
-  }
-
-  @Test
-  void aRecoveryListsNoNotedFileInWhichALostDeltaEndedVersions() {
-    script.submit(move(0, 2));
-    script.submit(move(2, 4));
-    CatalogState kept = script.state();
-    script.write(table, 0);
-    script.submit(move(2, 11));
-    assertCorrected(kept, 0, 2, "0-2");
-
-    script.submit(new Command.RaiseFloor(table, 11));
-    assertThat(corrected(kept)).isEmpty();
-  }
-
-  @Test
-  void aNoteFromBeforeAnEarlierRecoveryIsNotAheadOfIt() {
-    script.submit(move(0, 4));
-    CatalogState state = script.state();
-    NotedHistory note = NotedHistory.of(state, state.tables().get(table));
-    Lineage recovered = state.lineage().plus(new Lineage.Stretch(9, 9, Instant.EPOCH, 1, 1, true));
-    assertThat(note.isAheadOf(state.index(), state.lineage())).isFalse();
-    assertThat(note.isAheadOf(0, recovered)).isFalse();
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.Replicated;
 import io.isochron.catalog.wire.Standing;
 import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Network;
@@ -66,6 +67,11 @@ final class SimClocks {
     @Override
     public boolean isOnDiskOf(String member, long entry) {
       return true;
+    }
+
+    @Override
+    public Replicated replicated() {
+      throw new UnsupportedOperationException("no node deletes anything here");
     }
 
     @Override

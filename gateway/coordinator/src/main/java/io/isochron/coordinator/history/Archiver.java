@@ -181,6 +181,9 @@ public final class Archiver {
     for (long seen = Math.max(after, table.createdAt());
         seen < Math.min(horizon, table.lastDelta()); ) {
       for (DeltaRecord delta : someDeltasAfter.apply(seen)) {
+        if (delta.delta() > horizon) {
+          return new Step(after, horizon, rows); // Some numbers before it were skipped.
+        }
         seen = delta.delta();
         rows += delta.tables().contains(table.name()) ? delta.rowCount() : 0;
         if (rows >= wantedRows) {

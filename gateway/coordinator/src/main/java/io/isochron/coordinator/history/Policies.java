@@ -182,7 +182,7 @@ public final class Policies {
     }
     CatalogState state = catalog.state();
     if (age.unit() == null) {
-      return Math.max(0, state.lastDelta() - age.amount());
+      return state.gaps().before(state.lastDelta(), age.amount());
     }
     Instant then = elapsed.ago(age);
     if (!then.isAfter(Instant.EPOCH)) {

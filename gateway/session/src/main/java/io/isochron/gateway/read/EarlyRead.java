@@ -115,6 +115,8 @@ abstract class EarlyRead<T> {
             && session.identity().mayRead(state, table.id())
             && !session.transaction().hasChanged(table.id(), session.settings(), state)
             && Math.max(delta, statementDelta(state)) <= state.lastDelta()
+            && state.gaps().hiding(delta).isEmpty()
+            && state.gaps().hiding(statementDelta(state)).isEmpty()
             && delta >= table.floor()
             && table.existsAt(delta)
             && table.name().equals(planned.name())

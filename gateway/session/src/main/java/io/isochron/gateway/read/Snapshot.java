@@ -424,6 +424,9 @@ public final class Snapshot implements Tables {
       throw SqlState.INVALID_PARAMETER.error(
           "changes() needs a first delta from 0 to its second, " + last + ", but got " + first);
     }
+    if (period == TableRef.Period.CHANGES) {
+      committed().requireCommitted(first);
+    }
     table.requireRetained(first);
     if (first < table.createdAt() && state().table(name, first).isPresent()) {
       throw SqlState.UNDEFINED_TABLE.error(
@@ -469,6 +472,7 @@ public final class Snapshot implements Tables {
     if (!time.isBefore(state().stampedAt())) {
       throw SqlState.INVALID_PARAMETER.error("cannot read at " + time + ", which is in the future");
     }
+    state().gaps().requireKnownAt(time);
     return cluster.catalog().deltaAt(time, cluster.deadline(settings));
   }
 

@@ -200,14 +200,8 @@ enum SysView {
                   rights,
                   new String(label.get(0), UTF_8),
                   state.lastDelta())
-              : deltas(cluster, session.settings(), rights, 0, state.lastDelta());
-      case RECENT_DELTAS ->
-          deltas(
-              cluster,
-              session.settings(),
-              rights,
-              Math.max(0, state.lastDelta() - RECENT),
-              state.lastDelta());
+              : deltas(cluster, session.settings(), rights, state, Long.MAX_VALUE);
+      case RECENT_DELTAS -> deltas(cluster, session.settings(), rights, state, RECENT);
       case EVENTS ->
           paged(
               0,
@@ -277,20 +271,24 @@ enum SysView {
             .flatMap(delta -> rows(delta, rights)));
   }
 
+  /** The last so many of a state's deltas. */
   private RowCursor deltas(
-      Cluster cluster, Settings settings, Rights rights, long after, long last) {
+      Cluster cluster, Settings settings, Rights rights, CatalogState state, long most) {
+    long last = state.gaps().countUpTo(state.lastDelta());
     return paged(
-        after,
+        Math.max(0, last - most),
         last,
         given ->
             cluster
                 .catalog()
                 .deltas(
-                    given, (int) Math.min(Batch.ROWS, last - given), cluster.deadline(settings)),
+                    state.gaps().numberOf(given),
+                    (int) Math.min(Batch.ROWS, last - given),
+                    cluster.deadline(settings)),
         delta -> rows(delta, rights));
   }
 
-  /** What is kept for ever comes a page at a time. Its records are numbered with no gaps. */
+  /** What is kept for ever comes a page at a time. Its records are counted from 1. */
   private <T> RowCursor paged(
       long after,
       long last,

@@ -28,7 +28,6 @@ public final class ColdDuty {
   private static final Duration HUNG = Duration.ofMinutes(1);
 
   private final Peers peers;
-  private final RewindWatch rewinds;
   private volatile boolean isOnDuty;
 
   /** For each chore whose last try has not succeeded: from when that counts as failing. */
@@ -36,7 +35,6 @@ public final class ColdDuty {
 
   private ColdDuty(Peers peers) {
     this.peers = peers;
-    rewinds = new RewindWatch(peers);
   }
 
   public static ColdDuty start(Peers peers, Network network) {
@@ -52,10 +50,6 @@ public final class ColdDuty {
 
   boolean isOnDuty() {
     return isOnDuty;
-  }
-
-  boolean maySweep() {
-    return isOnDuty && !rewinds.isWaiting(peers.catalog().state());
   }
 
   /** Runs a chore's work on the store, and notes how it goes. */

@@ -15,7 +15,6 @@ import io.isochron.core.batch.StoredRow;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
-import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
 import io.isochron.engine.ValidityBounds;
@@ -24,8 +23,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -89,42 +86,7 @@ public final class ColdHistory {
     if (scan.first() >= cut) {
       return scanHot(handle, scan, hotMemory);
     }
-    return joined(
-        id,
-        scan,
-        cut,
-        hot -> scanHot(handle, hot, hotMemory),
-        ranges(id, scan.first(), endedBy(cut, scan)),
-        (e, range) -> explain(e, id, scan.first(), range),
-        memory);
-  }
-
-  /** The same for a copy that is not serving, by ranges that the catalog need not list. */
-  BatchCursor scanWith(List<ColdRange> all, Copy copy, CopyId id, Scan scan) {
-    long cut = copy.historyFloor();
-    return joined(
-        id,
-        scan,
-        cut,
-        copy::scan,
-        within(all, scan.first(), endedBy(cut, scan)),
-        (e, _) ->
-            e.state() == SqlState.IO_ERROR ? SqlState.NODE_UNREACHABLE.error(e.getMessage(), e) : e,
-        _ -> {});
-  }
-
-  private static long endedBy(long cut, Scan scan) {
-    return Math.min(cut, ValidityBounds.of(scan).lastTo());
-  }
-
-  private BatchCursor joined(
-      CopyId id,
-      Scan scan,
-      long cut,
-      Function<Scan, BatchCursor> engine,
-      List<ColdRange> ranges,
-      BiFunction<IsochronException, ColdRange, IsochronException> explanation,
-      LongConsumer memory) {
+    List<ColdRange> ranges = ranges(id, scan.first(), endedBy(cut, scan));
     int[] columns = ColumnIds.union(scan.columns(), ColumnIds.SYS_FROM, ColumnIds.SYS_TO);
     if (scan.ordered() || !scan.keys().isAll()) {
       columns = ColumnIds.union(columns, ColumnIds.KEY);
@@ -133,7 +95,7 @@ public final class ColdHistory {
     List<Supplier<BatchCursor>> parts = new ArrayList<>();
     for (Scan hot : hotScans(cold, cut)) {
       ValidityBounds lives = ValidityBounds.of(hot);
-      parts.add(() -> engine.apply(hot).map(batch -> pick(batch, scan, lives)));
+      parts.add(() -> scanHot(handle, hot, hotMemory).map(batch -> pick(batch, scan, lives)));
     }
     ValidityBounds ended = new ValidityBounds(1, scan.last(), endedBy(cut, scan));
     for (ColdRange range : ranges) {
@@ -147,7 +109,9 @@ public final class ColdHistory {
                   batch -> pick(batch, scan, ended),
                   memory);
       parts.add(
-          () -> translating(BatchCursor.chain(List.of(files)), e -> explanation.apply(e, range)));
+          () ->
+              translating(
+                  BatchCursor.chain(List.of(files)), e -> explain(e, id, scan.first(), range)));
     }
     BatchCursor all = scan.ordered() ? merged(parts) : BatchCursor.chain(parts);
     return all.map(batch -> clip(batch, scan).project(scan.columns()));
@@ -223,6 +187,10 @@ public final class ColdHistory {
       throw SqlState.UNAVAILABLE.error("it has not heard where the history of its copy went");
     }
     return within(table.history().cold(), first, cut);
+  }
+
+  private static long endedBy(long cut, Scan scan) {
+    return Math.min(cut, ValidityBounds.of(scan).lastTo());
   }
 
   private static List<ColdRange> within(List<ColdRange> ranges, long first, long cut) {

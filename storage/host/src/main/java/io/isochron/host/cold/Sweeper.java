@@ -13,6 +13,7 @@ import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.RetryingTask;
 import io.isochron.core.run.Scheduler;
+import io.isochron.host.follow.Deletions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,7 +29,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Deletes the cold files that no table lists or ever will: those truncated, rewritten or purged,
  * and those of moves that failed. That follows from any catalog state, however old, and from no
- * clock. Every engine node runs one, which acts while the node is on {@link ColdDuty}.
+ * clock, so it goes by one that {@link Deletions} allows. Every engine node runs one, which acts
+ * while the node is on {@link ColdDuty}.
  */
 public final class Sweeper {
   private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
@@ -59,6 +61,7 @@ public final class Sweeper {
   private final ColdStore store;
   private final StoreOwnership ownership;
   private final ColdDuty duty;
+  private final Deletions deletions;
 
   /** A look ends once it has found this many files to delete, and the next follows at once. */
   private final int namesAtOnce;
@@ -81,6 +84,7 @@ public final class Sweeper {
       ColdStore store,
       StoreOwnership ownership,
       ColdDuty duty,
+      Deletions deletions,
       int namesAtOnce) {
     this.namesAtOnce = namesAtOnce;
     this.catalog = catalog;
@@ -88,6 +92,7 @@ public final class Sweeper {
     this.store = store;
     this.ownership = ownership;
     this.duty = duty;
+    this.deletions = deletions;
     nextRound = scheduler.deadline(Duration.ZERO);
   }
 
@@ -97,29 +102,31 @@ public final class Sweeper {
       ColdStore store,
       StoreOwnership ownership,
       ColdDuty duty,
+      Deletions deletions,
       int namesAtOnce) {
-    Sweeper sweeper = new Sweeper(catalog, scheduler, store, ownership, duty, namesAtOnce);
+    Sweeper sweeper =
+        new Sweeper(catalog, scheduler, store, ownership, duty, deletions, namesAtOnce);
     RetryingTask.repeat(scheduler, "sweeping the cold store", TICK, sweeper::sweepIfDue);
   }
 
   private void sweepIfDue() {
-    if (!duty.maySweep()) {
+    if (!duty.isOnDuty()) {
       return;
     }
-    CatalogState state = catalog.state();
-    List<Mark> marks =
-        state.tables().values().stream()
-            .map(
-                table ->
-                    new Mark(table.id(), table.history().epoch(), table.history().cold().size()))
-            .toList();
-    // A table may have come, been archived and been purged since the last look.
-    int created = state.tableIds().values().stream().mapToInt(List::size).sum();
+    CatalogState state = settledState();
+    if (state.index() == 0) {
+      return;
+    }
+    List<Mark> marks = marks(state);
+    int created = created(state);
     if (!marks.equals(swept)
         || created != createdWhenSwept
         || nextRound.hasPassed()
         || retry != null && retry.due.hasPassed()) {
       Unlisted unlisted = duty.attempt("sweep", () -> look(state));
+      if (!unlisted.unwanted.isEmpty()) {
+        deletions.noteDeletion(state.index());
+      }
       if (!unlisted.unwanted.isEmpty() || retry != null) {
         delete(unlisted.unwanted);
       }
@@ -133,6 +140,29 @@ public final class Sweeper {
         giveUpOnStalled(unlisted.moving);
       }
     }
+  }
+
+  /** The latest, if it differs in what it lets go and is settled within a moment. */
+  private CatalogState settledState() {
+    CatalogState latest = catalog.state();
+    CatalogState settled = deletions.settled();
+    if (latest.coldClaims() != null && nextRound.hasPassed()
+        || !marks(latest).equals(marks(settled))
+        || created(latest) != created(settled)) {
+      deletions.awaitSettled(latest.index(), scheduler.deadline(TICK));
+    }
+    return deletions.settled();
+  }
+
+  private static List<Mark> marks(CatalogState state) {
+    return state.tables().values().stream()
+        .map(table -> new Mark(table.id(), table.history().epoch(), table.history().cold().size()))
+        .toList();
+  }
+
+  /** A table may have come, been archived and been purged since the last look. */
+  private static int created(CatalogState state) {
+    return state.tableIds().values().stream().mapToInt(List::size).sum();
   }
 
   private Unlisted look(CatalogState state) {

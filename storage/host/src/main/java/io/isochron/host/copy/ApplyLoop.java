@@ -2,6 +2,7 @@ package io.isochron.host.copy;
 
 import static io.isochron.core.error.Invariants.invariant;
 
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
@@ -14,6 +15,7 @@ import io.isochron.core.run.Scheduler;
 import io.isochron.core.run.Signal;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
+import io.isochron.host.follow.Deletions;
 import io.isochron.host.stage.ShardStage;
 import io.isochron.host.stage.StageKeeper;
 import io.isochron.nodeapi.HealthCalls;
@@ -37,6 +39,9 @@ final class ApplyLoop {
 
   private static final int LOOK_DUTY = 20;
 
+  /** With every catalog member up, an entry is settled well within this. */
+  private static final Duration SETTLING = Duration.ofSeconds(1);
+
   final CopySlot slot;
   final Upkeep upkeep;
   private final HostServices context;
@@ -54,6 +59,11 @@ final class ApplyLoop {
   private record Lull(long lastChange, long through) {}
 
   private Lull lull = new Lull(0, 0);
+
+  /** The index at which the copy was first found not to be placed here, or 0 while it is. */
+  private long unplacedAt;
+
+  private final Runnable wakeLoop = this::wake;
 
   ApplyLoop(HostServices context, CopyId id, Signal advanced, Runnable onPurged) {
     this.context = context;
@@ -118,6 +128,7 @@ final class ApplyLoop {
 
   /** Returns false if there was nothing to do. */
   private boolean step(Table table, Shard shard) {
+    unplacedAt = 0;
     HealthCalls.CopyReport now = slot.report();
     switch (now.condition()) {
       case OPENING -> open(table, shard);
@@ -240,7 +251,7 @@ final class ApplyLoop {
 
   /** A stage may have been lost on all its disks, while a peer's engine has its rows. */
   private void advance(Table table, long applied, List<Change> pending) {
-    context.lineage().extend();
+    context.followed().extend();
     try {
       apply(table, applied, pending);
     } catch (IsochronException noStage) {
@@ -306,6 +317,23 @@ final class ApplyLoop {
   }
 
   private boolean drop() {
+    Deletions deletions = context.deletions();
+    CatalogState state = context.catalog().state();
+    if (state.tables().containsKey(id.table()) || state.isPurged(id.table())) {
+      unplacedAt = unplacedAt == 0 ? state.index() : unplacedAt;
+      boolean isSettled =
+          deletions.awaitSettled(unplacedAt, context.scheduler().deadline(SETTLING));
+      if (context.tableIfPlacedHere(id) != null) {
+        return true;
+      }
+      if (!isSettled) {
+        upkeep.checkpoint(); // The redo log will not keep its last changes for as long.
+        slot.withdraw(HealthCalls.Condition.OPENING);
+        deletions.whenSettled(unplacedAt, wakeLoop);
+        return false;
+      }
+      deletions.noteDeletion(unplacedAt);
+    }
     slot.withdraw(HealthCalls.Condition.OPENING);
     upkeep.excluding(
         () ->

@@ -97,6 +97,7 @@ public final class Copies {
         }
       }
     }
+    context.followed().confirm(delta);
     return true;
   }
 
@@ -157,7 +158,11 @@ public final class Copies {
     while (true) {
       CatalogState state = catalog.state();
       for (Table table : state.tables().values()) {
-        wakeChanged(seen.get(table.id()), table);
+        Table before = seen.get(table.id());
+        if (before != null && before.history().keptHot() != table.history().keptHot()) {
+          context.deletions().want(state.index()); // In time for the copies' next checkpoint.
+        }
+        wakeChanged(before, table);
       }
       for (int table : seen.keySet()) {
         if (!state.tables().containsKey(table)) {
@@ -244,14 +249,11 @@ public final class Copies {
 
   /** Whether a copy may need the redo log to come back with a delta. A rebuild does not. */
   private boolean lacks(CopyId id, long delta) {
-    if (context.tableIfPlacedHere(id) == null) {
-      return false;
-    }
     ApplyLoop follower = followers.get(id);
     HealthCalls.CopyReport now = follower == null ? null : follower.slot.report();
-    return now == null
-        || now.condition() == HealthCalls.Condition.OPENING
-        || now.condition() == HealthCalls.Condition.SERVING && now.durable() < delta;
+    return now == null || now.condition() == HealthCalls.Condition.OPENING
+        ? context.tableIfPlacedHere(id) != null
+        : now.condition() == HealthCalls.Condition.SERVING && now.durable() < delta;
   }
 
   /**

@@ -6,6 +6,8 @@ import io.isochron.catalog.state.Table;
 import io.isochron.core.run.Scheduler;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Engine;
+import io.isochron.host.follow.Deletions;
+import io.isochron.host.follow.FollowedLog;
 import io.isochron.host.stage.StageFetcher;
 import io.isochron.host.stage.StageMerge;
 import java.time.Duration;
@@ -23,7 +25,8 @@ public record HostServices(
     PeerVersions sources,
     Rebuilds rebuilds,
     RedoLog redo,
-    AppliedLineage lineage,
+    FollowedLog followed,
+    Deletions deletions,
     ApplyRounds rounds,
     ColdCheck coldCheck,
     Duration checkpointDelay) {
@@ -37,7 +40,7 @@ public record HostServices(
   /** The same for a copy that is about to take the table's deltas. May block. */
   @Nullable Table tableToApply(CopyId id) {
     Table table = tableIfPlacedHere(id);
-    lineage.extend();
+    followed.extend();
     return table;
   }
 

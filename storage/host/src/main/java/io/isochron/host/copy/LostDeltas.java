@@ -19,33 +19,27 @@ import io.isochron.engine.server.ServerEngine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Takes the deltas that a recovery of the catalog lost out of this node's copies. Their numbers are
- * used again, so nothing else would tell a copy that holds one from a copy that is right.
- */
+/** Takes the deltas that a recovery of the catalog lost out of this node's copies. */
 public final class LostDeltas {
   private static final Logger LOG = LoggerFactory.getLogger(LostDeltas.class);
 
   private final HostServices context;
-  private final DroppedHistory dropped;
 
   private static final int MOVES_AN_ENTRY = 4096;
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-  public LostDeltas(HostServices context, DroppedHistory dropped) {
-    this.dropped = dropped;
+  public LostDeltas(HostServices context) {
     this.context = context;
   }
 
   /** Runs before any copy is opened. */
   public void undo() {
     context
-        .lineage()
+        .followed()
         .kept()
         .ifPresent(
             kept -> {
@@ -55,14 +49,13 @@ public final class LostDeltas {
                 disownEarlierStates(served);
               }
               stored.forEach(id -> undoAfter(kept, id));
-              context.scheduler().run(Scheduler.Pool.SYNC, dropped::forget);
-              context.lineage().extend();
+              context.followed().extend();
             });
   }
 
   /**
-   * Lost entries may have moved a shard here, and had its earlier holders delete it. So this node
-   * becomes one more holder, until the supervisor finds that the others can stand alone.
+   * Lost entries may have moved a shard here, from holders that then missed its changes. So this
+   * node becomes one more holder, until the supervisor finds that the others can stand alone.
    */
   private void placeHereAgain(List<CopyId> stored) {
     Catalog catalog = context.catalog();
@@ -155,12 +148,7 @@ public final class LostDeltas {
     if (table == null || delta < table.createdAt()) {
       return delta == copy.applied();
     }
-    long floor = copy.historyFloor();
-    if (floor > Math.min(table.history().keptHot(), kept)
-        && takeBack(id, copy, table, delta, shared)) {
-      return true;
-    }
-    if (floor > kept) {
+    if (copy.historyFloor() > kept) {
       return false;
     }
     int[] values = table.withColumnsUpTo(delta).everyValueId();
@@ -171,40 +159,20 @@ public final class LostDeltas {
           id,
           copy.applied(),
           shared);
-      restore(id, table, delta, floor, copy::scan);
+      restore(id, copy, table, delta);
     }
     return true;
-  }
-
-  /** Rewinds a copy with the versions that lost entries archived. False if those cannot be had. */
-  private boolean takeBack(CopyId id, Copy copy, Table table, long delta, long shared) {
-    long reach = dropped.reach(id, copy.historyFloor());
-    if (reach >= copy.historyFloor() || reach > shared) {
-      return false;
-    }
-    LOG.warn("copy {} takes archived versions back, and goes on from delta {}", id, delta);
-    try {
-      restore(id, table, delta, reach, scan -> dropped.scan(id, copy, scan));
-      return true;
-    } catch (IsochronException e) {
-      if (willPass(e)) {
-        throw e;
-      }
-      LOG.error("copy {} has to do without them: {}", id, e.getMessage());
-      return false;
-    }
   }
 
   private static boolean willPass(IsochronException trouble) {
     return trouble.state() == SqlState.NODE_UNREACHABLE || trouble.state() == SqlState.DISK_FULL;
   }
 
-  /** The shard did not change from {@code delta} to {@code reach}, if that is later. */
-  private void restore(
-      CopyId id, Table table, long delta, long reach, Function<Scan, BatchCursor> source) {
-    long floor = Math.min(delta, Math.max(table.droppable(id.shard()), reach));
+  /** The shard did not change from {@code delta} to the copy's floor, if that is later. */
+  private void restore(CopyId id, Copy copy, Table table, long delta) {
+    long floor = Math.min(delta, copy.historyFloor());
     int[] values = table.withColumnsUpTo(delta).everyValueId();
-    try (BatchCursor versions = source.apply(Scan.history(floor, delta, values))) {
+    try (BatchCursor versions = copy.scan(Scan.history(floor, delta, values))) {
       context
           .engine()
           .restore(id, new Snapshot(delta, floor, table.schemaAt(delta)), versions)

@@ -32,7 +32,7 @@ final class MissedChanges implements AutoCloseable {
 
   private static final FileKind KIND = new FileKind("MISS");
 
-  /** A run is sorted as longs, whose low bits are a row's place. */
+  /** A run is sorted as longs: the rank of a row's delta, then the row's place in these bits. */
   private static final int PLACE_BITS = 24;
 
   private static final int BLOCK_BYTES = 64 << 10;
@@ -159,7 +159,10 @@ final class MissedChanges implements AutoCloseable {
     batches.clear();
     LongVector deltas = changes.longs(ColumnIds.SYS_FROM);
     long[] sorted = new long[changes.rows()];
-    Arrays.setAll(sorted, row -> (deltas.get(row) - after) << PLACE_BITS | row);
+    long[] distinct =
+        Arrays.stream(deltas.values(), 0, sorted.length).sorted().distinct().toArray();
+    Arrays.setAll(
+        sorted, row -> (long) Arrays.binarySearch(distinct, deltas.get(row)) << PLACE_BITS | row);
     Arrays.sort(sorted);
     int[] order = new int[sorted.length];
     Arrays.setAll(order, place -> (int) sorted[place] & ((1 << PLACE_BITS) - 1));

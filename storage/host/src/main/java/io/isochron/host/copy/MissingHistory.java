@@ -14,9 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rebuilds a copy that has dropped versions which the catalog expects in the engines, as it may
- * have for entries that a recovery lost. The copy is right as far as it goes, and may be the only
- * one, so it serves until a peer has them. For the copy's apply loop alone.
+ * Rebuilds a copy that lacks versions which the catalog expects in the engines. It does if it was
+ * built after an entry that archived them, and a recovery lost that entry. The copy is right as far
+ * as it goes, so it serves until a peer has them. For the copy's apply loop alone.
  */
 final class MissingHistory {
   private static final Logger LOG = LoggerFactory.getLogger(MissingHistory.class);

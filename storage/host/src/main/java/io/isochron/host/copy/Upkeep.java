@@ -1,5 +1,6 @@
 package io.isochron.host.copy;
 
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.Locks;
@@ -7,6 +8,7 @@ import io.isochron.core.run.RetryingTask;
 import io.isochron.core.run.Scheduler;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
+import io.isochron.host.follow.Deletions;
 import io.isochron.nodeapi.HealthCalls;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,6 +30,7 @@ final class Upkeep {
 
   private final RetryingTask checkpointing;
   private final RetryingTask merging;
+  private final Runnable onSettled = this::soon;
   private final AtomicBoolean scheduled = new AtomicBoolean();
 
   /** Of the staged changes that no checkpoint has yet been begun for. */
@@ -103,11 +106,12 @@ final class Upkeep {
   /** Checkpoints now, which frees stages, and then has the merges done that are due. */
   void tidy() {
     long bytes = owedBytes.get();
+    long allowed = allowedFloor();
     withCopy(
         copy -> {
           Table table = context.tableIfPlacedHere(id);
           if (table != null) {
-            dropHistory(table, copy);
+            dropHistory(table, copy, allowed);
             copy.keepIndexes(table.schema(), table.indexKeys());
           }
           copy.checkpoint();
@@ -130,8 +134,32 @@ final class Upkeep {
     }
   }
 
-  private void dropHistory(Table table, Copy copy) {
-    long floor = witness.droppable(table, copy);
+  /** Up to where every catalog member's log lets the copy drop history. Blocks. */
+  private long allowedFloor() {
+    CatalogState state = context.catalog().state();
+    Table table = state.tables().get(id.table());
+    long floor;
+    try (CopyHandle handle = slot.tryAcquire()) {
+      floor = handle == null ? Long.MAX_VALUE : handle.copy().historyFloor();
+    }
+    if (table == null || table.droppable(id.shard()) <= floor) {
+      return 0;
+    }
+    Deletions deletions = context.deletions();
+    CatalogState settled = deletions.settled();
+    Table then = settled.tables().get(id.table());
+    long allowed = then == null ? 0 : then.history().keptHot();
+    if (allowed < table.droppable(id.shard())) {
+      deletions.whenSettled(state.index(), onSettled);
+    }
+    if (allowed > floor) {
+      deletions.noteDeletion(settled.index());
+    }
+    return allowed;
+  }
+
+  private void dropHistory(Table table, Copy copy, long allowed) {
+    long floor = Math.min(allowed, witness.droppable(table, copy));
     // A copy that has not applied the floor is about to be rebuilt.
     if (floor > copy.historyFloor() && floor <= copy.applied()) {
       copy.dropHistory(floor);

@@ -14,6 +14,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Locks;
 import io.isochron.core.run.Scheduler;
+import io.isochron.host.follow.Deletions;
 import io.isochron.nodeapi.StagedChunk;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -220,15 +221,15 @@ final class SharedLog {
    * Deletes the files whose writes are all spent, and erases purged tables from the others. Returns
    * the bytes of those that committed writes keep.
    */
-  long sweep(CatalogState state) {
+  long sweep(CatalogState state, Deletions deletions) {
     List<Part> spent = new ArrayList<>();
     List<Part> soiled = new ArrayList<>();
     long committed = 0;
     writing.lock();
     try {
       for (Part part : List.copyOf(parts)) {
-        part.writes.removeIf(state::isSpent);
-        boolean holdsPurged = part.tables.stream().anyMatch(state::isPurged);
+        part.writes.removeIf(write -> deletions.isSpent(write, part.tables));
+        boolean holdsPurged = part.tables.stream().anyMatch(deletions::isPurged);
         boolean isIdle = scheduler.nanoTime() - lastAppendAt >= KEPT_OPEN.toNanos();
         if (open != null && open.part.equals(part)) {
           if (holdsPurged || isIdle && part.writes.isEmpty()) {
@@ -252,22 +253,23 @@ final class SharedLog {
           Scheduler.Pool.SYNC,
           () -> {
             spent.forEach(part -> disk.delete(part.file));
-            soiled.forEach(part -> erase(part, state));
+            soiled.forEach(part -> erase(part, deletions));
           });
     }
     return committed;
   }
 
-  private void erase(Part part, CatalogState state) {
+  private void erase(Part part, Deletions deletions) {
+    List<Integer> purged = part.tables.stream().filter(deletions::isPurged).toList();
     LogFile.blank(
         disk,
         part.file,
         KIND,
         payload -> {
           Entry entry = CODEC.read(payload);
-          boolean kept = entry.chunk != null && !state.isPurged(entry.chunk.shard().table());
+          boolean kept = entry.chunk != null && !purged.contains(entry.chunk.shard().table());
           return CODEC.encode(kept ? entry : new Entry(entry.write, null));
         });
-    part.tables.removeIf(state::isPurged);
+    purged.forEach(part.tables::remove);
   }
 }

@@ -10,10 +10,12 @@ import io.isochron.nodeapi.StagedChunk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What this node has of one write. Thread-safe. */
@@ -128,7 +130,12 @@ final class Stage {
     forgetShards();
   }
 
-  private void forgetShards() {
+  Set<Integer> tables() {
+    return shards.keySet().stream().map(CopyId::table).collect(Collectors.toSet());
+  }
+
+  /** Frees the memory of its chunks, and leaves its files. */
+  void forgetShards() {
     shards.values().forEach(ShardStage::clear);
   }
 }

@@ -11,6 +11,11 @@ package io.isochron.host.stage;
  * @param reserveBytes disk that new writes must leave free, so that the engine can still checkpoint
  */
 public record StageLimits(long cacheBytes, long mergeBytes, long budgetBytes, long reserveBytes) {
+  /** The free disk that writes need in order to go on unhindered. */
+  public long roomBytes() {
+    return budgetBytes + reserveBytes;
+  }
+
   /** A stage up to this size needs no file of its own. */
   long sharedBytes() {
     return Math.min(1 << 20, budgetBytes / 32);

@@ -13,6 +13,7 @@ import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.run.RetryingTask;
 import io.isochron.core.run.Scheduler;
 import io.isochron.engine.CopyId;
+import io.isochron.host.follow.Deletions;
 import io.isochron.nodeapi.StagedChunk;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,13 +44,17 @@ public final class Stages {
   private final Catalog catalog;
   private final Scheduler scheduler;
   private final Disk disk;
-  private final LastSweep lastSweep;
+  private final Deletions deletions;
   private final StageLimits limits;
   private final BulkWrites bulkWrites;
   private final Hold cache;
   private final SharedLog shared;
   private final AtomicLong lastFile = new AtomicLong();
   private final ConcurrentNavigableMap<Long, Stage> stages = new ConcurrentSkipListMap<>();
+
+  /** Those that only wait for {@link Deletions}. For the sweep alone. */
+  private final List<Map.Entry<Long, Stage>> spent = new ArrayList<>();
+
   private volatile long committedBytes;
   private volatile long freeBytes;
 
@@ -58,13 +63,13 @@ public final class Stages {
       Catalog catalog,
       Scheduler scheduler,
       Disk disk,
-      LastSweep lastSweep,
+      Deletions deletions,
       StageLimits limits,
       MemoryBudget memory) {
     this.catalog = catalog;
     this.scheduler = scheduler;
     this.disk = disk;
-    this.lastSweep = lastSweep;
+    this.deletions = deletions;
     this.limits = limits;
     bulkWrites = new BulkWrites(scheduler, limits.budgetBytes() * 3 / 4);
     // What can be spared is half of a budget.
@@ -72,11 +77,7 @@ public final class Stages {
     shared = new SharedLog(catalog, scheduler, disk, limits.sharedBytes());
     List<CompletableFuture<Done>> recovering = new ArrayList<>();
     CatalogState state = catalog.state();
-    List<String> files = disk.list();
-    if (!files.isEmpty()) {
-      lastSweep.note(state);
-    }
-    for (String file : files) {
+    for (String file : disk.list()) {
       if (SharedLog.owns(file)) {
         shared.recover(file, (write, chunk, location) -> recover(state, write, chunk, location));
         continue;
@@ -161,7 +162,9 @@ public final class Stages {
   }
 
   private void recover(CatalogState state, long write, String file) {
-    if (state.isSpent(write)) {
+    // Until the file is read, it may be of any table.
+    List<Integer> tables = state.tableIds().values().stream().flatMap(List::stream).toList();
+    if (deletions.isSpent(write, tables)) {
       disk.delete(file);
     } else {
       stages.computeIfAbsent(write, this::newStage).recover(file);
@@ -178,19 +181,29 @@ public final class Stages {
     }
   }
 
+  private boolean deleteIfAllowed(long write, Stage stage) {
+    boolean isAllowed = deletions.isSpent(write, stage.tables());
+    if (isAllowed) {
+      stage.delete();
+    } else {
+      stage.forgetShards();
+    }
+    return isAllowed;
+  }
+
   private void sweep() {
     CatalogState state = catalog.state();
     long committed = 0;
     for (Map.Entry<Long, Stage> entry : stages.entrySet()) {
       if (state.isSpent(entry.getKey())) {
-        lastSweep.note(state);
         stages.remove(entry.getKey());
-        entry.getValue().delete();
+        spent.add(Map.entry(entry.getKey(), entry.getValue()));
       } else if (state.stages().containsKey(entry.getKey())) {
         committed += entry.getValue().bytes();
       }
     }
-    committed += shared.sweep(state);
+    spent.removeIf(it -> deleteIfAllowed(it.getKey(), it.getValue()));
+    committed += shared.sweep(state, deletions);
     committedBytes = committed;
     freeBytes = committed == 0 ? Long.MAX_VALUE : disk.freeBytes();
   }

@@ -7,7 +7,6 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Request;
-import io.isochron.catalog.state.MovedHistory;
 import io.isochron.catalog.state.Node;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.ColumnIds;
@@ -22,6 +21,7 @@ import io.isochron.core.schema.Schema;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Engine;
+import io.isochron.host.follow.FollowedLog;
 import io.isochron.memorycatalog.MemoryLog;
 import io.isochron.rpc.Network;
 import io.isochron.testkit.sim.SimDisk;
@@ -138,11 +138,12 @@ class LostDeltasTest {
             null,
             rebuilds,
             null,
-            new AppliedLineage(catalog, clock, disk),
+            new FollowedLog(catalog, clock, disk),
+            null,
             null,
             null,
             null);
-    new LostDeltas(context, answering(DroppedHistory.class, _ -> null)).undo();
+    new LostDeltas(context).undo();
     return rebuilds;
   }
 
@@ -156,7 +157,7 @@ class LostDeltasTest {
     try (CatalogClient before = CatalogClient.join(network, clock, List.of("here"), "row", null)) {
       kept.accept(before, clock.deadline(OUTAGE));
     }
-    Request recover = new Request.Recover(List.of(), List.of(), List.of(), MovedHistory.UNKNOWN);
+    Request recover = new Request.Recover(List.of(), List.of(), List.of(), 0, 1L << 50, null);
     Futures.join(log.append(Entry.untimed(recover))).accepted();
     return CatalogClient.join(network, clock, List.of("here"), "row", null);
   }

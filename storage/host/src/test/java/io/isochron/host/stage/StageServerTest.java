@@ -10,12 +10,15 @@ import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Staged;
+import io.isochron.catalog.wire.Followed;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.MemoryBudget;
 import io.isochron.core.run.Scheduler;
 import io.isochron.engine.CopyId;
+import io.isochron.host.follow.Deletions;
+import io.isochron.host.follow.FollowedLog;
 import io.isochron.memorycatalog.MemoryLog;
 import io.isochron.nodeapi.PatchCalls;
 import io.isochron.nodeapi.Peers;
@@ -52,31 +55,32 @@ class StageServerTest {
       Network peer,
       MemoryLog log,
       SimDisk hostDisk) {
-    LastSweep lastSweep() {
-      return new LastSweep(clock, hostDisk.mount());
+    long termOnDisk() {
+      return FollowedLog.read(hostDisk.mount()).orElse(Followed.NOTHING).lineage().term();
     }
 
-    /** Has a new leader log an entry, by which the write is over. */
+    /** Has a new leader log an entry after the write began, by which it is over. */
     void endWriteInTerm(long term) {
-      while (!catalog.state().isSpent(WRITE)) {
+      while (catalog.state().index() <= WRITE) {
         Request start =
             new Request.Start(
                 "peer", catalog.state().nodes().get("peer").boot(), catalog.state().index(), 0);
         Entry entry = new Entry(clock.now(), start);
-        Futures.join(
-                log.append(
-                    catalog.state().lineage().term() == term ? entry : entry.beginning(term)))
+        Futures.join(log.append(catalog.state().index() < WRITE ? entry : entry.beginning(term)))
             .accepted();
         Futures.join(catalog.fresh(ANY_TIME));
       }
     }
 
     Stages start(SimDisk disk) {
+      FollowedLog followed = new FollowedLog(catalog, clock, hostDisk.mount());
+      Deletions deletions = new Deletions(catalog, clock, followed, () -> false);
+      deletions.start();
       return new Stages(
           catalog,
           clock,
           disk.mount(),
-          lastSweep(),
+          deletions,
           new StageLimits(0, 0, 1 << 20, 0),
           new MemoryBudget(0));
     }
@@ -176,7 +180,7 @@ class StageServerTest {
 
           assertThat(disk.files()).isEmpty();
           here.hostDisk.powerLoss();
-          assertThat(here.lastSweep().read().term()).isEqualTo(isFull ? 0 : 7);
+          assertThat(here.termOnDisk()).isEqualTo(isFull ? 0 : 7);
         });
   }
 
@@ -187,9 +191,10 @@ class StageServerTest {
           here.endWriteInTerm(7);
           disk.mount().create(WRITE + ".1.1").close();
           here.start(disk);
+          here.clock.sleep(Duration.ofSeconds(1));
 
           assertThat(disk.files()).isEmpty();
-          assertThat(here.lastSweep().read().term()).isEqualTo(7);
+          assertThat(here.termOnDisk()).isEqualTo(7);
         });
   }
 

@@ -126,7 +126,8 @@ final class Workload {
 
   /** Adds a delta of these changes, which are in key order. */
   Delta add(List<SortedMap<Integer, Object>> changes) {
-    long gap = random.nextInt(40) == 0 ? 1L << 32 : 1 + random.nextInt(3) / 2 * random.nextInt(4);
+    long jump = last() < 1L << 51 && last() % 2 == 1 ? 1L << 51 : 1L << 32; // As by a recovery.
+    long gap = random.nextInt(40) == 0 ? jump : 1 + random.nextInt(3) / 2 * random.nextInt(4);
     int rowsEach = random.nextBoolean() ? Batch.ROWS : 1 + random.nextInt(changes.size() / 2 + 1);
     Delta delta =
         new Delta(last() + gap, schema(), Cells.batches(changes, Math.min(rowsEach, Batch.ROWS)));

@@ -1,6 +1,7 @@
 package io.isochron.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.isochron.catalog.state.Node;
@@ -16,20 +17,11 @@ import org.junit.jupiter.api.TestMethodOrder;
 
 /** Every test recovers from one folder, whose delta 3 is not the one that the engines got. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class ReusedDeltasTest extends OnRecoveredCluster {
+class OldCatalogFolderTest extends OnRecoveredCluster {
   private static final int ROWS = 20;
 
   private String survivor;
   private String config;
-
-  private void awaitOnEveryEngineNode(String file) throws InterruptedException {
-    for (NodeConfig node : cluster.config().nodes()) {
-      while (node.toNode().isEngine()
-          && !Files.exists(cluster.dataFolder(node.name()).resolve(file))) {
-        Thread.sleep(100);
-      }
-    }
-  }
 
   /** Too many rows for a commit to carry. */
   private void stage(long delta) throws SQLException {
@@ -37,9 +29,9 @@ class ReusedDeltasTest extends OnRecoveredCluster {
     assertThat(first.commit(sql)).isEqualTo(delta);
   }
 
-  private void set(int value, long delta) throws SQLException {
-    String sql = "UPSERT INTO t SELECT g, %d FROM generate_series(1, %d) g".formatted(value, ROWS);
-    assertThat(first.commit(sql)).isEqualTo(delta);
+  private long set(int value) throws SQLException {
+    return first.commit(
+        "UPSERT INTO t SELECT g, %d FROM generate_series(1, %d) g".formatted(value, ROWS));
   }
 
   private void stopAll() throws SQLException {
@@ -47,23 +39,35 @@ class ReusedDeltasTest extends OnRecoveredCluster {
     cluster.down();
   }
 
-  private void recover() throws Exception {
+  private void startSurvivor() throws Exception {
     rollBack(survivor, "survivor");
     Files.writeString(configFile(), config);
     cluster.start(survivor);
     plan(); // Waits for the member.
+  }
+
+  private void recover() throws Exception {
+    startSurvivor();
     cluster.recover(cluster.planRecovery());
     connect();
   }
 
-  /** Also waits until each has applied them all. */
-  private void assertEveryEngineHasFromDelta2(int... values) throws SQLException {
+  /** The value at each delta that can be read, from 2 on. Waits until all have applied them. */
+  private void assertEveryEngineHas(int... values) throws SQLException {
     first.run("SET max_wait = '5min'", "SELECT await_applied(read_delta())");
-    assertThat(first.number("SELECT read_delta()")).isEqualTo(values.length + 1);
+    List<String> deltas = first.rows("SELECT delta FROM sys.deltas WHERE delta > 1 ORDER BY 1");
+    assertThat(deltas).hasSize(values.length);
     for (int nth = 0; nth < values.length; nth++) {
       String sql =
-          "SELECT n, count(*) FROM t FOR SYSTEM_TIME AS OF DELTA %d GROUP BY n".formatted(nth + 2);
+          "SELECT n, count(*) FROM t FOR SYSTEM_TIME AS OF DELTA %s GROUP BY n"
+              .formatted(deltas.get(nth));
       assertThat(first.rowsOfEveryEngine(sql)).containsExactly(values[nth] + "," + ROWS);
+    }
+  }
+
+  private void assertSkipped(long... deltas) {
+    for (long delta : deltas) {
+      first.refusal("72000", "SELECT * FROM t FOR SYSTEM_TIME AS OF DELTA " + delta);
     }
   }
 
@@ -73,12 +77,12 @@ class ReusedDeltasTest extends OnRecoveredCluster {
    */
   @Test
   @Order(1)
-  void enginesGiveUpADeltaWhoseNumberTheKeptLogGaveToAnotherWrite() throws Exception {
+  void aNumberThatTheKeptLogAndTheEnginesGaveToDifferentWritesNamesNeither() throws Exception {
     List<String> members =
         cluster.config().withRole(Node.CATALOG).stream().map(NodeConfig::name).toList();
     config = Files.readString(configFile());
     first.run("CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER)");
-    set(1, 2);
+    assertThat(set(1)).isEqualTo(2);
     stopAll();
     for (String node : cluster.config().names()) {
       backUp(node, "before");
@@ -87,7 +91,7 @@ class ReusedDeltasTest extends OnRecoveredCluster {
     connect();
     // No copy has a delta that never committed, so the log must not say that it is released.
     cluster.config().withRole("column").forEach(node -> cluster.kill(node.name()));
-    set(2, 3);
+    assertThat(set(2)).isEqualTo(3);
     stage(4);
     survivor = first.rows("SELECT name FROM sys.nodes WHERE is_leader").getFirst();
     members.forEach(cluster::kill);
@@ -99,51 +103,57 @@ class ReusedDeltasTest extends OnRecoveredCluster {
     }
     cluster.up();
     connect();
-    set(3, 3);
-    assertEveryEngineHasFromDelta2(1, 3);
+    assertThat(set(3)).isEqualTo(3);
+    assertEveryEngineHas(1, 3);
     stage(4);
-    awaitOnEveryEngineNode("host/swept");
     stopAll();
     rollBack("column-1", "before"); // As if it had been down.
 
     recover();
-    assertEveryEngineHasFromDelta2(1, 2);
+    assertEveryEngineHas(1, 1);
+    assertSkipped(3, 4);
   }
 
   @Test
   @Order(2)
-  void enginesGiveUpWhatFollowedARecoveryThatTheKeptLogDoesNotKnow() throws Exception {
-    set(4, 4);
-    set(5, 5);
-    assertEveryEngineHasFromDelta2(1, 2, 4, 5);
+  void aSecondRecoveryFromTheSameFolderSkipsWhatFollowedTheFirst() throws Exception {
+    long recovered = first.number("SELECT read_delta()");
+    long[] lost = {3, 4, recovered, set(4), set(5)};
+    assertEveryEngineHas(1, 1, 4, 5);
     stopAll();
     backUp("row-1", "late");
 
     recover();
-    assertEveryEngineHasFromDelta2(1, 2);
-    set(6, 4);
-    set(7, 5);
+    assertEveryEngineHas(1, 1);
+    assertThat(set(6)).isGreaterThan(lost[4]);
+    set(7);
     // As if this node had been down all along.
     cluster.kill("row-1");
     rollBack("row-1", "late");
     cluster.start("row-1");
-    assertEveryEngineHasFromDelta2(1, 2, 6, 7);
+    assertEveryEngineHas(1, 1, 6, 7);
+    assertSkipped(lost);
   }
 
-  /** Every node stops, and the engines have dropped even the versions that are current again. */
   @Test
   @Order(3)
-  void enginesTakeBackWhatLostEntriesArchivedPastTheLastKeptDelta() throws Exception {
-    first.run("ALTER TABLE t ARCHIVE HISTORY BEFORE DELTA 5");
+  void theFolderIsRefusedOnceTheEnginesHaveDroppedVersionsThatItNeeds() throws Exception {
+    first.run("ALTER TABLE t ARCHIVE HISTORY BEFORE DELTA " + first.number("SELECT read_delta()"));
     awaitDropped();
     stopAll();
+    backUp(survivor, "newest");
+    String newest = Files.readString(configFile());
 
-    recover();
-    assertEveryEngineHasFromDelta2(1, 2);
-    set(8, 4);
-    assertEveryEngineHasFromDelta2(1, 2, 8);
-    assertThat(first.rowsOfEveryEngine("SELECT count(*) FROM t FOR SYSTEM_TIME ALL"))
-        .containsExactly(Integer.toString(3 * ROWS));
+    startSurvivor();
+    assertThatThrownBy(cluster::planRecovery)
+        .hasMessageContainingAll("too old", "restore a backup");
+
+    cluster.down();
+    rollBack(survivor, "newest");
+    Files.writeString(configFile(), newest);
+    cluster.up();
+    connect();
+    assertEveryEngineHas(1, 1, 6, 7);
   }
 
   /** With the cold store out of the way, a copy that has dropped a version cannot answer. */
@@ -153,13 +163,12 @@ class ReusedDeltasTest extends OnRecoveredCluster {
     for (String engine : Client.ENGINES) {
       first.run("SET engine = '" + engine + "'");
       for (int id = 1; id <= ROWS; id++) {
-        String sql = "SELECT n FROM t FOR SYSTEM_TIME AS OF DELTA 3 WHERE id = " + id;
+        String sql = "SELECT n FROM t FOR SYSTEM_TIME AS OF DELTA 2 WHERE id = " + id;
         while (catchThrowable(() -> first.rows(sql)) == null) {
           Thread.sleep(100);
         }
       }
     }
-    awaitOnEveryEngineNode("host/archived/1");
     Files.move(aside, store);
   }
 }

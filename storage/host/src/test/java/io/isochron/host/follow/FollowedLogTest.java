@@ -1,4 +1,4 @@
-package io.isochron.host.copy;
+package io.isochron.host.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,14 +26,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-class AppliedLineageTest {
+class FollowedLogTest {
   private static final Stretch FIRST = term(1, 0);
+  private static final long INDEX = 1000;
   private static final Boot BOOT = new Boot("row", 1);
 
   private final SimDisk disk = new SimDisk(0);
   private Scheduler clock;
   private CatalogState state;
+  private long more;
 
   private static Stretch term(long term, long afterDelta) {
     return new Stretch(term, afterDelta + 1, Instant.EPOCH, afterDelta, afterDelta, false);
@@ -43,14 +47,16 @@ class AppliedLineageTest {
     return new Stretch(100, id, Instant.EPOCH, kept, kept, true);
   }
 
+  /** The catalog has no delta after the start of its last stretch, but for {@link #more}. */
   private void catalogHas(long boot, Stretch... stretches) {
+    long lastDelta = stretches[stretches.length - 1].afterDelta() + more;
     Node node = Node.of("row", "row", "here", "here").withRun(boot, true);
     state =
         new CatalogState(
-            1,
+            INDEX,
             SimDisk.CLUSTER,
             2,
-            0,
+            lastDelta,
             Instant.EPOCH,
             Map.of("row", node),
             Map.of(),
@@ -69,7 +75,7 @@ class AppliedLineageTest {
             ClockDoubts.NONE);
   }
 
-  private AppliedLineage start(Stretch... stretches) {
+  private FollowedLog start(Stretch... stretches) {
     disk.powerLoss();
     catalogHas(BOOT.index(), stretches);
     Object catalog =
@@ -77,12 +83,12 @@ class AppliedLineageTest {
             Catalog.class.getClassLoader(),
             new Class<?>[] {Catalog.class},
             (_, method, _) -> method.getName().equals("boot") ? BOOT : state);
-    return new AppliedLineage((Catalog) catalog, clock, disk.mount());
+    return new FollowedLog((Catalog) catalog, clock, disk.mount());
   }
 
   /** A run that applies deltas of this lineage. Returns how far it had to rewind first. */
   private OptionalLong follow(Stretch... stretches) {
-    AppliedLineage run = start(stretches);
+    FollowedLog run = start(stretches);
     run.extend();
     return run.kept();
   }
@@ -101,7 +107,7 @@ class AppliedLineageTest {
   void aDeltaOfALaterTermThanTheKeptLogsIsGivenUpOnce() {
     simulate(
         () -> {
-          AppliedLineage run = start(FIRST);
+          FollowedLog run = start(FIRST);
           run.extend();
           catalogHas(BOOT.index(), FIRST, term(2, 9));
           run.extend();
@@ -146,10 +152,47 @@ class AppliedLineageTest {
   }
 
   @Test
+  void oldDisksAreRefusedThoughTheyEndInTheTermThatTheNodeLastFollowed() {
+    simulate(
+        () -> {
+          more = 7;
+          FollowedLog run = start(FIRST);
+          run.confirm(7);
+          more = 0;
+          assertThatThrownBy(() -> start(FIRST, term(2, 6))).hasMessageContaining("after delta 6");
+          assertThat(start(FIRST, term(2, 7)).kept()).isEmpty();
+        });
+  }
+
+  @Test
+  void oldDisksAreRefusedThoughTheyOnlyLackAnEntryByWhichTheNodeDeletedData() {
+    simulate(
+        () -> {
+          start(FIRST).noteDeletion(5);
+          assertThatThrownBy(() -> start(FIRST, term(2, 4))).hasMessageContaining("old disks");
+          assertThat(start(FIRST, term(2, 5)).kept()).isEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"followed", "lineage"})
+  void oneDamagedFileCostsNoCopyAfterARecoveryAndIsWrittenAgain(String file) {
+    simulate(
+        () -> {
+          follow(FIRST, recovery(71, 5));
+          for (String damaged : List.of(file, "followed", "lineage")) {
+            disk.mount().create(damaged).close();
+            disk.mount().sync();
+            assertThat(follow(FIRST, recovery(71, 5), term(101, 9))).isEmpty();
+          }
+        });
+  }
+
+  @Test
   void aRunDoesNotPassForHavingFollowedTheRecoveryThatEndsIt() {
     simulate(
         () -> {
-          AppliedLineage run = start(FIRST);
+          FollowedLog run = start(FIRST);
           run.extend();
           catalogHas(BOOT.index() + 1, FIRST, recovery(71, 5));
           assertThatThrownBy(run::extend).hasMessageContaining("has ended");

@@ -1,0 +1,131 @@
+package io.isochron.catalog.raft;
+
+import io.isochron.catalog.member.Replica;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Shard;
+import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.CatalogMethods.Event;
+import io.isochron.catalog.wire.CatalogMethods.Known;
+import io.isochron.core.error.IsochronException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a recovery keeps: one member's log, continued by the committed entries that a running node
+ * still has, or else cut where the nodes show that the cluster went on without it.
+ *
+ * @param replica in the state that those entries make
+ * @param helper the node that supplied the last entries, if the log lacked any
+ * @param confirmedDelta the last of its deltas that is known to have committed
+ */
+record KeptLog(Replica replica, @Nullable String helper, long confirmedDelta, Witnesses witnesses) {
+  private static final Logger LOG = LoggerFactory.getLogger(KeptLog.class);
+
+  /**
+   * Blocks.
+   *
+   * @param restored gives a new replica at the image's snapshot
+   * @throws IsochronException if the log is older than what an engine node has deleted by
+   */
+  static KeptLog of(String self, RaftImage image, Supplier<Replica> restored, Peers peers) {
+    KeptLog kept = longest(self, image, restored, peers);
+    kept.witnesses.requireDataOf(kept.state(), self);
+    return kept;
+  }
+
+  CatalogState state() {
+    return replica.state();
+  }
+
+  private static KeptLog longest(
+      String self, RaftImage image, Supplier<Replica> restored, Peers peers) {
+    Replica whole = restored.get();
+    CatalogState snapshot = whole.state();
+    Set<Known> passed = replay(whole, image, Long.MAX_VALUE);
+    Witnesses witnesses = Witnesses.ask(whole.state(), peers);
+    for (Witnesses.Running node : witnesses.running()) {
+      Known latest = node.seen().latest();
+      Known keptAfter = node.seen().keptAfter();
+      if (latest.index() <= snapshot.index()
+          || passed.contains(latest)
+          || keptAfter.index() > snapshot.index() && !passed.contains(keptAfter)) {
+        continue;
+      }
+      // The log may end in entries that never committed, so the node's replace all that they can.
+      Replica continued = restored.get();
+      replay(continued, image, keptAfter.index());
+      if (follow(continued, node, peers)
+          && continued.state().nodes().containsKey(self)
+          && continued.state().index() <= witnesses.leftAfter(continued.state())
+          && witnesses.lastConfirmed(whole.state()) <= continued.state().lastDelta()) {
+        return new KeptLog(continued, node.node().name(), continued.state().lastDelta(), witnesses);
+      }
+    }
+    Replica kept = whole;
+    long end = witnesses.leftAfter(whole.state());
+    if (snapshot.index() <= end && end < whole.state().index()) {
+      Replica cut = restored.get();
+      replay(cut, image, end);
+      kept = cut.state().nodes().containsKey(self) ? cut : whole;
+    }
+    long confirmed = Math.max(lastReleased(kept.state()), witnesses.lastConfirmed(kept.state()));
+    return new KeptLog(kept, null, Math.max(snapshot.lastDelta(), confirmed), witnesses);
+  }
+
+  /** A change is released once copies have applied it, and so after it has committed. */
+  private static long lastReleased(CatalogState state) {
+    return state.tables().values().stream()
+        .flatMap(table -> table.shards().stream())
+        .mapToLong(Shard::released)
+        .reduce(0, Math::max);
+  }
+
+  /** Runs an image's entries up to an index, committed or not, and gives the states they made. */
+  private static Set<Known> replay(Replica replica, RaftImage image, long through) {
+    Set<Known> passed = new HashSet<>();
+    image
+        .decodedEntries()
+        .filter(entry -> entry.hasStateMachineLogEntry() && entry.getIndex() <= through)
+        .forEach(
+            entry -> {
+              replica.apply(
+                  entry.getTerm(),
+                  entry.getIndex(),
+                  entry.getStateMachineLogEntry().getLogData().toByteArray(),
+                  entry.getIndex());
+              passed.add(known(replica));
+            });
+    return passed;
+  }
+
+  /** Returns whether the replica has reached the state that a node has seen. */
+  private static boolean follow(Replica replica, Witnesses.Running node, Peers peers) {
+    Known latest = node.seen().latest();
+    while (replica.state().index() < latest.index()) {
+      long before = replica.state().index();
+      List<Event> events;
+      try {
+        events = peers.call(node.node().address(), CatalogMethods.RELAY, known(replica)).events();
+      } catch (IsochronException e) {
+        LOG.warn("{} did not supply its entries: {}", node.node().name(), e.getMessage());
+        return false;
+      }
+      events.stream()
+          .filter(it -> it.index() <= latest.index())
+          .forEach(it -> replica.apply(it.index(), it.entry()));
+      if (replica.state().index() == before) {
+        return false;
+      }
+    }
+    return known(replica).equals(latest);
+  }
+
+  private static Known known(Replica replica) {
+    return new Known(replica.clusterId(), replica.state().index(), replica.state().stampedAt());
+  }
+}

@@ -1,0 +1,142 @@
+package io.isochron.catalog.raft;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.ColdClaims;
+import io.isochron.catalog.state.Lineage;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.Followed;
+import io.isochron.catalog.wire.Seen;
+import io.isochron.core.error.SqlState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the nodes say of the catalog's log when it is to be recovered: running ones from memory, and
+ * engine nodes from their disks. A node only ever hears of entries that have committed.
+ *
+ * @param running those that follow the feed, the furthest first
+ * @param unheard the engine nodes whose disks did not answer
+ */
+record Witnesses(List<Running> running, List<Witness> all, Set<String> unheard) {
+  record Running(Node node, Seen seen) {}
+
+  record Witness(String node, Followed followed) {}
+
+  /** Asks the nodes of a state. Blocks. */
+  static Witnesses ask(CatalogState state, Peers peers) {
+    List<Node> nodes = List.copyOf(state.nodes().values());
+    Map<String, Seen> memories =
+        peers.askAll(nodes.stream().map(Node::address).toList(), CatalogMethods.LAST_SEEN);
+    Map<String, Followed> disks =
+        peers.askAll(
+            nodes.stream().filter(Node::isEngine).map(Node::address).toList(),
+            CatalogMethods.FOLLOWED);
+    List<Running> running = new ArrayList<>();
+    List<Witness> all = new ArrayList<>();
+    Set<String> unheard = new TreeSet<>();
+    for (Node node : nodes) {
+      Seen seen = memories.get(node.address());
+      if (seen != null && seen.latest().clusterId().equals(state.clusterId())) {
+        running.add(new Running(node, seen));
+        all.add(new Witness(node.name(), seen.followed()));
+      }
+      Followed stored = disks.get(node.address());
+      if (stored != null) {
+        all.add(new Witness(node.name(), stored));
+      } else if (node.isEngine()) {
+        unheard.add(node.name());
+      }
+    }
+    running.sort(Comparator.comparingLong(it -> -it.seen.latest().index()));
+    return new Witnesses(running, all, unheard);
+  }
+
+  /** Leaves out the nodes that speak of entries which an earlier recovery has given up. */
+  private Stream<Witness> of(CatalogState state) {
+    return all.stream().filter(it -> it.followed.knowsRecoveriesOf(state));
+  }
+
+  /**
+   * The index after which the cluster went on without a state's entries, under a later leader or
+   * after another recovery. The greatest, if no node shows that it did.
+   */
+  long leftAfter(CatalogState state) {
+    return of(state)
+        .map(it -> it.followed.lineage())
+        .filter(lineage -> lineage.firstNotIn(state.lineage()) != null)
+        .mapToLong(state.lineage()::lastSharedIndex)
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  /** The last of a state's deltas that a node has seen commit, or 0. */
+  long lastConfirmed(CatalogState state) {
+    return of(state).mapToLong(it -> it.followed.lastDeltaSharedWith(state)).reduce(0, Math::max);
+  }
+
+  /** The highest number that any node has seen, or 0. */
+  long highestDelta() {
+    return all.stream().mapToLong(it -> it.followed.lastDelta()).reduce(0, Math::max);
+  }
+
+  /** The highest index that a running node has seen, or 0. */
+  long highestIndex() {
+    return running.isEmpty() ? 0 : running.getFirst().seen.latest().index();
+  }
+
+  /** The nodes that have heard of a delta which a state lacks, with the number of their last. */
+  Map<String, Long> seenLater(CatalogState state) {
+    Map<String, Long> later = new TreeMap<>();
+    of(state)
+        .filter(it -> it.followed.lastDelta() > it.followed.lastDeltaSharedWith(state))
+        .forEach(it -> later.merge(it.node, it.followed.lastDelta(), Math::max));
+    return later;
+  }
+
+  /** Lost entries may have left marks in the cold store, which must not pass for a stranger's. */
+  @Nullable ColdClaims latestClaims(CatalogState state) {
+    return Stream.concat(
+            Stream.ofNullable(state.coldClaims()),
+            of(state).map(it -> it.followed.coldClaims()).filter(Objects::nonNull))
+        .filter(claims -> !claims.marks().isEmpty())
+        .max(Comparator.comparingLong(claims -> claims.marks().getLast().index()))
+        .orElse(null);
+  }
+
+  /**
+   * Refuses a state that names data which an engine node no longer has.
+   *
+   * @param member the one whose folder gave the state
+   */
+  void requireDataOf(CatalogState state, String member) {
+    List<String> ahead =
+        of(state)
+            .filter(it -> it.followed.hasDeletedBeyond(state) || hasGivenUp(it.followed, state))
+            .map(Witness::node)
+            .distinct()
+            .toList();
+    if (!ahead.isEmpty()) {
+      throw SqlState.BAD_CONFIGURATION.error(
+          ("the catalog folder of %s is too old to recover from: it ends at delta %d, and %s have"
+                  + " since deleted data that it needs; start a member that has a newer folder, or"
+                  + " else restore a backup")
+              .formatted(member, state.lastDelta(), ahead));
+    }
+  }
+
+  /** Whether another recovery has had a node take some of a state's deltas out of its copies. */
+  private static boolean hasGivenUp(Followed followed, CatalogState state) {
+    Lineage.Stretch theirs = followed.lineage().firstNotIn(state.lineage());
+    return theirs != null
+        && theirs.recovery()
+        && state.lastDeltaSharedWith(followed.lineage()) < state.lastDelta();
+  }
+}

@@ -1,0 +1,67 @@
+package io.isochron.catalog.wire;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.ColdClaims;
+import io.isochron.catalog.state.Lineage;
+import io.isochron.core.bytes.Since;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a node has followed the catalog's log. An engine node keeps this on its disk, and a
+ * recovery compares it with the log that is left.
+ *
+ * @param recoveries all that the node has followed, even those that a later one gave up
+ * @param lastDelta the last that the node has heard of
+ * @param deletedBy the index of the last state by which the node deleted data, or 0. A log that
+ *     ends before it may name that data.
+ */
+public record Followed(
+    Lineage lineage,
+    Set<Long> recoveries,
+    @Since(3) long lastDelta,
+    @Since(3) long deletedBy,
+    @Since(3) @Nullable ColdClaims coldClaims) {
+  /** That of a node which has followed nothing. */
+  public static final Followed NOTHING = of(Lineage.NONE);
+
+  public Followed {
+    // Format 2 stored no delta, but each stretch names the one that it follows.
+    if (!lineage.stretches().isEmpty()) {
+      lastDelta = Math.max(lastDelta, lineage.stretches().getLast().afterDelta());
+    }
+  }
+
+  /** That of a node of which only the lineage is known. */
+  public static Followed of(Lineage lineage) {
+    return new Followed(lineage, lineage.recoveries(), 0, 0, null);
+  }
+
+  /** This, once the node has followed the log to a state. */
+  public Followed upTo(CatalogState state) {
+    Set<Long> all = new TreeSet<>(recoveries);
+    all.addAll(state.lineage().recoveries());
+    return new Followed(state.lineage(), all, state.lastDelta(), deletedBy, state.coldClaims());
+  }
+
+  /** This, once the node has deleted data by the state of an index. */
+  public Followed havingDeletedBy(long index) {
+    return new Followed(lineage, recoveries, lastDelta, Math.max(deletedBy, index), coldClaims);
+  }
+
+  /** Whether the node has followed every recovery of a state, and so is of its time or later. */
+  public boolean knowsRecoveriesOf(CatalogState state) {
+    return recoveries.containsAll(state.lineage().recoveries());
+  }
+
+  /** The last delta that a state and this node both have, as one and the same. */
+  public long lastDeltaSharedWith(CatalogState state) {
+    return Math.min(lastDelta, state.lastDeltaSharedWith(lineage));
+  }
+
+  /** Whether the node has deleted data by an entry that a state lacks. */
+  public boolean hasDeletedBeyond(CatalogState state) {
+    return deletedBy > Math.min(state.index(), lineage.lastSharedIndex(state.lineage()));
+  }
+}
