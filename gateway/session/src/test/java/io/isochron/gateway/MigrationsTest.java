@@ -125,6 +125,7 @@ class MigrationsTest extends GatewayTest {
     one.refuses(SqlState.OBJECT_IN_USE, "ALTER TABLE #_new ADD d INT DEFAULT 2");
     Sql.refused(SqlState.ROLLED_BACK, running::endCopy);
     one.run("ROLLBACK");
+    third.refuses(SqlState.ROLLED_BACK, "UPSERT INTO #_new VALUES (1, 1)");
 
     write = one.run("BEGIN; " + CREATE + "; SELECT write_id()");
     third.run("SET write = '" + write + "'");

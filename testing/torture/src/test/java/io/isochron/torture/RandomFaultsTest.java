@@ -9,6 +9,11 @@ class RandomFaultsTest extends TortureRuns {
   }
 
   @Test
+  void aTransactionThatDefinesAndLoadsTablesCommitsWholeOrLeavesNothing() {
+    assertPasses("--case=migrations", "--seconds=20", "--faults=KILL,KILL_LEADER,RESTART_ALL");
+  }
+
+  @Test
   void promisesHoldWhileRealServersAreKilledPausedEmptiedAndSetBack() {
     assertPasses("--case=real-engines", "--seconds=0");
   }

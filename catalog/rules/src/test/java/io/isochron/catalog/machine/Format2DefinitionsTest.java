@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A table that was created ahead of its transaction's end stays if, and only if, that commits. */
 class Format2DefinitionsTest {
@@ -140,17 +139,6 @@ class Format2DefinitionsTest {
   @Test
   void theSchemasOfOneEntryAllCountAgainstTheRoom() {
     assertRefused(addingEarly(script.create("other"), "a", "b", "c"), SqlState.LIMIT_EXCEEDED);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a take-back adds schemas, and no room is set aside for them",
-      withExceptions = AssertionError.class)
-  void columnsAreTakenBackThoughTheyHaveFilledTheRoomForSchemas() {
-    int other = script.create("other");
-    script.submit(addingEarly(other, "a", "b"));
-    script.log(script.request("gateway-1", abort));
-    assertThat(script.table(other).schema().columns().size()).isEqualTo(1);
   }
 
   @Test

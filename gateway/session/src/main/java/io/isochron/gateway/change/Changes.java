@@ -4,6 +4,7 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.write.Write;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
@@ -21,6 +22,7 @@ import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.read.Run;
 import io.isochron.gateway.read.Snapshot;
 import io.isochron.gateway.read.TableAccess;
+import io.isochron.gateway.session.CatalogView;
 import io.isochron.gateway.session.Overlay;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.session.Transaction;
@@ -77,8 +79,12 @@ public final class Changes {
     Settings settings = session.settings();
     Transaction transaction = session.transaction();
 
-    if (settings.write() != null) {
-      return session.fresh();
+    Long joined = settings.write();
+    if (joined != null) {
+      CatalogView view = session.catalogView();
+      // A table that only that write had is gone with it.
+      var _ = Write.requireOpen(view.committed(), joined);
+      return view.state();
     }
     if (!transaction.holdsWrite() && session.cluster().writes().isInTouch()) {
       try {

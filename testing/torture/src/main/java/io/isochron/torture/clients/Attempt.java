@@ -228,7 +228,7 @@ public final class Attempt {
       case Change.Put put -> put.key() + "," + put.value() + "," + Row.note(put.value()) + ",0\n";
       case Change.Patch patch -> patch.key() + "," + patch.value() + "\n";
       case Change.Delete delete -> delete.key() + ",,,1\n";
-      case Change.Increase _, Change.Alter _, Change.Count _ ->
+      case Change.Increase _, Change.Alter _, Change.Define _, Change.Count _ ->
           throw new IllegalArgumentException("COPY cannot carry " + change);
     };
   }
@@ -245,6 +245,7 @@ public final class Attempt {
           "UPDATE %s SET v = v + 1 WHERE k BETWEEN %d AND %d"
               .formatted(up.table(), up.from(), up.to());
       case Change.Alter alter -> "ALTER TABLE " + alter.table() + " " + alter.clause();
+      case Change.Define define -> define.sql();
       case Change.Patch _, Change.Count _ ->
           throw new IllegalArgumentException("no statement carries " + change);
     };

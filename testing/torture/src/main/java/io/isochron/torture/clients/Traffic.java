@@ -35,6 +35,14 @@ public final class Traffic implements AutoCloseable {
     return traffic;
   }
 
+  /** Readers, a writer, and clients whose transactions define tables and load them. */
+  public static Traffic migrations(Trial trial, SplittableRandom random) {
+    Traffic traffic = readers(trial, random);
+    traffic.start(new Writer(trial, random.split(), 0));
+    IntStream.range(0, 2).forEach(i -> traffic.start(new Migrator(trial, random.split(), i)));
+    return traffic;
+  }
+
   /** Readers, and for each table a writer that never rests. */
   public static Traffic flood(Trial trial, SplittableRandom random) {
     Traffic traffic = readers(trial, random);

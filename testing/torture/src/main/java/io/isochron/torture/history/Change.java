@@ -26,4 +26,7 @@ public sealed interface Change {
    * @param value the column's default, as COPY writes it
    */
   record Alter(String table, String clause, int added, String value) implements Change {}
+
+  /** A statement that leaves the rows and columns of its table as the model has them. */
+  record Define(String table, String sql) implements Change {}
 }

@@ -104,6 +104,9 @@ public final class Checker {
     if (write.changes().stream().anyMatch(Change.Alter.class::isInstance)) {
       verdict.count("changes of columns");
     }
+    if (write.changes().stream().anyMatch(Change.Define.class::isInstance)) {
+      verdict.count("migrations");
+    }
     if (write.snapshot() != NONE) {
       verdict.count("commits after a read");
     }

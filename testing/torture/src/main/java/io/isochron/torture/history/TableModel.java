@@ -54,7 +54,7 @@ final class TableModel {
           long origin = old == null ? Row.NO_NOTE : old.origin();
           summary = set(summary, delta, patch.key(), new Row(patch.value(), origin));
         }
-        case Change.Count _ -> {}
+        case Change.Count _, Change.Define _ -> {}
         case Change.Alter alter -> alter(delta, alter);
         case Change.Increase increase -> {
           for (long key = increase.from(); key <= increase.to(); key++) {
