@@ -16,7 +16,7 @@ public record LogZones(List<Node> members) {
   public static LogZones of(CatalogState state) {
     List<Node> members = new ArrayList<>();
     for (Node node : state.nodes().values()) {
-      if (node.role().equals(Node.CATALOG) && node.boot() > 0) {
+      if (node.role().equals(Node.CATALOG) && node.boot() > 0 && !node.spare()) {
         members.add(node);
       }
     }

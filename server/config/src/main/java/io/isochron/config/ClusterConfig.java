@@ -3,7 +3,6 @@ package io.isochron.config;
 import io.isochron.catalog.state.Node;
 import io.isochron.core.error.SqlState;
 import io.isochron.rpc.Address;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -45,7 +44,7 @@ public record ClusterConfig(
     ClusterConfig config = new ClusterConfig(false, new ColdConfig.Folder("cold"), List.of());
     for (var role : shape.entrySet()) {
       for (int i = 1; i <= role.getValue(); i++) {
-        String name = role.getKey() + "-" + i;
+        String name = config.newName(role.getKey(), _ -> false);
         config = config.with(config.plan(name, role.getKey(), LOOPBACK, name, firstPort, gateways));
       }
     }
@@ -55,44 +54,23 @@ public record ClusterConfig(
   /**
    * A cluster of real machines.
    *
-   * @param machines all {@code HOST=ROLE,ROLE}, or all bare hosts over which to deal the nodes out
+   * @param machines all {@code HOST=ROLE,ROLE}, or all bare hosts over which to deal the nodes out.
+   *     A host may be followed by {@code @ZONE}.
    */
   public static ClusterConfig spread(
       List<String> machines, int firstPort, Map<String, Integer> counts) {
-    List<Map.Entry<String, String>> hostsAndRoles = new ArrayList<>();
-    if (machines.stream().noneMatch(machine -> machine.contains("="))) {
-      Roles.shape(counts)
-          .forEach(
-              (role, count) -> {
-                for (int i = 0; i < count; i++) {
-                  hostsAndRoles.add(
-                      Map.entry(machines.get(hostsAndRoles.size() % machines.size()), role));
-                }
-              });
-    } else {
-      for (String machine : machines) {
-        String[] parts = machine.split("=", 2);
-        if (parts.length < 2 || !counts.isEmpty()) {
-          throw SqlState.BAD_CONFIGURATION.error(
-              "give every machine its roles, or none; --nodes goes with none");
-        }
-        Stream.of(parts[1].split(",", -1))
-            .forEach(role -> hostsAndRoles.add(Map.entry(parts[0], role)));
-      }
-    }
     ClusterConfig config = new ClusterConfig(true, null, List.of());
-    for (var each : hostsAndRoles) {
-      String name = config.newName(each.getValue(), _ -> false);
-      config =
-          config.with(
-              config.plan(name, each.getValue(), each.getKey(), each.getKey(), firstPort, 1));
+    for (Layout.Seat seat : Layout.of(machines, counts)) {
+      String name = config.newName(seat.role(), _ -> false);
+      NodeConfig node = config.plan(name, seat.role(), seat.host(), seat.host(), firstPort, 1);
+      config = config.with(node.inZone(seat.zone()));
     }
     return config;
   }
 
   private String newName(String role, Predicate<String> used) {
     return Stream.iterate(1, number -> number + 1)
-        .map(number -> role + "-" + number)
+        .map(number -> Roles.of(role) + "-" + number)
         .filter(name -> find(name).isEmpty() && !used.test(name))
         .findFirst()
         .orElseThrow();
@@ -104,8 +82,8 @@ public record ClusterConfig(
    * @param clientPorts how many ports from the first are kept for gateways' clients
    */
   private NodeConfig plan(
-      String name, String role, String host, String machine, int firstPort, int clientPorts) {
-    Roles.check(role);
+      String name, String asked, String host, String machine, int firstPort, int clientPorts) {
+    String role = Roles.of(asked);
     if (!HOST.matcher(host).matches()) {
       throw SqlState.BAD_CONFIGURATION.error(
           "\"" + host + "\" is not a host name or an IP address");
@@ -126,7 +104,8 @@ public record ClusterConfig(
         take(taken, host, firstPort + clientPorts),
         0,
         0,
-        null);
+        null,
+        asked.equals(Roles.SPARE));
   }
 
   private String zoneOf(String machine) {
@@ -152,7 +131,6 @@ public record ClusterConfig(
    * @param used names that it must not take, beyond those here
    */
   public NodeConfig next(String role, @Nullable String host, Predicate<String> used) {
-    Roles.check(role);
     String name = newName(role, used);
     int firstPort =
         nodes.stream()
@@ -217,7 +195,7 @@ public record ClusterConfig(
   /** Refuses a cluster that could not work, or would not be safe. */
   public void check() {
     for (String role : List.of(Node.CATALOG, Node.GATEWAY)) {
-      if (withRole(role).isEmpty()) {
+      if (withRole(role).stream().allMatch(NodeConfig::spare)) {
         throw SqlState.BAD_CONFIGURATION.error("nodes: a cluster needs a node of the role " + role);
       }
     }

@@ -99,7 +99,8 @@ public record ConfigFile(Path path) {
             keys.has("http_address") || keys.has("http_listen") ? port(keys, "http_") : null,
             engine ? keys.number("apply_rows_per_second", 0, Long.MAX_VALUE) : 0,
             keys.number("memory_mb", 256, 1 << 24),
-            keys.has("spared_cores") ? (int) keys.number("spared_cores", 0, 1024) : null);
+            keys.has("spared_cores") ? (int) keys.number("spared_cores", 0, 1024) : null,
+            role.equals(Node.CATALOG) && keys.has("spare") && keys.flag("spare"));
     keys.finish();
     return node;
   }
@@ -135,6 +136,9 @@ public record ConfigFile(Path path) {
     keys.put("machine", node.machine());
     if (!node.zone().isEmpty()) {
       keys.put("zone", node.zone());
+    }
+    if (node.spare()) {
+      keys.put("spare", true);
     }
     node.portsByPrefix().forEach((prefix, port) -> putPort(keys, prefix, port));
     if (node.applyRowsPerSecond() != 0) {

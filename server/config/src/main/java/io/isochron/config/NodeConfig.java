@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param applyRowsPerSecond 0 for no cap
  * @param memoryMb 0 for a share of the machine's
  * @param sparedCores how many cores its bulk work leaves to lookups; null to go by the machine
+ * @param spare a catalog member that joins without a vote
  */
 public record NodeConfig(
     String name,
@@ -31,7 +32,8 @@ public record NodeConfig(
     @Nullable Port http,
     long applyRowsPerSecond,
     long memoryMb,
-    @Nullable Integer sparedCores) {
+    @Nullable Integer sparedCores,
+    boolean spare) {
 
   /** The address that others use, and the one to bind, which differ behind a proxy or a NAT. */
   public record Port(Address address, Address listen) {
@@ -79,30 +81,62 @@ public record NodeConfig(
   public Node toNode() {
     return Node.of(name, role, rpc.address().toString(), machine)
         .inZone(zone)
+        .asSpare(spare)
         .withDurability(Servers.keepData(role));
   }
 
   public NodeConfig withPorts(Port newRpc, @Nullable Port newSql) {
     return new NodeConfig(
-        name, role, machine, zone, newRpc, newSql, http, applyRowsPerSecond, memoryMb, sparedCores);
+        name,
+        role,
+        machine,
+        zone,
+        newRpc,
+        newSql,
+        http,
+        applyRowsPerSecond,
+        memoryMb,
+        sparedCores,
+        spare);
   }
 
   public NodeConfig inZone(String newZone) {
     return new NodeConfig(
-        name, role, machine, newZone, rpc, sql, http, applyRowsPerSecond, memoryMb, sparedCores);
+        name,
+        role,
+        machine,
+        newZone,
+        rpc,
+        sql,
+        http,
+        applyRowsPerSecond,
+        memoryMb,
+        sparedCores,
+        spare);
   }
 
   public NodeConfig withApplyRowsPerSecond(long cap) {
-    return new NodeConfig(name, role, machine, zone, rpc, sql, http, cap, memoryMb, sparedCores);
+    return new NodeConfig(
+        name, role, machine, zone, rpc, sql, http, cap, memoryMb, sparedCores, spare);
   }
 
   public NodeConfig withMemoryMb(long megabytes) {
     return new NodeConfig(
-        name, role, machine, zone, rpc, sql, http, applyRowsPerSecond, megabytes, sparedCores);
+        name,
+        role,
+        machine,
+        zone,
+        rpc,
+        sql,
+        http,
+        applyRowsPerSecond,
+        megabytes,
+        sparedCores,
+        spare);
   }
 
   public NodeConfig withSparedCores(int count) {
     return new NodeConfig(
-        name, role, machine, zone, rpc, sql, http, applyRowsPerSecond, memoryMb, count);
+        name, role, machine, zone, rpc, sql, http, applyRowsPerSecond, memoryMb, count, spare);
   }
 }

@@ -15,7 +15,17 @@ public final class Roles {
   private static final List<EngineProvider> ENGINES =
       ServiceLoader.load(EngineProvider.class).stream().map(ServiceLoader.Provider::get).toList();
 
+  /** Asks for a catalog member that stands by, wherever a command takes a role. */
+  static final String SPARE = "spare";
+
   private Roles() {}
+
+  /** The role of a node that a command asks for by this word. */
+  static String of(String asked) {
+    String role = asked.equals(SPARE) ? Node.CATALOG : asked;
+    check(role);
+    return role;
+  }
 
   public static List<String> all() {
     return Stream.concat(selfContained().stream(), Servers.roles().stream()).toList();
@@ -55,8 +65,7 @@ public final class Roles {
     selfContained().forEach(role -> shape.put(role, role.equals(Node.CATALOG) ? 3 : 2));
     counts.forEach(
         (role, count) -> {
-          check(role);
-          Servers.refuseAtFirst(role);
+          Servers.refuseAtFirst(of(role));
           if (count < 0 || count > 256) {
             throw SqlState.BAD_CONFIGURATION.error("ask for 0 to 256 nodes of the role " + role);
           }

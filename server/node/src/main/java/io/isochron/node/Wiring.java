@@ -142,7 +142,11 @@ public final class Wiring {
     if (node.role().equals(Node.CATALOG)) {
       member =
           CatalogMember.start(
-              new MemberSettings(node.name(), listedMembers(), folder.path().resolve("catalog")),
+              new MemberSettings(
+                  node.name(),
+                  listedMembers(),
+                  folder.path().resolve("catalog"),
+                  supervision().healing().earliest()),
               network,
               scheduler);
       health.consult(member::trouble);
@@ -176,7 +180,7 @@ public final class Wiring {
       while (member.unfitness().isPresent()) {
         scheduler.sleep(BETWEEN_LOOKS);
       }
-      Supervisor.start(supervision(), catalog, peers, scheduler, member.clock(), member::isLeader);
+      superviseOnceRunning(member, catalog, peers);
       BackupCatalogServer.serve(network, catalog, scheduler);
       vitals = new MemberVitals(catalog, scheduler, member::isLeader);
     } else if (node.role().equals(Node.GATEWAY)) {
@@ -213,6 +217,17 @@ public final class Wiring {
                 .flatMap(cluster -> FollowedLog.read(folder.disk(cluster).folder(HOST)))
                 .orElse(Followed.NOTHING);
     network.serve(CatalogMethods.FOLLOWED, _ -> scheduler.compute(Scheduler.Pool.SYNC, read));
+  }
+
+  /** A spare has no time to go by until it is called. */
+  private void superviseOnceRunning(CatalogMember member, Catalog catalog, Network peers) {
+    HealthCalls.answerPings(peers, catalog);
+    scheduler.start(
+        () -> {
+          Futures.join(member.clusterId());
+          Supervisor.start(
+              supervision(), catalog, peers, scheduler, member.clock(), member::isLeader);
+        });
   }
 
   private Map<String, String> listedMembers() {

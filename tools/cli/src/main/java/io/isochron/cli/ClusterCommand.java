@@ -53,7 +53,7 @@ final class ClusterCommand {
         paramLabel = "ROLE=N",
         split = ",",
         description =
-            "How many nodes of a role a new cluster has (default: 3 of catalog, 2 of the others).")
+            "How many nodes of a role a new cluster has (default: 3 of catalog, or 5 on five machines or more; 0 of spare; 2 of the others).")
     Map<String, Integer> counts = new LinkedHashMap<>();
   }
 
@@ -119,7 +119,7 @@ final class ClusterCommand {
   void init(
       @Parameters(
               arity = "1..*",
-              paramLabel = "HOST[=ROLE,...]",
+              paramLabel = "HOST[@ZONE][=ROLE,...]",
               description =
                   "Each machine's name or address. Without roles, the nodes are dealt out over the machines.")
           List<String> machines,
@@ -186,7 +186,9 @@ final class ClusterCommand {
     System.out.println("recovered");
   }
 
-  @Command(description = "Adds a node to a running cluster.")
+  @Command(
+      description =
+          "Adds a node to a running cluster. The role spare is a catalog member that stands by.")
   void add(
       @Parameters(paramLabel = "ROLE") String role,
       @ArgGroup(multiplicity = "1") Place place,

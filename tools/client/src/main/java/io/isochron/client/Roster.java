@@ -53,7 +53,10 @@ public record Roster(Operator operator) {
     Begun begun = begin(plan, url);
     NodeConfig node = begun.node();
     try (Addition addition = begun.addition()) {
-      if (node.role().equals(Node.CATALOG)) {
+      if (node.spare()) {
+        operator.admin().addMember(node.toNode(), operator.scheduler().deadline(patience));
+        start.accept(node);
+      } else if (node.role().equals(Node.CATALOG)) {
         start.accept(node);
         operator.admin().addMember(node.toNode(), operator.scheduler().deadline(patience));
       } else {
@@ -75,7 +78,7 @@ public record Roster(Operator operator) {
 
   /** Whether a node has been let in, so that it will serve once it runs. */
   public boolean isAdmitted(NodeConfig node) {
-    return node.role().equals(Node.CATALOG)
+    return node.role().equals(Node.CATALOG) && !node.spare()
         ? operator.admin().survey().values().stream()
             .anyMatch(
                 it ->
@@ -112,6 +115,7 @@ public record Roster(Operator operator) {
   /** In a local cluster, each node is its own machine. */
   private static boolean isLike(NodeConfig one, NodeConfig other) {
     return one.role().equals(other.role())
+        && one.spare() == other.spare()
         && one.zone().equals(other.zone())
         && (one.machine().equals(other.machine())
             || one.machine().equals(one.name()) && other.machine().equals(other.name()));

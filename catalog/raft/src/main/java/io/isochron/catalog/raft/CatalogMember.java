@@ -90,6 +90,9 @@ public final class CatalogMember implements AutoCloseable {
         .awaiting(format2Doubts)
         .serve(network);
     SlowDiskWatch.start(log, scheduler);
+    Spares spares = new Spares(log, peers, clock, settings.replaceAfter());
+    serve(MemberMethods.SPARES, _ -> spares.standingBy());
+    spares.start();
   }
 
   private <Q, R> void serve(Method<Q, R> method, Function<Q, R> handler) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,18 @@ final class Gate {
 
   private @Nullable Roll lastRoll;
 
+  /** What a member is to do, unless it must wait. */
+  sealed interface Verdict {
+    record Start(RaftImage image) implements Verdict {}
+
+    /**
+     * It is a spare.
+     *
+     * @param mayForget a leader has said so that knows all which this member's log does
+     */
+    record StandBy(boolean mayForget) implements Verdict {}
+  }
+
   /** What the members that answer have between them. */
   private record Census(
       RaftImage best, MemberStatus.Log log, Set<String> silent, Set<String> empty, long term) {}
@@ -56,7 +69,7 @@ final class Gate {
    * @throws IsochronException {@code BAD_CONFIGURATION} if the others are of another cluster;
    *     otherwise what the member has to wait for
    */
-  RaftImage pass(MemberStatus own, @Nullable RaftImage stored) {
+  Verdict pass(MemberStatus own, @Nullable RaftImage stored) {
     Map<String, MemberStatus> others = peers.survey(own.acquaintances().values());
     others.values().removeIf(status -> status.name().equals(self));
     introduce(own, others);
@@ -94,12 +107,16 @@ final class Gate {
   /**
    * An entry committed since this member stopped outranks every vote that it may have forgotten.
    */
-  private RaftImage behindLeader(
+  private Verdict behindLeader(
       MemberStatus own, @Nullable RaftImage stored, String address, MemberStatus leader) {
     if (own.clusterId() != null && !own.clusterId().equals(leader.clusterId())) {
       throw SqlState.BAD_CONFIGURATION.error(
           "the data of %s belongs to cluster %s, but %s leads cluster %s; give it its own data folder or an empty one"
               .formatted(self, own.clusterId(), leader.name(), leader.clusterId()));
+    }
+    MemberMethods.StandingBy idle = peers.call(address, MemberMethods.SPARES, Done.DONE);
+    if (idle.spares().contains(self)) {
+      return new Verdict.StandBy(stored == null || !idle.last().isBefore(stored.last()));
     }
     RaftImage copy = peers.copy(address, true);
     Roll.of(copy).requireKnows(leader.name(), own);
@@ -107,19 +124,22 @@ final class Gate {
       throw waiting(
           "%s to be stopped: it leads a catalog from before a recovery".formatted(leader.name()));
     }
-    return copy.inTermAtLeast(own.term());
+    return new Verdict.Start(copy.inTermAtLeast(own.term()));
   }
 
-  private RaftImage withoutLeader(
+  private Verdict withoutLeader(
       MemberStatus own, @Nullable RaftImage stored, Map<String, MemberStatus> others) {
     Census census = count(own, stored, others);
+    if (requireNonNull(lastRoll).spares().contains(self)) {
+      return new Verdict.StandBy(false);
+    }
     Voters voters = census.log.voters();
     if (fence.isDue(mayStartWithout(census) && !canElect(voters, others.values()))) {
       Census fenced =
           count(own, stored, fence.raise(census.best.clusterId(), voters, census.term, others));
       if (fenced.log.voters().hasSameMembers(voters) && mayStartWithout(fenced)) {
         LOG.warn("{} starts without {}, which has not answered", self, fenced.silent);
-        return fenced.best.inTermAtLeast(fenced.term);
+        return new Verdict.Start(fenced.best.inTermAtLeast(fenced.term));
       }
     }
     if (!census.silent.isEmpty()) {
@@ -131,7 +151,7 @@ final class Gate {
           "`cluster recover`: %s have lost their data, and may have held deltas that no other member has"
               .formatted(census.empty));
     }
-    return census.best.inTermAtLeast(census.term);
+    return new Verdict.Start(census.best.inTermAtLeast(census.term));
   }
 
   /** A member that the log does not know may be one of many that old disks hide. */

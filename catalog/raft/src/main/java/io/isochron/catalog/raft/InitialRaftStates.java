@@ -86,7 +86,7 @@ final class InitialRaftStates {
   static Map<String, String> members(List<Node> nodes) {
     Map<String, String> members = new TreeMap<>();
     nodes.stream()
-        .filter(node -> node.role().equals(Node.CATALOG))
+        .filter(node -> node.role().equals(Node.CATALOG) && !node.spare())
         .forEach(node -> members.put(node.name(), node.address()));
     return members;
   }

@@ -33,6 +33,9 @@ final class MemberLifecycle implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MemberLifecycle.class);
   private static final Duration BETWEEN_ATTEMPTS = Duration.ofMillis(50);
 
+  private static final Duration BETWEEN_STANDBY_LOOKS = Duration.ofMillis(500);
+  private static final Duration BETWEEN_VOTE_CHECKS = Duration.ofSeconds(2);
+
   private static final String FIRST_LOOK = "its first look at the other members";
 
   /** A disk with room for the gate and none for the log must not keep the others electing. */
@@ -80,6 +83,7 @@ final class MemberLifecycle implements AutoCloseable {
   private final Map<String, String> listed;
 
   private volatile Phase phase;
+  private volatile boolean standsBy;
 
   /** The highest term that a fence has given this member at its gate. */
   private volatile long leastTerm;
@@ -126,7 +130,7 @@ final class MemberLifecycle implements AutoCloseable {
 
   Optional<String> unfitness() {
     return switch (phase) {
-      case Waiting _ -> Optional.of("it waits for " + waitingFor);
+      case Waiting _ -> standsBy ? Optional.empty() : Optional.of("it waits for " + waitingFor);
       case Silent _ -> Optional.of("it is starting or stopping Raft");
       case Running(RatisLog log) ->
           log.takesPart()
@@ -209,8 +213,13 @@ final class MemberLifecycle implements AutoCloseable {
     Gate gate = new Gate(settings.name(), peers, this::raiseTerm);
     while (phase instanceof Waiting waiting) {
       try {
-        RaftImage image = pass(gate, waiting);
-        exclusively(() -> run(waiting, image));
+        switch (pass(gate, waiting)) {
+          case Gate.Verdict.Start(RaftImage image) -> exclusively(() -> run(waiting, image));
+          case Gate.Verdict.StandBy(boolean mayForget) -> {
+            exclusively(() -> standBy(waiting, mayForget));
+            scheduler.sleep(BETWEEN_STANDBY_LOOKS);
+          }
+        }
       } catch (IsochronException e) {
         if (isFinal(e)) {
           throw e;
@@ -225,7 +234,7 @@ final class MemberLifecycle implements AutoCloseable {
   }
 
   /** The gate comes first, because a leader's state has no long log and so needs less room. */
-  private RaftImage pass(Gate gate, Waiting waiting) {
+  private Gate.Verdict pass(Gate gate, Waiting waiting) {
     try {
       return gate.pass(status(waiting), waiting.stored().image());
     } catch (IsochronException e) {
@@ -233,7 +242,7 @@ final class MemberLifecycle implements AutoCloseable {
         throw e;
       }
       LOG.debug("{} need not wait for: {}", settings.name(), e.getMessage());
-      return waiting.resumable();
+      return new Gate.Verdict.Start(waiting.resumable());
     }
   }
 
@@ -247,6 +256,7 @@ final class MemberLifecycle implements AutoCloseable {
     if (phase != attempted) {
       return;
     }
+    standsBy = false;
     RaftImage image = passed.inTermAtLeast(leastTerm);
     Replica replica = restore(image);
     folder.replace(image);
@@ -262,13 +272,15 @@ final class MemberLifecycle implements AutoCloseable {
               (file, from) -> fetchSegment(image, file, from),
               network,
               scheduler,
-              cause -> scheduler.start(() -> backToGate(cause)));
+              cause -> scheduler.start(() -> backToGate(cause)),
+              this::leaveOrHalt);
     } catch (IsochronException noRoom) {
       phase = Waiting.with(folder.read()).resuming(image); // Raft has heard and said nothing.
       throw noRoom;
     }
     onRun.accept(log);
     phase = new Running(log);
+    scheduler.start(() -> leaveOnceReplaced(log));
     LOG.info(
         "{} starts Raft in term {} at entry {}, with voters {}",
         settings.name(),
@@ -276,6 +288,55 @@ final class MemberLifecycle implements AutoCloseable {
         image.last().index(),
         log.voters().all().keySet());
     clusterId.complete(image.clusterId());
+  }
+
+  /** A spare keeps no log, which would go on holding the rows of tables that are purged. */
+  @SuppressWarnings("ReferenceEquality") // Any change of phase voids the attempt.
+  private void standBy(Waiting attempted, boolean mayForget) {
+    if (!standsBy) {
+      LOG.info("{} stands by as a spare", name());
+    }
+    standsBy = true;
+    waitingFor = "a member to replace, as a spare";
+    if (phase == attempted && mayForget && attempted.stored().clusterId() != null) {
+      folder.clear();
+      phase = Waiting.with(folder.read());
+    }
+  }
+
+  /** A member that was paused or cut off may never be told that a spare has taken its vote. */
+  private void leaveOnceReplaced(RatisLog log) {
+    for (scheduler.sleep(BETWEEN_VOTE_CHECKS);
+        !log.isStopped();
+        scheduler.sleep(BETWEEN_VOTE_CHECKS)) {
+      if (!log.takesPart() && isReplaced(log.voters())) {
+        leave(log);
+      }
+    }
+  }
+
+  private void leaveOrHalt(RatisLog log, Throwable dismissal) {
+    if (isReplaced(log.voters())) {
+      leave(log);
+    } else {
+      scheduler.halt(dismissal);
+    }
+  }
+
+  private void leave(RatisLog log) {
+    exclusively(
+        () -> {
+          if (log().filter(log::equals).isPresent()) {
+            stopRaft(log, Duration.ZERO, false);
+          }
+        });
+  }
+
+  private boolean isReplaced(Voters known) {
+    Set<String> addresses = new TreeSet<>(listed.values());
+    addresses.addAll(known.all().values());
+    return peers.askAll(addresses, MemberMethods.SPARES).values().stream()
+        .anyMatch(idle -> idle.spares().contains(name()) && idle.votersIndex() >= known.index());
   }
 
   /** The gate keeps what is intact, fetches the rest, and waits for room, as at any start. */

@@ -49,6 +49,10 @@ final class MemberMethods {
   static final Method<Form, Done> RESTORE =
       Method.of("member.restore", Lane.BULK, Form.class, Done.class);
 
+  /** Answered by the leader. */
+  static final Method<Done, StandingBy> SPARES =
+      Method.of("member.spares", Lane.CONTROL, Done.class, StandingBy.class);
+
   static final Method<Node, Done> ADD =
       Method.of("member.add", Lane.CONTROL, Node.class, Done.class);
   static final Method<String, Done> REMOVE =
@@ -73,6 +77,9 @@ final class MemberMethods {
    * @param afterBarrier the member must first commit a new entry, as the leader
    */
   record Export(boolean afterBarrier) {}
+
+  /** The spares that are not needed, by a leader's log that ends here and set its voters there. */
+  record StandingBy(Set<String> spares, Position last, long votersIndex) {}
 
   record RaiseTerm(UUID clusterId, String sender, long term) {}
 

@@ -2,6 +2,7 @@ package io.isochron.catalog.raft;
 
 import io.isochron.catalog.history.History;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 
 /**
@@ -12,10 +13,17 @@ import java.util.Map;
  * @param folder where it keeps its data
  * @param snapshotEntries how many log entries lie between snapshots
  * @param segmentDeltas how many deltas one file of the history holds; the same on every member
+ * @param replaceAfter how long another member may be away before a spare takes its vote
  */
 public record MemberSettings(
-    String name, Map<String, String> listed, Path folder, int snapshotEntries, int segmentDeltas) {
-  public MemberSettings(String name, Map<String, String> listed, Path folder) {
-    this(name, listed, folder, 10_000, History.SEGMENT_DELTAS);
+    String name,
+    Map<String, String> listed,
+    Path folder,
+    int snapshotEntries,
+    int segmentDeltas,
+    Duration replaceAfter) {
+  public MemberSettings(
+      String name, Map<String, String> listed, Path folder, Duration replaceAfter) {
+    this(name, listed, folder, 10_000, History.SEGMENT_DELTAS, replaceAfter);
   }
 }

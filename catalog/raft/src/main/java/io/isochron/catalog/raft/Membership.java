@@ -21,6 +21,10 @@ record Membership(RatisLog log, Peers peers, AgreedTime clock) {
           "\"%s\" does not have the role %s".formatted(member.name(), Node.CATALOG));
     }
     Map<String, String> voters = settledVoters();
+    if (member.spare()) {
+      commit(new Request.Seat(member));
+      return;
+    }
     Map<String, String> wanted = new TreeMap<>(voters);
     wanted.put(member.name(), member.address());
     if (!running(wanted).contains(member.name())) {
@@ -69,7 +73,7 @@ record Membership(RatisLog log, Peers peers, AgreedTime clock) {
   }
 
   /** Those of these members whose Raft runs, in this cluster and under their own names. */
-  private List<String> running(Map<String, String> members) {
+  List<String> running(Map<String, String> members) {
     return peers.askAll(members.values(), MemberMethods.STATUS).entrySet().stream()
         .filter(reply -> reply.getKey().equals(members.get(reply.getValue().name())))
         .map(Map.Entry::getValue)

@@ -163,6 +163,13 @@ final class RaftFolder {
     current.sync();
   }
 
+  /** Leaves it empty. A crash meanwhile leaves a damaged folder, which is never trusted. */
+  void clear() {
+    names.list().stream().filter(GENERATION.asMatchPredicate()).forEach(names::delete);
+    names.delete("history");
+    names.sync();
+  }
+
   /** Notes, until the next {@link #replace}, that a recovery counts on this member. */
   void enlist() {
     if (generation() != 0) {

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -76,6 +77,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
   private final Installs installs;
   private final NetworkRpc rpc;
   private final Consumer<Throwable> onBadDisk;
+  private final BiConsumer<RatisLog, Throwable> onDismissal;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final ClientId client = ClientId.randomId();
@@ -86,6 +88,8 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
    * Starts on a folder that holds {@code start}, to which the replica has been restored.
    *
    * @param onBadDisk is told, and must not block, if this run has ended on a full or damaged disk
+   * @param onDismissal is told if Ratis has closed itself, as it does on hearing that it has no
+   *     vote
    */
   RatisLog(
       MemberSettings settings,
@@ -95,9 +99,11 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
       History.Source history,
       Network network,
       Scheduler scheduler,
-      Consumer<Throwable> onBadDisk) {
+      Consumer<Throwable> onBadDisk,
+      BiConsumer<RatisLog, Throwable> onDismissal) {
     this.scheduler = scheduler;
     this.onBadDisk = onBadDisk;
+    this.onDismissal = onDismissal;
     this.replica = replica;
     listed = settings.listed();
     UUID clusterId = replica.clusterId();
@@ -211,6 +217,8 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
     if (isLackOfSpace(cause)
         || cause instanceof IsochronException e && e.state() == SqlState.DAMAGED) {
       onBadDisk.accept(cause);
+    } else if (cause instanceof IsochronException e && e.state() == SqlState.BAD_CONFIGURATION) {
+      scheduler.start(() -> onDismissal.accept(this, cause));
     } else {
       scheduler.halt(cause);
     }

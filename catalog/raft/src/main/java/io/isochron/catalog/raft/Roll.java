@@ -16,12 +16,15 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
  *
  * @param last where that log ends
  * @param left the nodes that have been removed, or given up by a recovery
+ * @param spares those of the present that stand by, and have no vote
  */
-record Roll(Position last, Set<String> present, Set<String> left) {
+record Roll(Position last, Set<String> present, Set<String> left, Set<String> spares) {
   static Roll of(RaftImage image) {
     CatalogState state = image.snapshot().replica().machine().state();
     Set<String> present = new TreeSet<>(state.nodes().keySet());
     Set<String> left = new TreeSet<>(state.audit().formerNodes());
+    Set<String> spares = new TreeSet<>();
+    state.nodes().values().stream().filter(Node::spare).forEach(node -> spares.add(node.name()));
     image
         .decodedEntries()
         .filter(LogEntryProto::hasStateMachineLogEntry)
@@ -29,7 +32,12 @@ record Roll(Position last, Set<String> present, Set<String> left) {
         .forEach(
             entry -> {
               if (entry.request() instanceof Request.Seat(Node member)) {
-                present.add(member.name());
+                if (present.add(member.name()) && member.spare()) {
+                  spares.add(member.name());
+                }
+              } else if (entry.request()
+                  instanceof Request.MarkSpare(String member, boolean spare)) {
+                var _ = spare ? spares.add(member) : spares.remove(member);
               } else if (entry.request() instanceof Request.Unseat(String member)) {
                 present.remove(member);
                 left.add(member);
@@ -37,7 +45,8 @@ record Roll(Position last, Set<String> present, Set<String> left) {
             });
     present.addAll(image.describe().voters().all().keySet());
     left.removeAll(present);
-    return new Roll(image.last(), present, left);
+    spares.removeAll(image.describe().voters().all().keySet());
+    return new Roll(image.last(), present, left, spares);
   }
 
   /**
@@ -58,12 +67,13 @@ record Roll(Position last, Set<String> present, Set<String> left) {
     }
   }
 
-  /** The members that some of these know of, and that have neither answered nor left. */
+  /** The members that some of these know of, and that have not answered, and are needed. */
   Set<String> missingFrom(Collection<MemberStatus> statuses) {
     Set<String> missing = new TreeSet<>();
     statuses.forEach(status -> missing.addAll(status.acquaintances().keySet()));
     statuses.forEach(status -> missing.remove(status.name()));
     missing.removeAll(left);
+    missing.removeAll(spares);
     return missing;
   }
 }

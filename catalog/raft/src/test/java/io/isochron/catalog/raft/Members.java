@@ -212,7 +212,8 @@ final class Members implements AutoCloseable {
                 others.stream().collect(Collectors.toMap(it -> it, this::address)),
                 folder(name),
                 snapshotEntries,
-                segmentDeltas),
+                segmentDeltas,
+                Duration.ofSeconds(1)),
             run,
             run.scheduler);
   }

@@ -115,6 +115,14 @@ final class Nodes {
     }
   }
 
+  static void markSpare(Draft draft, Request.MarkSpare mark) {
+    Node node = draft.node(mark.member());
+    if (node.spare() != mark.spare()) {
+      draft.put(node.asSpare(mark.spare()));
+      draft.recorder.add(null, Deeds.about(node, mark.spare() ? "demote_node" : "promote_node"));
+    }
+  }
+
   static void forget(Draft draft, String name) {
     Node node = draft.nodes.get(name);
     if (node != null) {
@@ -136,7 +144,7 @@ final class Nodes {
                 .formatted(other.name(), other.address()));
       }
     }
-    draft.put(fresh);
+    draft.put(fresh.asSpare(node.spare()));
   }
 
   private static Node unstarted(Node node) {

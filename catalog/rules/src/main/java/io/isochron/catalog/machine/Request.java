@@ -49,6 +49,9 @@ public sealed interface Request {
    */
   record Seat(Node member) implements Request {}
 
+  /** Marks a catalog member as a spare before it loses its vote, or unmarks one that has a vote. */
+  record MarkSpare(String member, boolean spare) implements Request {}
+
   /** Takes a catalog member off that list. */
   record Unseat(String member) implements Request {}
 

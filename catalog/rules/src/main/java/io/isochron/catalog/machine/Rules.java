@@ -50,6 +50,7 @@ public final class Rules {
       case Request.Bootstrap bootstrap -> Nodes.bootstrap(draft, bootstrap);
       case Request.Start start -> Nodes.start(draft, start);
       case Request.Seat seat -> Nodes.join(draft, seat.member());
+      case Request.MarkSpare mark -> Nodes.markSpare(draft, mark);
       case Request.Unseat unseat -> Nodes.forget(draft, unseat.member());
       case Request.Recover recover -> Nodes.recover(draft, recover);
       case Request.Submit submit -> {

@@ -1,5 +1,7 @@
 package io.isochron.catalog.state;
 
+import io.isochron.core.bytes.Since;
+
 /**
  * A member of the cluster.
  *
@@ -12,6 +14,8 @@ package io.isochron.catalog.state;
  * @param boot the log index of its latest start, or 0
  * @param up a hint, on which no promise rests
  * @param leaving its copies are being moved away, after which it is removed
+ * @param spare a catalog member that stands by, with no log and no vote, to replace one that is
+ *     away
  */
 public record Node(
     String name,
@@ -22,13 +26,14 @@ public record Node(
     boolean durable,
     long boot,
     boolean up,
-    boolean leaving) {
+    boolean leaving,
+    @Since(3) boolean spare) {
   public static final String CATALOG = "catalog";
   public static final String GATEWAY = "gateway";
 
   /** A node that has never started. */
   public static Node of(String name, String role, String address, String machine) {
-    return new Node(name, role, address, machine, "", true, 0, false, false);
+    return new Node(name, role, address, machine, "", true, 0, false, false, false);
   }
 
   public boolean isEngine() {
@@ -40,22 +45,26 @@ public record Node(
   }
 
   public Node withRun(long newBoot, boolean isUp) {
-    return new Node(name, role, address, machine, zone, durable, newBoot, isUp, leaving);
+    return new Node(name, role, address, machine, zone, durable, newBoot, isUp, leaving, spare);
   }
 
   public Node inZone(String newZone) {
-    return new Node(name, role, address, machine, newZone, durable, boot, up, leaving);
+    return new Node(name, role, address, machine, newZone, durable, boot, up, leaving, spare);
   }
 
   public Node withDurability(boolean isDurable) {
-    return new Node(name, role, address, machine, zone, isDurable, boot, up, leaving);
+    return new Node(name, role, address, machine, zone, isDurable, boot, up, leaving, spare);
   }
 
   public Node withoutAddress() {
-    return new Node(name, role, "", machine, zone, durable, boot, up, leaving);
+    return new Node(name, role, "", machine, zone, durable, boot, up, leaving, spare);
   }
 
   public Node asLeaving() {
-    return new Node(name, role, address, machine, zone, durable, boot, up, true);
+    return new Node(name, role, address, machine, zone, durable, boot, up, true, spare);
+  }
+
+  public Node asSpare(boolean isSpare) {
+    return new Node(name, role, address, machine, zone, durable, boot, up, leaving, isSpare);
   }
 }

@@ -45,7 +45,7 @@ public record MemberVitals(Catalog catalog, Scheduler scheduler, BooleanSupplier
 
   private static String cost(Node down) {
     return switch (down.role()) {
-      case Node.CATALOG -> "the catalog has a vote fewer";
+      case Node.CATALOG -> "the catalog has a %s fewer".formatted(down.spare() ? "spare" : "vote");
       case Node.GATEWAY -> "its clients must use another gateway";
       default -> "its copies fall behind and other nodes keep their stages for it";
     };

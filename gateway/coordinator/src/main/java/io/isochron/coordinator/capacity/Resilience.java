@@ -97,7 +97,7 @@ public final class Resilience {
 
   private List<String> outages(Predicate<Node> left) {
     List<String> outages = new ArrayList<>();
-    List<Node> members = withRole(Node.CATALOG);
+    List<Node> members = withRole(Node.CATALOG).stream().filter(it -> !it.spare()).toList();
     long staying = members.stream().filter(left).count();
     if (2 * staying <= members.size()) {
       outages.add("%d of %d catalog members are no majority".formatted(staying, members.size()));

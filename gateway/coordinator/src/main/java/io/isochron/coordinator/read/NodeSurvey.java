@@ -84,7 +84,9 @@ final class NodeSurvey {
     if (node.leaving()) {
       troubles.add(leaving(node));
     }
-    if (node.role().equals(Node.CATALOG) && !votes) {
+    if (node.spare()) {
+      troubles.add("a spare, which takes the vote of a member that stays away");
+    } else if (node.role().equals(Node.CATALOG) && !votes) {
       troubles.add("it has no vote: finish `cluster add`, or remove it");
     }
     if (answer == null) {

@@ -216,7 +216,7 @@ public final class LocalCluster {
   private boolean awaitHalfAdded(Operator operator, NodeConfig node) {
     listener.accept(
         "the addition of %s has not finished; run `cluster add %s` again, or `cluster remove %1$s`"
-            .formatted(node.name(), node.role()));
+            .formatted(node.name(), node.spare() ? "spare" : node.role()));
     boolean admitted = new Roster(operator).isAdmitted(node);
     if (admitted) {
       awaitServing(operator, List.of(node.name()));

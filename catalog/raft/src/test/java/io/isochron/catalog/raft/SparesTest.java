@@ -1,0 +1,107 @@
+package io.isochron.catalog.raft;
+
+import static io.isochron.catalog.raft.Members.THREE;
+import static io.isochron.catalog.raft.Members.without;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.state.Node;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class SparesTest {
+  private static final String SPARE = "catalog-4";
+  private static final List<String> ALL = List.of("catalog-1", "catalog-2", "catalog-3", SPARE);
+
+  @TempDir Path root;
+
+  private static void addSpare(Members members) {
+    members.admin().addMember(members.node(SPARE).asSpare(true), members.deadline());
+    members.start(SPARE);
+    members.awaitWaitingFor(SPARE, "as a spare");
+  }
+
+  private static void awaitSpare(Members members, Catalog catalog, String name) {
+    members.await(
+        name + " is the only spare",
+        () ->
+            catalog.state().nodes().values().stream()
+                .filter(Node::spare)
+                .map(Node::name)
+                .toList()
+                .equals(List.of(name)));
+    assertThat(members.voters()).containsExactlyElementsOf(without(ALL, name));
+  }
+
+  @Test
+  void aDeadLeaderIsReplacedAndTheOthersThenRestartWithoutIt() throws IOException {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      Catalog catalog = members.join("gateway-1");
+      addSpare(members);
+      long deltas = members.commit(catalog, 40);
+      assertThat(members.files(SPARE, "snapshot")).isEmpty();
+      String dead = members.leaderAmong(THREE);
+      members.stop(dead);
+      awaitSpare(members, catalog, dead);
+
+      members.stopAll(ALL);
+      without(ALL, dead).forEach(name -> members.startBeside(name, ALL));
+      members.assertHolds(catalog, deltas);
+
+      members.start(dead);
+      members.await(
+          "it has dropped its log", () -> members.status(dead).orElseThrow().log() == null);
+      members.stop(SPARE);
+      awaitSpare(members, catalog, SPARE);
+      members.stop(without(THREE, dead).getFirst());
+      members.assertHolds(catalog, deltas + 1);
+    }
+  }
+
+  @Test
+  void aMemberThatWasOnlyCutOffBecomesTheSpare() {
+    try (Members members = new Members(root, THREE, 20).form()) {
+      Catalog catalog = members.join("gateway-1");
+      addSpare(members);
+      long deltas = members.commit(catalog, 5);
+      String cut = members.leaderAmong(THREE);
+      members.cut(cut, Stream.concat(ALL.stream(), Stream.of("gateway-1")).toList());
+      members.await("the spare is called", () -> !catalog.state().nodes().get(SPARE).spare());
+
+      members.heal();
+      members.awaitWaitingFor(cut, "as a spare");
+      awaitSpare(members, catalog, cut);
+      members.assertHolds(catalog, deltas);
+      assertThat(catalog.events(0, members.deadline()))
+          .extracting(event -> event.deed().kind())
+          .containsSubsequence("demote_node", "promote_node");
+    }
+  }
+
+  private static Node in(String zone, String name) {
+    return Node.of(name, Node.CATALOG, name, name).inZone(zone);
+  }
+
+  @Test
+  void aSpareNeverGivesItsZoneOrMachineAMajority() {
+    List<Node> voters =
+        List.of(in("a", "a1"), in("a", "a2"), in("b", "b1"), in("b", "b2"), in("c", "c1"));
+    List<Node> spares = List.of(in("b", "b3"), in("c", "c2"), in("d", "d1"));
+    assertThat(Spares.best(spares, voters, "a1").map(Node::name)).contains("d1");
+    assertThat(Spares.best(spares.subList(0, 2), voters, "a1").map(Node::name)).contains("c2");
+    assertThat(Spares.best(spares.subList(0, 1), voters, "a1")).isEqualTo(Optional.empty());
+    assertThat(Spares.best(spares.subList(0, 1), voters, "b1").map(Node::name)).contains("b3");
+
+    List<Node> three = List.of(in("", "x"), in("", "y"), in("", "z"));
+    List<Node> besideX = List.of(Node.of("x2", Node.CATALOG, "x2", "x"));
+    assertThat(Spares.best(besideX, three, "y")).isEmpty();
+    assertThat(Spares.best(besideX, three, "x")).isPresent();
+  }
+}
