@@ -124,11 +124,11 @@ class ChangesTest extends GatewayTest {
   }
 
   @Test
-  void aChangeThatDependsOnRowsOutOfSightIsRefused() throws Exception {
+  void aChangeSeesAnyNumberOfEarlierOnesButNotThoseOfOtherConnections() throws Exception {
     one.run("BEGIN");
     one.copy("id, name, n", lines(300_000, i -> i + ",x,1"));
     one.run("DELETE FROM # WHERE id = 1; UPSERT INTO # VALUES (1, 'whole', 1)");
-    one.refuses(SqlState.NOT_SUPPORTED, "UPDATE # SET n = n + 1 WHERE id = 2");
+    assertThat(one.run("UPDATE # SET n = n + 1 WHERE id = 2 RETURNING n")).isEqualTo("2");
 
     one.run("ROLLBACK; BEGIN; SELECT write_id()");
     one.copy("id, sys_op", "1,1\n");

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a client is told of a write, or can learn of it, is what became of it. */
 class OutcomesTest extends GatewayTest {
@@ -148,13 +147,12 @@ class OutcomesTest extends GatewayTest {
     }
   }
 
+  /** No gateway can tell such a request from a first try that a client sent after its look. */
   @Test
-  @ExpectedToFail(
-      value = "nothing in the cluster knows of a request that the network still holds",
-      withExceptions = AssertionError.class)
-  void aLabelThatWasAbsentWhileTheNetworkHeldItsRequestNeverCommits() throws Exception {
+  void aRequestThatTheNetworkHeldDuringALookCommitsOnceAndItsRepeatIsRefused() throws Exception {
     deliverLate(() -> {});
-    assertThat(two.rows()).isEqualTo(UNCHANGED);
+    assertThat(two.run("SELECT count(*) FROM sys.deltas WHERE label = '#'")).isEqualTo("1");
+    two.refuses(SqlState.UNIQUE_VIOLATION, "SET LOCAL label = '#'; DELETE FROM # WHERE id = 1");
   }
 
   @Test

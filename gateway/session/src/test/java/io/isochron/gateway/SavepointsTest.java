@@ -87,6 +87,7 @@ class SavepointsTest extends GatewayTest {
     one.run("SAVEPOINT large");
     Sql.refused(
         SqlState.INVALID_TEXT, () -> one.copy("id, name, n", rows(1, MANY, 1000) + "bad,b,1\n"));
+    one.refuses(SqlState.UNIQUE_VIOLATION, "ROLLBACK TO large; INSERT INTO # VALUES (3, 'c', 1)");
     one.run("ROLLBACK TO large");
     one.copy(
         "id, n",

@@ -6,7 +6,6 @@ import io.isochron.executor.plan.Plan;
 import io.isochron.sql.statement.Statement;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +13,10 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Planned {
   Plan plan();
 
-  /** The ids of the tables of whose current rows it names {@code sys_from}. */
-  Set<Integer> namesSysFromOf();
+  /**
+   * For the id of each table whose current rows it reads, whether it names their {@code sys_from}.
+   */
+  Map<Integer, Boolean> currentReads();
 
   /** The type of each parameter. None has a limit on length or digits. */
   List<DataType> parameterTypes();
@@ -33,7 +34,7 @@ public sealed interface Planned {
       Plan plan,
       List<String> names,
       @Nullable PointRead pointRead,
-      Set<Integer> namesSysFromOf,
+      Map<Integer, Boolean> currentReads,
       List<DataType> parameterTypes,
       Map<Tables.Reference, Tables.Relation> resolved)
       implements Planned {
@@ -78,7 +79,7 @@ public sealed interface Planned {
       List<String> returning,
       @Nullable Plan returned,
       @Nullable Plan namedKeys,
-      Set<Integer> namesSysFromOf,
+      Map<Integer, Boolean> currentReads,
       List<DataType> parameterTypes,
       Map<Tables.Reference, Tables.Relation> resolved)
       implements Planned {

@@ -3,13 +3,14 @@ package io.isochron.nodeapi;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.Staged;
+import io.isochron.core.batch.KeyRange;
 import io.isochron.engine.CopyId;
 import io.isochron.rpc.Lane;
 import io.isochron.rpc.Method;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Requests that move a write's rows onto engine nodes' disks. All may be repeated. */
 public final class StageCalls {
@@ -40,23 +41,32 @@ public final class StageCalls {
   public static final Method<Fetch, Chunks> FETCH =
       Method.of("fetch", Lane.BULK, Fetch.class, Chunks.class);
 
-  /** Says what each chunk that the node has of an open write's shard does to some keys. */
+  /** Gives the first changes to some keys in each chunk that the node has of an open write. */
   public static final Method<Peek, Findings> PEEK =
       Method.of("peek", Lane.BULK, Peek.class, Findings.class);
 
-  public record Peek(long write, CopyId shard, List<byte[]> keys) {}
+  /**
+   * Asks for the changes in a range of a shard's keys.
+   *
+   * @param staged only for the streams that it discards
+   * @param before the first stream to leave out
+   * @param columns ascending, with KEY
+   * @param keys if not null, only these, which ascend
+   */
+  public record Peek(
+      long write,
+      CopyId shard,
+      Manifest staged,
+      long before,
+      int[] columns,
+      KeyRange range,
+      @Nullable List<byte[]> keys) {}
 
-  public record Findings(List<Finding> chunks) {}
+  /** The findings are whole below {@code end}, or to the range's own end if that is null. */
+  public record Findings(List<Finding> chunks, byte @Nullable [] end) {}
 
-  /** The changes in one chunk, by the position of their key in the request. */
-  public record Finding(StagedChunk.Place place, Manifest manifest, Map<Integer, Fate> fates) {}
-
-  /** What a write has done to a key. */
-  public enum Fate {
-    UNTOUCHED,
-    UPSERTED,
-    DELETED
-  }
+  /** The changes in one chunk, as a {@code PackedBatch}; no bytes if there are none. */
+  public record Finding(StagedChunk.Place place, Manifest manifest, byte[] rows) {}
 
   public record Chunks(long write, List<StagedChunk> chunks) {}
 

@@ -11,6 +11,7 @@ import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.StoredRow;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.run.Futures;
 import io.isochron.nodeapi.StageCalls;
@@ -86,7 +87,8 @@ class SilentNodesTest {
           long began = scene.clock.nanoTime();
 
           ChangeStream second = write.stream(table.id());
-          assertThat(second.fates(table, keys)).containsOnly(StageCalls.Fate.DELETED);
+          assertThat(second.staged(table, Rows.rules(table)).find(keys))
+              .containsOnly(StoredRow.ABSENT);
           second.finish();
           Batch ofShard =
               new Batch(1, new int[] {ColumnIds.KEY}, new Vector[] {Rows.keys(Scene.keys(1))});

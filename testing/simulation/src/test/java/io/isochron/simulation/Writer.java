@@ -1,5 +1,7 @@
 package io.isochron.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Patch;
@@ -9,13 +11,16 @@ import io.isochron.coordinator.write.ChangeStream;
 import io.isochron.coordinator.write.Fills;
 import io.isochron.coordinator.write.Write;
 import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.StoredRow;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -87,6 +92,9 @@ final class Writer {
         for (int statements = random.nextInt(3); statements > 0; statements--) {
           runStatement(gateway, write, user, table, attempt);
         }
+        if (random.nextInt(3) == 0) {
+          runBlock(gateway, write, table, attempt, 0);
+        }
       }
       if (random.nextInt(50) == 0) {
         // The supervisor takes this gateway for dead, which the faults alone seldom bring about.
@@ -133,13 +141,80 @@ final class Writer {
     return new Rows.Edit(Rows.COUNTER, counter.isEmpty() ? 1 : counter.getFirst().number() + 1);
   }
 
+  /** Statements under a savepoint, which is then released or gone back to. */
+  private void runBlock(
+      SimNode.Gateway gateway, Write write, Table table, Ledger.Attempt attempt, int depth) {
+    List<Rows.Edit> edits = attempt.edits.get(table.id());
+    int kept = edits.size();
+    Write.Mark mark = write.mark();
+    for (int steps = random.nextInt(1, 4); steps > 0; steps--) {
+      switch (random.nextInt(4)) {
+        case 0 -> readBack(write, table, edits);
+        case 1 -> {
+          if (depth < 2) {
+            runBlock(gateway, write, table, attempt, depth + 1);
+          }
+        }
+        default -> send(gateway, write.stream(table.id()), table, anyEdits(), attempt);
+      }
+    }
+    if (random.nextInt(3) > 0) {
+      if (random.nextBoolean()) {
+        ChangeStream failing = write.stream(table.id());
+        failing.add(table, Rows.batch(List.of(anyEdit(false)), table.schema()));
+        failing.fail();
+      }
+      try {
+        write.rewind(mark);
+      } catch (IsochronException e) {
+        // A hasty stream has moved since the savepoint, which ends the write.
+        boolean overtaken = write.isShared() && e.state() == SqlState.NOT_SUPPORTED;
+        throw overtaken ? SqlState.ROLLED_BACK.error("the write could not go back", e) : e;
+      }
+      edits.subList(kept, edits.size()).clear();
+    }
+    write.release(mark);
+  }
+
+  /** Checks the write's own changes as the nodes have them, which sends them all there. */
+  private static void readBack(Write write, Table table, List<Rows.Edit> edits) {
+    if (write.isShared()) {
+      return;
+    }
+    // KEEP remains where the number is the committed row's.
+    Map<String, Long> expected = new HashMap<>();
+    for (Rows.Edit edit : edits) {
+      if (!Rows.KEEP.equals(edit.number()) || !expected.containsKey(edit.key())) {
+        expected.put(edit.key(), edit.number());
+      } else {
+        expected.putIfAbsent(edit.key(), Rows.DEFAULT);
+      }
+    }
+    List<StoredRow> found = write.staged(table, Rows.rules(table)).find(Rows.keys(Rows.KEYS));
+    for (int i = 0; i < found.size(); i++) {
+      String key = Rows.KEYS.get(i);
+      assertThat(found.get(i) != null)
+          .as("whether %s is staged", key)
+          .isEqualTo(expected.containsKey(key));
+      if (found.get(i) != null && !Rows.KEEP.equals(expected.get(key))) {
+        Batch row = StoredRow.toBatch(List.of(found.get(i)), new int[] {Rows.NUMBER});
+        assertThat(found.get(i).exists() ? row.longs(Rows.NUMBER).get(0) : null)
+            .as("the staged number of %s", key)
+            .isEqualTo(expected.get(key));
+      }
+    }
+  }
+
+  private List<Rows.Edit> anyEdits() {
+    boolean partial = random.nextInt(5) == 0;
+    return Stream.generate(() -> anyEdit(partial))
+        .limit(random.nextInt(1, partial ? 20 : 40))
+        .toList();
+  }
+
   private void runStatement(
       SimNode.Gateway owner, Write write, String user, Table table, Ledger.Attempt attempt) {
-    boolean partial = random.nextInt(5) == 0;
-    List<Rows.Edit> edits =
-        Stream.generate(() -> anyEdit(partial))
-            .limit(random.nextInt(1, partial ? 20 : 40))
-            .toList();
+    List<Rows.Edit> edits = anyEdits();
     if (random.nextInt(3) > 0) {
       send(owner, write.stream(table.id()), table, edits, attempt);
       return;

@@ -132,6 +132,13 @@ class ClientsTest extends OnCluster {
     assertThat(second.number("SELECT count(*) FROM python")).isEqualTo(49);
   }
 
+  @Test
+  void odbcKeepsEveryRowThatItWasToldIsIn() throws Exception {
+    first.run("CREATE TABLE payments (id INTEGER PRIMARY KEY)");
+    run(Map.of(), Tools.install("python", "pyodbc", "psqlodbc"), script("odbc_client.py"));
+    assertThat(second.rows("SELECT id FROM payments ORDER BY id")).containsExactly("1", "2", "3");
+  }
+
   private static Path python() throws IOException {
     return Tools.install("python", "psycopg", "psycopg2", "sqlalchemy");
   }

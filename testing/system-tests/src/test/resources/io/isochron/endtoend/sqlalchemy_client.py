@@ -4,6 +4,7 @@ import sys
 from decimal import Decimal
 
 from sqlalchemy import BigInteger, MetaData, Numeric, String, create_engine, inspect, select, text
+from sqlalchemy.exc import IntegrityError
 from sqlalchemy.orm import DeclarativeBase, Mapped, Session, mapped_column
 
 DRIVER = sys.argv[1]
@@ -30,6 +31,13 @@ with Session(engine) as session:
     session.add_all(Line(invoice=n // 10, line=n % 10, item="x", amount=n) for n in range(3000))
     session.commit()
     session.get(Line, (1, 2)).amount = Decimal("0.50")
+    try:
+        with session.begin_nested():
+            session.execute(Line.__table__.insert().values(invoice=-1, line=0, amount=0))
+            session.execute(Line.__table__.insert().values(invoice=0, line=0, amount=0))
+        raise AssertionError("a key was inserted twice")
+    except IntegrityError:
+        pass  # The outer block's change stays, and the nested one's row goes.
     session.commit()
 
 with engine.connect().execution_options(isolation_level="AUTOCOMMIT") as connection:

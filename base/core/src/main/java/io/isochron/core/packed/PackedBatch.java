@@ -3,6 +3,7 @@ package io.isochron.core.packed;
 import static io.isochron.core.error.Invariants.invariant;
 
 import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
@@ -99,6 +100,29 @@ public final class PackedBatch {
   /** In a batch sorted by KEY, the first row with this key; negative if there is none. */
   public int find(byte[] key) {
     return column(indexOf(ColumnIds.KEY)).find(key);
+  }
+
+  /** In a batch sorted by KEY, the first row whose key is not less than this one. */
+  public int lowerBound(byte[] key) {
+    PackedVector keys = column(indexOf(ColumnIds.KEY));
+    int low = 0;
+    for (int high = rows; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (((BytesVector) keys.select(new int[] {middle}, 1)).compare(0, key) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Some rows, in ascending order, with those of the wanted columns that this batch has. */
+  public Batch select(int[] selection, int[] wantedIds) {
+    int[] kept = IntStream.of(wantedIds).filter(id -> indexOf(id) >= 0).sorted().toArray();
+    Vector[] vectors = new Vector[kept.length];
+    Arrays.setAll(vectors, i -> column(indexOf(kept[i])).select(selection, selection.length));
+    return new Batch(selection.length, kept, vectors);
   }
 
   /** A batch of one row, with every column. */

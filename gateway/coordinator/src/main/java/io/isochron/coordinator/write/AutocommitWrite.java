@@ -7,7 +7,6 @@ import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.error.SqlState;
-import io.isochron.nodeapi.StageCalls.Fate;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -57,8 +56,8 @@ public final class AutocommitWrite {
       }
 
       @Override
-      public List<Fate> fates(Table table, BytesVector keys) {
-        return open().stream(table.id()).fates(table, keys);
+      public StagedRows staged(Table table, WholeRows rules) {
+        return open().staged(table, rules);
       }
 
       @Override

@@ -3,9 +3,6 @@ package io.isochron.coordinator.write;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
-import io.isochron.core.batch.BytesVector;
-import io.isochron.nodeapi.StageCalls.Fate;
-import java.util.List;
 
 /** The changes of one statement, on their way to the stage. One thread at a time. */
 public interface ChangeStream {
@@ -24,10 +21,10 @@ public interface ChangeStream {
   void add(int table, ShardedBatch changes);
 
   /**
-   * What the write's statements that had finished when this one began did last to each key. It may
-   * show this statement's own changes too.
+   * The changes of the write's statements that had finished when this one began, as the nodes have
+   * them. They may also show what this statement has added before the call.
    */
-  List<Fate> fates(Table table, BytesVector keys);
+  StagedRows staged(Table table, WholeRows rules);
 
   /**
    * Where the rest of the statement's changes go, if they name only some columns. The statement's

@@ -7,14 +7,11 @@ import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
-import io.isochron.core.batch.BytesVector;
 import io.isochron.engine.CopyId;
-import io.isochron.nodeapi.StageCalls.Fate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A stream that the catalog knows of, so that its write cannot commit without all of it. */
@@ -51,10 +48,12 @@ final class JoinedStream implements ChangeStream {
   }
 
   @Override
-  public List<Fate> fates(Table table, BytesVector keys) {
+  public StagedRows staged(Table table, WholeRows rules) {
     OpenWrite open = Write.requireOpen(atStart, write);
-    LongPredicate closed = it -> it <= atStart.index() && !open.streams().containsKey(it);
-    return new StagedChanges(writes, write, open.staged(), closed, maxWait).fates(table, keys);
+    StagedChanges.Streams closed =
+        new StagedChanges.Streams(
+            open.staged(), open.patches(), atStart.index() + 1, open.streams().keySet());
+    return new StagedChanges(writes, write, closed, table, rules, maxWait);
   }
 
   @Override

@@ -124,6 +124,11 @@ final class OwnStreams {
     return Write.sum(stager.drain(), parts);
   }
 
+  /** Drains the streams, and begins one for what follows. */
+  StagedChanges.Streams soFar() {
+    return new StagedChanges.Streams(drain(), Map.copyOf(patches), next(), Set.of());
+  }
+
   void close() {
     stager.close();
     patchStreams.values().forEach(PatchStream::close);

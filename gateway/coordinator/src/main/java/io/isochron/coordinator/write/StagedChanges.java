@@ -3,16 +3,26 @@ package io.isochron.coordinator.write;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.ByShard;
 import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.KeyRange;
+import io.isochron.core.batch.KeyedRow;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Futures;
 import io.isochron.engine.CopyId;
+import io.isochron.nodeapi.ChangeFold;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.StageCalls;
-import io.isochron.nodeapi.StageCalls.Fate;
 import io.isochron.nodeapi.StagedChunk;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,76 +30,193 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
-import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What the finished statements of an open write have staged, read back from the nodes. No one node
- * need have it all, so answers are gathered chunk by chunk until they add up to the manifest.
- *
- * @param streams which streams {@code staged} sums up
+ * A write's changes to a table, read back from the nodes a page at a time. No one node need have
+ * them all, so answers are gathered chunk by chunk until they add up to the manifest.
  */
-record StagedChanges(
-    Writes writes, long write, List<Staged> staged, LongPredicate streams, Duration maxWait) {
+final class StagedChanges implements StagedRows {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final Duration PATIENCE = Duration.ofMillis(500);
   private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final int SHARDS_AT_ONCE = 16;
 
-  /** The last change to each key. */
-  List<Fate> fates(Table table, BytesVector keys) {
-    Fate[] fates = new Fate[keys.size()];
-    Arrays.fill(fates, Fate.UNTOUCHED);
-    ByShard byShard = ByShard.of(keys, table.sharding());
-    for (Staged shard : Staged.withChunks(staged)) {
-      int[] rows =
-          Arrays.copyOfRange(
-              byShard.rows(), byShard.start(shard.shard()), byShard.end(shard.shard()));
-      if (shard.table() == table.id() && rows.length > 0) {
-        StageCalls.Peek request =
-            new StageCalls.Peek(
-                write,
-                new CopyId(table.id(), shard.shard()),
-                Arrays.stream(rows).mapToObj(keys::get).toList());
-        for (StageCalls.Finding chunk : findings(request, shard.manifest()).values()) {
-          chunk.fates().forEach((key, fate) -> fates[rows[key]] = fate);
-        }
-      }
-    }
-    return List.of(fates);
+  /**
+   * Some streams of a write that have ended.
+   *
+   * @param staged what they add up to
+   * @param before the first stream that is left out
+   * @param running earlier ones that are left out too
+   */
+  record Streams(List<Staged> staged, Map<Long, Patch> patches, long before, Set<Long> running) {}
+
+  private final Writes writes;
+  private final long write;
+  private final Streams streams;
+  private final Table table;
+  private final Batch defaults;
+  private final Duration maxWait;
+  private final Map<Integer, Manifest> shards = new TreeMap<>();
+
+  StagedChanges(
+      Writes writes, long write, Streams streams, Table table, WholeRows rules, Duration maxWait) {
+    this.writes = writes;
+    this.write = write;
+    this.streams = streams;
+    this.table = table;
+    this.maxWait = maxWait;
+    defaults = rules.defaults();
+    Staged.withChunks(streams.staged).stream()
+        .filter(it -> it.table() == table.id())
+        .forEach(it -> shards.put(it.shard(), it.manifest()));
   }
 
-  private NavigableMap<StagedChunk.Place, StageCalls.Finding> findings(
-      StageCalls.Peek request, Manifest whole) {
-    NavigableMap<StagedChunk.Place, StageCalls.Finding> findings = new TreeMap<>();
+  @Override
+  public boolean isEmpty() {
+    return shards.isEmpty();
+  }
+
+  @Override
+  public boolean mayTouch(int shard, KeyRange range) {
+    return shards.containsKey(shard);
+  }
+
+  @Override
+  public Optional<List<KeyedRow>> atHand(KeyRange range) {
+    return isEmpty() ? Optional.of(List.of()) : Optional.empty();
+  }
+
+  @Override
+  public List<@Nullable StoredRow> find(BytesVector keys) {
+    @Nullable StoredRow[] rows = new StoredRow[keys.size()];
+    ByShard byShard = ByShard.of(keys, table.sharding());
+    Futures.inParallel(
+        writes.peers().scheduler(),
+        shards.keySet().stream().filter(it -> byShard.start(it) < byShard.end(it)).toList(),
+        SHARDS_AT_ONCE,
+        shard -> {
+          int[] places =
+              Arrays.copyOfRange(byShard.rows(), byShard.start(shard), byShard.end(shard));
+          NavigableMap<byte[], @Nullable StoredRow> found = new TreeMap<>(Arrays::compareUnsigned);
+          IntStream.of(places).forEach(place -> found.put(keys.get(place), null));
+          pages(shard, KeyRange.ALL, List.copyOf(found.keySet()), table.schema().valueIds())
+              .forEach(page -> putRows(page, found));
+          IntStream.of(places).forEach(place -> rows[place] = found.get(keys.get(place)));
+        });
+    return Arrays.asList(rows);
+  }
+
+  private static void putRows(Batch changes, Map<byte[], @Nullable StoredRow> into) {
+    for (int row = 0; row < changes.rows(); row++) {
+      boolean deleted = changes.longs(ColumnIds.OP).get(row) == ColumnIds.DELETE;
+      into.put(
+          changes.keys().get(row),
+          deleted ? StoredRow.ABSENT : StoredRow.of(UNCOMMITTED, changes, row));
+    }
+  }
+
+  @Override
+  public BatchCursor changes(int shard, KeyRange range, int[] valueIds) {
+    return pages(shard, range, null, valueIds);
+  }
+
+  private BatchCursor pages(
+      int shard, KeyRange range, @Nullable List<byte[]> keys, int[] valueIds) {
+    Manifest whole = shards.get(shard);
+    int[] columns = ColumnIds.union(valueIds, ColumnIds.KEY, ColumnIds.OP);
+    return new BatchCursor() {
+      private byte @Nullable [] from = range.from();
+
+      @Override
+      public @Nullable Batch next() {
+        for (byte[] first = from; whole != null && first != null; first = from) {
+          KeyRange rest = new KeyRange(first, range.to());
+          Page page =
+              read(
+                  new StageCalls.Peek(
+                      write,
+                      new CopyId(table.id(), shard),
+                      whole,
+                      streams.before,
+                      columns,
+                      rest,
+                      keys == null ? null : within(keys, rest)));
+          from = page.end;
+          Batch changes = page.fold(defaults.project(valueIds));
+          if (changes.rows() > 0) {
+            return changes;
+          }
+        }
+        return null;
+      }
+    };
+  }
+
+  private static List<byte[]> within(List<byte[]> keys, KeyRange rest) {
+    return keys.stream().dropWhile(key -> Arrays.compareUnsigned(key, rest.from()) < 0).toList();
+  }
+
+  /** The answers to one request, from as many nodes as it takes. */
+  private final class Page {
+    private final NavigableMap<StagedChunk.Place, StageCalls.Finding> findings = new TreeMap<>();
+    private Manifest sum = Manifest.EMPTY;
+    private byte @Nullable [] end;
+
+    void add(StageCalls.Findings reply) {
+      for (StageCalls.Finding chunk : reply.chunks()) {
+        if (!streams.running.contains(chunk.place().stream())
+            && findings.putIfAbsent(chunk.place(), chunk) == null) {
+          sum = sum.plus(chunk.manifest());
+        }
+      }
+      if (end == null || reply.end() != null && Arrays.compareUnsigned(reply.end(), end) < 0) {
+        end = reply.end();
+      }
+    }
+
+    Batch fold(Batch wantedDefaults) {
+      int[] columns = ColumnIds.union(wantedDefaults.ids(), ColumnIds.KEY, ColumnIds.OP);
+      List<Batch> changes = new ArrayList<>();
+      List<@Nullable Patch> patches = new ArrayList<>();
+      for (StageCalls.Finding chunk : findings.values()) {
+        if (chunk.rows().length > 0) {
+          Batch rows = PackedBatch.wrap(new ByteSource(chunk.rows())).unpack();
+          rows = end == null ? rows : rows.slice(0, rows.keys().lowerBound(end));
+          changes.add(table.schemas().getLast().conform(rows).project(columns));
+          patches.add(streams.patches.get(chunk.place().stream()));
+        }
+      }
+      return new ChangeFold(changes, patches, wantedDefaults).all();
+    }
+  }
+
+  private Page read(StageCalls.Peek request) {
+    Page page = new Page();
     Map<String, String> refusals = new TreeMap<>();
     Peers peers = writes.peers();
     Deadline deadline = peers.scheduler().deadline(maxWait);
     do {
-      CatalogState state = peers.catalog().state();
-      Write.requireOpen(state, write);
+      Write.requireOpen(peers.catalog().state(), write);
+      CatalogState state = writes.stateOf(write);
       List<Node> nodes = new ArrayList<>(Peers.holders(state, request.shard()));
       nodes.addAll(Peers.standIns(state, request.shard()));
-      Predicate<StageCalls.Findings> completes =
-          reply -> {
-            reply.chunks().stream()
-                .filter(it -> streams.test(it.place().stream()))
-                .filter(it -> !whole.discards(it.place().stream()))
-                .forEach(it -> findings.putIfAbsent(it.place(), it));
-            return findings.values().stream()
-                .map(StageCalls.Finding::manifest)
-                .reduce(Manifest.EMPTY, Manifest::plus)
-                .hasSumOf(whole);
-          };
       if (writes
           .hedging()
           .ask(
               peers.upFirst(nodes),
               PATIENCE,
               node -> peers.call(node, StageCalls.PEEK, request, TIMEOUT),
-              completes,
+              reply -> {
+                page.add(reply);
+                return page.sum.hasSumOf(request.staged());
+              },
               (node, e) -> refusals.put(node.name(), String.valueOf(e.getMessage())))) {
-        return findings;
+        return page;
       }
       peers.scheduler().sleep(PAUSE);
     } while (!deadline.hasPassed());

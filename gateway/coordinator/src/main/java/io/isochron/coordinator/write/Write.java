@@ -11,12 +11,10 @@ import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
-import io.isochron.core.batch.BytesVector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import io.isochron.engine.CopyId;
-import io.isochron.nodeapi.StageCalls.Fate;
 import io.isochron.nodeapi.StagedChunk;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -225,9 +223,8 @@ public final class Write {
       }
 
       @Override
-      public List<Fate> fates(Table table, BytesVector keys) {
-        return new StagedChanges(writes, id, staging().drain(), _ -> true, maxWait)
-            .fates(table, keys);
+      public StagedRows staged(Table table, WholeRows rules) {
+        return Write.this.staged(table, rules);
       }
 
       @Override
@@ -235,6 +232,12 @@ public final class Write {
         return staging().patch(patch);
       }
     };
+  }
+
+  /** Sends its changes so far to the nodes, and reads them back. It must not be shared. */
+  public StagedRows staged(Table table, WholeRows rules) {
+    invariant(!shared, "only a stream can say what a shared write has staged");
+    return new StagedChanges(writes, id, staging().soFar(), table, rules, maxWait);
   }
 
   private void statementFailed() {

@@ -8,14 +8,14 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;
-import io.isochron.core.batch.Batch;
+import io.isochron.coordinator.write.StagedRows;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.Shards;
-import io.isochron.core.batch.StoredRow;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Backfill;
 import io.isochron.engine.Scan;
+import io.isochron.gateway.read.OverlaidTable;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.read.TableAccess;
 import io.isochron.gateway.session.CatalogView;
@@ -130,29 +130,24 @@ public final class Alterations {
 
   /** Whether the table, which the transaction holds, has a row under its changes. */
   private boolean hasRows() {
-    Transaction transaction = session.transaction();
     CatalogView locked = locked();
-    Map<byte[], StoredRow> staged =
-        transaction.hasChanged(table.id(), session.settings(), locked.committed())
-            ? transaction.overlay().of(table)
-            : Map.of();
-    if (staged.values().stream().anyMatch(StoredRow::exists)) {
-      return true;
+    if (session.transaction().hasChanged(table.id(), session.settings(), locked.committed())) {
+      session.transaction().overlay().requireUnshared(table);
     }
-    Table stored = locked.stored(table);
-    if (stored == null) {
-      return false;
-    }
-    long delta = stored.lastDelta();
+    long delta = locked.committed().lastDelta();
     ReadOptions anyEngine = new ReadOptions(null, session.settings().maxWait());
-    TableAccess access = new TableAccess(session, stored, delta, delta, anyEngine);
-    for (int shard = 0; shard < Shards.COUNT; shard++) {
-      try (BatchCursor rows = access.rows(shard, Scan.at(delta, ColumnIds.KEY).inOrder())) {
-        for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
-          for (int row = 0; row < batch.rows(); row++) {
-            if (!staged.containsKey(batch.keys().get(row))) {
-              return true;
-            }
+    TableAccess committed =
+        new TableAccess(session, locked.readableAt(table, delta), delta, delta, anyEngine);
+    Scan keys = Scan.at(delta, ColumnIds.KEY).inOrder();
+    try (StagedRows staged =
+        session.transaction().hasOwnChanges(table.id()) ? session.stagedRows(table) : null) {
+      for (int shard = 0; shard < Shards.COUNT; shard++) {
+        try (BatchCursor rows =
+            staged == null
+                ? committed.rows(shard, keys)
+                : new OverlaidTable(committed, staged).rows(shard, keys)) {
+          if (rows.next() != null) {
+            return true;
           }
         }
       }

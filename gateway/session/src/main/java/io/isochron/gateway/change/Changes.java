@@ -12,18 +12,16 @@ import io.isochron.core.batch.LongVector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.executor.Query;
-import io.isochron.executor.context.OpenTable;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.read.CompiledPlan;
+import io.isochron.gateway.read.OwnChanges;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.Queries;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.read.Run;
 import io.isochron.gateway.read.Snapshot;
-import io.isochron.gateway.read.TableAccess;
 import io.isochron.gateway.session.CatalogView;
-import io.isochron.gateway.session.Overlay;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.session.Transaction;
 import io.isochron.gateway.settings.Setting;
@@ -177,20 +175,13 @@ public final class Changes {
                   snapshot.requireUnchanged(name, relation);
                 }
               });
-      Overlay overlay = transaction.overlay();
-      Run run =
-          new Run(
-              session,
-              session.settings(),
-              snapshot,
-              parameters,
-              (it, period) ->
-                  period == TableRef.Period.HISTORY
-                      ? it
-                      : overlaid(
-                          it, overlay, plan.planned().namesSysFromOf().contains(it.table().id())));
-      try (var _ = Queries.holdHistory(session, snapshot, plan)) {
-        write(plan, run, writer, returned);
+      try (OwnChanges own = snapshot.ownChanges(plan);
+          var _ = Queries.holdHistory(session, snapshot, plan)) {
+        write(
+            plan,
+            new Run(session, session.settings(), snapshot, parameters, own),
+            writer,
+            returned);
       }
       snapshot.requireRightsKept();
       long rows = writer.finish();
@@ -226,15 +217,6 @@ public final class Changes {
       case UPDATE -> List.of(Right.UPDATE);
       case DELETE -> List.of(statement.truncates() ? Right.TRUNCATE : Right.DELETE);
     };
-  }
-
-  private static OpenTable overlaid(TableAccess table, Overlay overlay, boolean namesSysFrom) {
-    OverlaidTable overlaid = OverlaidTable.of(table, overlay);
-    if (!overlaid.staged().isEmpty() && namesSysFrom) {
-      throw SqlState.NOT_SUPPORTED.error(
-          "the staged rows of \"" + table.table().name() + "\" have no sys_from until they commit");
-    }
-    return overlaid;
   }
 
   private static void write(CompiledPlan plan, Run run, TableWriter writer, Returned returned) {

@@ -8,6 +8,7 @@ import io.isochron.core.schema.DataType;
 import io.isochron.executor.Query;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
+import io.isochron.gateway.read.OwnChanges;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.Run;
 import io.isochron.gateway.read.Snapshot;
@@ -70,7 +71,7 @@ final class CopyFilter {
         new LongVector(LongStream.range(0, rows.rows()).toArray(), rows.rows());
     Snapshot snapshot = new Snapshot(session, Parameters.NONE);
     Run run =
-        new Run(session, session.settings(), snapshot, Parameters.NONE, (it, _) -> it) {
+        new Run(session, session.settings(), snapshot, Parameters.NONE, OwnChanges.none(session)) {
           @Override
           public RowCursor systemView(String name, Map<Integer, Vector> wanted) {
             return RowCursor.of(new Rows(rows.rows(), columns));

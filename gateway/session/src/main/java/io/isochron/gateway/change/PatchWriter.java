@@ -123,8 +123,7 @@ final class PatchWriter {
     Table table = committed.table();
     cancellation = session.cancellation();
     fills = session.cluster().writes().fills();
-    Overlay overlay = session.transaction().overlay();
-    isFirst = overlay.isComplete(table.id()) && overlay.of(table).isEmpty();
+    isFirst = !session.transaction().overlay().mayHaveChanged(table.id());
     stream =
         statement.patch(new Patch(table.id(), IntStream.of(layout.omittedIds()).boxed().toList()));
     memory = session.memory().hold("changes of only some columns");

@@ -5,6 +5,7 @@ import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.coordinator.write.ChangeStream;
 import io.isochron.coordinator.write.ShardedBatch;
+import io.isochron.coordinator.write.StagedRows;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
@@ -14,13 +15,13 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.executor.context.OpenTable;
+import io.isochron.gateway.read.OverlaidTable;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.read.TableAccess;
 import io.isochron.gateway.session.CatalogView;
 import io.isochron.gateway.session.Overlay;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Settings;
-import io.isochron.nodeapi.StageCalls.Fate;
 import io.isochron.sql.statement.TableName;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,6 +47,7 @@ final class TableWriter {
   private final Hold rowMemory;
 
   private @Nullable PatchWriter patches;
+  private @Nullable StagedRows staged;
   private long rows;
 
   /** Takes the table. The caller must end with {@link #finish} or {@link #fail}. */
@@ -233,7 +235,8 @@ final class TableWriter {
    * changed it, as they lack that.
    */
   TableAccess since(long delta) {
-    if (!overlay.of(table()).isEmpty()) {
+    overlay.requireUnshared(table());
+    if (overlay.mayHaveChanged(table().id())) {
       throw SqlState.NOT_SUPPORTED.error(
           "this write has already changed \"" + table().name() + "\"; restore or revert first");
     }
@@ -247,23 +250,36 @@ final class TableWriter {
   /** Deletes keys that may have no row. The lookup serves only to count those that do. */
   void deleteNamed(Batch deletes) {
     BytesVector named = deletes.keys();
-    boolean inSight = overlay.isComplete(table().id());
-    List<Fate> fates =
-        inSight ? Collections.nCopies(named.size(), Fate.UNTOUCHED) : stream.fates(table(), named);
-    List<StoredRow> before = lookUp(inSight ? visible() : committed, named);
+    List<StoredRow> before = lookUp(new OverlaidTable(committed, staged()), named);
     int[] numbers = keys.number(named);
     for (int row = 0; row < named.size(); row++) {
-      boolean exists =
-          fates.get(row) == Fate.UNTOUCHED
-              ? before.get(row).exists()
-              : fates.get(row) == Fate.UPSERTED;
-      rows += exists && keys.add(numbers[row]) ? 1 : 0;
+      rows += before.get(row).exists() && keys.add(numbers[row]) ? 1 : 0;
     }
     send(deletes);
   }
 
   private OpenTable visible() {
-    return OverlaidTable.of(committed, overlay);
+    overlay.requireUnshared(table());
+    return new OverlaidTable(committed, staged());
+  }
+
+  /** The earlier statements' changes. Every statement that asks does so before it sends a row. */
+  private StagedRows staged() {
+    if (staged == null) {
+      staged =
+          overlay.isComplete(table().id())
+              ? overlay.of(table())
+              : stream.staged(table(), ChangeLayout.rulesOf(table()));
+    }
+    return staged;
+  }
+
+  private void letGo() {
+    keyMemory.close();
+    rowMemory.close();
+    if (staged != null) {
+      staged.close();
+    }
   }
 
   private void send(Batch changes) {
@@ -275,8 +291,7 @@ final class TableWriter {
 
   /** Ends the statement, and returns how many rows it changed. */
   long finish() {
-    keyMemory.close();
-    rowMemory.close();
+    letGo();
     if (patches != null) {
       patches.finish();
     }
@@ -287,8 +302,7 @@ final class TableWriter {
 
   /** As {@link ChangeStream#fail}. */
   void fail() {
-    keyMemory.close();
-    rowMemory.close();
+    letGo();
     if (patches != null) {
       patches.close();
     }

@@ -110,7 +110,7 @@ public final class ViewDefinitions {
     List<String> names =
         Stream.concat(given.stream(), query.names().stream().skip(given.size())).toList();
     TableStatements.requireDistinct(names);
-    return new Planned.Select(query.plan(), names, null, Set.of(), List.of(), Map.of()).columns();
+    return new Planned.Select(query.plan(), names, null, Map.of(), List.of(), Map.of()).columns();
   }
 
   public static Result drop(SessionState session, Statement.DropView statement) {

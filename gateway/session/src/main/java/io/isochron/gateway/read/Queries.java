@@ -200,9 +200,11 @@ public final class Queries {
     }
     LongSupplier clock = session.cluster().scheduler()::nanoTime;
     long began = clock.getAsLong();
-    Run run = begin(plan);
+    OwnChanges own = begin(plan);
+    Run run = run(session.settings(), own);
     List<String> lines;
-    try (var _ = holdHistory(session, snapshot, plan)) {
+    try (own;
+        var _ = holdHistory(session, snapshot, plan)) {
       lines = new ArrayList<>(plan.query().analyze(run, clock));
     }
     double millis = (clock.getAsLong() - began) / 1e6;
@@ -264,7 +266,9 @@ public final class Queries {
     snapshot.noteRead();
     try (var _ = session.cluster().reads().holdHistory(Stream.of(table))) {
       for (String engine : table.engines()) {
-        RowCursor shards = checksum.run(run(session.settings().with(Setting.ENGINE, engine)));
+        RowCursor shards =
+            checksum.run(
+                run(session.settings().with(Setting.ENGINE, engine), OwnChanges.none(session)));
         sums.put(engine, session.cluster().scheduler().spawn(() -> TableCheck.byShard(shards)));
       }
       // Every engine's read ends before the statement does, also when one fails.
@@ -278,12 +282,13 @@ public final class Queries {
   }
 
   private RowCursor start(CompiledPlan plan) {
-    Run run = begin(plan);
+    OwnChanges own = begin(plan);
     HistoryHolds.Held history = holdHistory(session, snapshot, plan);
     RowCursor rows;
     try {
-      rows = plan.query().run(run);
+      rows = plan.query().run(run(session.settings(), own));
     } catch (RuntimeException e) {
+      own.close();
       history.close();
       throw e;
     }
@@ -299,6 +304,7 @@ public final class Queries {
       public void close() {
         history.close();
         rows.close();
+        own.close();
       }
     };
   }
@@ -316,17 +322,17 @@ public final class Queries {
     return session.cluster().reads().holdHistory(tables);
   }
 
-  private Run begin(CompiledPlan plan) {
-    plan.planned().resolved().forEach(snapshot::requireUnchanged);
+  private OwnChanges begin(CompiledPlan plan) {
+    plan.planned().resolved().forEach(snapshot::requireVisible);
     if (plan.readsTables()) {
       snapshot.noteRead();
     }
-    return run(session.settings());
+    return snapshot.ownChanges(plan);
   }
 
-  private Run run(Settings settings) {
+  private Run run(Settings settings, OwnChanges own) {
     boolean uncommitted = session.transaction().makesDelta() && !session.transaction().isExplicit();
-    return new Run(session, settings, snapshot, parameters, (table, _) -> table) {
+    return new Run(session, settings, snapshot, parameters, own) {
       @Override
       public Vector call(Expr.SessionCall function, Rows arguments) {
         if (uncommitted && function.name().equals(SessionFunction.LAST_COMMIT_DELTA.sqlName())) {

@@ -14,7 +14,6 @@ import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Settings;
 import java.time.ZoneId;
 import java.util.Map;
-import java.util.function.BiFunction;
 
 /** One run of one statement, as the executor sees it. */
 public class Run implements QueryContext {
@@ -24,30 +23,25 @@ public class Run implements QueryContext {
   private final Parameters parameters;
   private final SessionCalls calls;
   private final Answerers answerers = new Answerers();
-  private final BiFunction<TableAccess, TableRef.Period, OpenTable> latest;
+  private final OwnChanges own;
 
-  /**
-   * A run under these settings.
-   *
-   * @param latest may alter how a table is seen that is read at, or up to, the statement's delta
-   */
   public Run(
       SessionState session,
       Settings settings,
       Snapshot snapshot,
       Parameters parameters,
-      BiFunction<TableAccess, TableRef.Period, OpenTable> latest) {
+      OwnChanges own) {
     this.session = session;
     this.settings = settings;
     this.snapshot = snapshot;
     this.parameters = parameters;
-    this.latest = latest;
+    this.own = own;
     calls = new SessionCalls(session, snapshot);
   }
 
   /** A run like this one, in which the system view of a name has these rows. */
   public Run with(String view, Rows rows) {
-    return new Run(session, settings, snapshot, parameters, latest) {
+    return new Run(session, settings, snapshot, parameters, own) {
       @Override
       public RowCursor systemView(String name, Map<Integer, Vector> wanted) {
         return name.equals(view) ? RowCursor.of(rows) : super.systemView(name, wanted);
@@ -73,7 +67,7 @@ public class Run implements QueryContext {
         new TableAccess(
             session, span.table(), span.first(), span.last(), settings.readOptions(), answerers);
     return switch (reference.period()) {
-      case CURRENT, HISTORY -> latest.apply(table, reference.period());
+      case CURRENT, HISTORY -> own.over(table, reference.period());
       case AS_OF_DELTA, AS_OF_TIME, CHANGES -> table;
     };
   }

@@ -270,6 +270,24 @@ public final class Snapshot implements Tables {
     }
   }
 
+  /** What a plan that is about to run sees of the transaction's changes. */
+  public OwnChanges ownChanges(CompiledPlan plan) {
+    return settings.delta() != null
+        ? OwnChanges.none(session)
+        : OwnChanges.readBy(
+            session, plan.planned(), id -> requireNonNull(state().tables().get(id)));
+  }
+
+  /** As {@link #requireUnchanged}, unless the session asks to see those changes, and can. */
+  void requireVisible(Reference reference, Relation relation) {
+    if (!(settings.seesOwnChanges()
+        && reference.period() == TableRef.Period.CURRENT
+        && relation instanceof Stored table
+        && session.transaction().hasOwnChanges(table.id()))) {
+      requireUnchanged(reference, relation);
+    }
+  }
+
   /** Refuses a read, unless it names a delta, of a table that this transaction has changed. */
   public void requireUnchanged(Reference reference, Relation relation) {
     if (reference.isLatest()
@@ -282,7 +300,9 @@ public final class Snapshot implements Tables {
                   .formatted(table.name()))
           .with(
               IsochronException.Field.HINT,
-              "Staged rows are never visible. Commit first, use RETURNING, or name a delta with FOR SYSTEM_TIME AS OF DELTA.");
+              settings.seesOwnChanges()
+                  ? "A transaction's own changes show only among current rows, and only in a write that nobody can join. Commit first."
+                  : "SET own_changes = 'visible', commit first, use RETURNING, or name a delta with FOR SYSTEM_TIME AS OF DELTA.");
     }
   }
 

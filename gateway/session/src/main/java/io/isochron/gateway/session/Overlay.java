@@ -1,6 +1,9 @@
 package io.isochron.gateway.session;
 
+import static io.isochron.core.error.Invariants.invariant;
+
 import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.write.StagedRows;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
@@ -21,6 +24,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -38,9 +42,7 @@ public final class Overlay {
   private static final int ROW_OVERHEAD = 128;
 
   private static final int BATCH_OVERHEAD = 512;
-
-  /** Stands for the delta of a row that has none yet. */
-  private static final long STAGED = Long.MAX_VALUE;
+  private static final int ENTRY_BYTES = 40;
 
   /**
    * Some changes. If they named only some columns, {@code over} lays one of them over an earlier
@@ -51,10 +53,24 @@ public final class Overlay {
   /** The finished statements' changes to one table. */
   private static final class Changes {
     final List<Layer> layers = new ArrayList<>();
-    final NavigableMap<byte[], StoredRow> rows = new TreeMap<>(Arrays::compareUnsigned);
+    Version rows = new Version(new TreeMap<>(Arrays::compareUnsigned));
 
     /** How many of the layers are in {@link #rows}. */
     int indexed;
+
+    /** The rows, in a map that no open cursor reads. */
+    NavigableMap<byte[], StoredRow> writable() {
+      if (rows.readers.get() > 0) {
+        rows = new Version(new TreeMap<>(rows.byKey));
+      }
+      return rows.byKey;
+    }
+  }
+
+  private record Version(NavigableMap<byte[], StoredRow> byKey, AtomicInteger readers) {
+    Version(NavigableMap<byte[], StoredRow> byKey) {
+      this(byKey, new AtomicInteger());
+    }
   }
 
   private final Map<Integer, Changes> tables = new HashMap<>();
@@ -196,7 +212,7 @@ public final class Overlay {
     private void removeFrom(Changes changes) {
       changes.layers.removeLast();
       changes.indexed = Math.min(changes.indexed, changes.layers.size());
-      replaced.forEach((key, row) -> changes.rows.compute(key, (_, _) -> row));
+      replaced.forEach((key, row) -> changes.writable().compute(key, (_, _) -> row));
       forget();
     }
 
@@ -218,9 +234,11 @@ public final class Overlay {
           if (ops.get(row) == ColumnIds.DELETE) {
             next = StoredRow.ABSENT;
           } else if (each.over == null || earlier == null) {
-            next = StoredRow.of(STAGED, batch, row);
+            next = StoredRow.of(StagedRows.UNCOMMITTED, batch, row);
           } else {
-            next = StoredRow.of(STAGED, each.over.apply(batch.slice(row, row + 1), earlier), 0);
+            next =
+                StoredRow.of(
+                    StagedRows.UNCOMMITTED, each.over.apply(batch.slice(row, row + 1), earlier), 0);
           }
           StoredRow before = rows.put(key, next);
           if (undoable && !replaced.containsKey(key)) {
@@ -284,32 +302,54 @@ public final class Overlay {
     return changed.contains(table);
   }
 
+  synchronized boolean isShared() {
+    return shared;
+  }
+
+  /** Whether any finished statement of the write may have changed a table, on any connection. */
+  public synchronized boolean mayHaveChanged(int table) {
+    return shared || hasChanged(table);
+  }
+
+  /** Refuses a change that depends on a table's rows, if other connections may be changing them. */
+  public synchronized void requireUnshared(Table table) {
+    if (shared) {
+      throw SqlState.NOT_SUPPORTED
+          .error(
+              "this change depends on the staged rows of \"%s\", but other connections may have changed it in this write"
+                  .formatted(table.name()))
+          .with(
+              IsochronException.Field.HINT,
+              "Send whole rows by COPY or UPSERT and delete by key, or use a write of its own.");
+    }
+  }
+
+  /** Whether it has all the write's changes to a table. If not, only the nodes have them. */
   public synchronized boolean isComplete(int table) {
     return !shared && !hidden.contains(table);
   }
 
   /**
-   * The last change to each key by earlier statements, with a delete as an absent row. Refuses if
-   * there may be others. The result holds until the running statement ends.
+   * The finished statements' changes to a table that {@link #isComplete}. The caller must close
+   * them, and later statements leave them as they are until then.
    */
-  public synchronized NavigableMap<byte[], StoredRow> of(Table table) {
-    if (!isComplete(table.id())) {
-      throw SqlState.NOT_SUPPORTED
-          .error(
-              "this change depends on the staged rows of \"%s\", but %s"
-                  .formatted(
-                      table.name(),
-                      shared
-                          ? "other connections may have changed it in this write"
-                          : "the gateway has too little memory to keep track of all that this write has changed"))
-          .with(
-              IsochronException.Field.HINT,
-              "Send whole rows by COPY or UPSERT and delete by key, or use a write of its own.");
-    }
+  public synchronized StagedRows of(Table table) {
+    invariant(isComplete(table.id()), "an overlay is read only while it has every change");
     Changes changes = tables.computeIfAbsent(table.id(), _ -> new Changes());
     while (changes.indexed < changes.layers.size()) {
-      changes.layers.get(changes.indexed++).indexInto(changes.rows);
+      changes.layers.get(changes.indexed++).indexInto(changes.writable());
     }
-    return changes.rows;
+    Version version = changes.rows;
+    // The next change may have to copy the map, and leave this one to its reader.
+    Hold copy = memory.another();
+    copy.set((long) ENTRY_BYTES * version.byKey.size());
+    version.readers.incrementAndGet();
+    return new OverlayRows(
+        version.byKey,
+        table.sharding(),
+        () -> {
+          version.readers.decrementAndGet();
+          copy.close();
+        });
   }
 }

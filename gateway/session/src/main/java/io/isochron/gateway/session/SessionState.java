@@ -6,6 +6,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.User;
+import io.isochron.coordinator.write.StagedRows;
 import io.isochron.coordinator.write.TableQueues;
 import io.isochron.coordinator.write.WholeRows;
 import io.isochron.core.error.IsochronException;
@@ -179,6 +180,11 @@ public final class SessionState {
     if (its.delta() == null) {
       transaction().readAt(delta);
     }
+  }
+
+  /** The changes to a table that the transaction {@link Transaction#hasOwnChanges has}. Blocks. */
+  public StagedRows stagedRows(Table table) {
+    return transaction().stagedRows(table, rowRules);
   }
 
   /** Where the running statement's reads are recorded; null unless it is a change. */

@@ -11,6 +11,7 @@ import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.write.AutocommitWrite;
 import io.isochron.coordinator.write.ChangeStream;
 import io.isochron.coordinator.write.CommitGuard;
+import io.isochron.coordinator.write.StagedRows;
 import io.isochron.coordinator.write.TableQueues;
 import io.isochron.coordinator.write.WholeRows;
 import io.isochron.coordinator.write.Write;
@@ -353,6 +354,18 @@ public final class Transaction {
     OpenWrite open = id == null ? null : state.writes().get(id);
     return open != null
         && Staged.withChunks(open.staged()).stream().anyMatch(it -> it.table() == table);
+  }
+
+  /** Whether it has changed a table in a write that nobody else can join. */
+  public boolean hasOwnChanges(int table) {
+    return overlay != null && overlay.hasChanged(table) && !overlay.isShared();
+  }
+
+  /** Those changes, from memory if they all fit there. */
+  StagedRows stagedRows(Table table, Function<Table, WholeRows> rules) {
+    return overlay().isComplete(table.id())
+        ? overlay().of(table)
+        : requireNonNull(write).staged(table, rules.apply(table));
   }
 
   /** Refuses unless the settings allow changes. */

@@ -67,6 +67,14 @@ final class SettingValues {
     };
   }
 
+  static String refusedOrVisible(String value) {
+    String lower = value.toLowerCase(Locale.ROOT);
+    if (!lower.equals("refused") && !lower.equals("visible")) {
+      throw invalid(value, "refused or visible");
+    }
+    return lower;
+  }
+
   static String isolation(String value) {
     return switch (value.toLowerCase(Locale.ROOT)) {
       case "read uncommitted", "read committed", "repeatable read" ->

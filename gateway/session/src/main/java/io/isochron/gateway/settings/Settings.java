@@ -118,6 +118,11 @@ public final class Settings {
     return ifSet(Setting.ISOLATION) != null;
   }
 
+  /** Whether a query sees its own transaction's changes, where by default it is refused. */
+  public boolean seesOwnChanges() {
+    return ifSet(Setting.OWN_CHANGES) != null;
+  }
+
   public boolean isReadOnly() {
     return ifSet(Setting.READ_ONLY) != null;
   }

@@ -87,7 +87,7 @@ public final class Changes {
         returning,
         returned,
         namedKeys,
-        binding.uses().namedSysFroms(),
+        binding.uses().currentReads(),
         binding.parameterTypes(),
         binding.resolved());
   }

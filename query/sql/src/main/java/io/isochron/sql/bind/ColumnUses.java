@@ -4,12 +4,11 @@ import io.isochron.core.error.SqlState;
 import io.isochron.executor.plan.Expr;
 import io.isochron.sql.Tables;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /** Which columns of its tables a statement names. A view depends on those, needed or not. */
 public final class ColumnUses {
@@ -24,14 +23,15 @@ public final class ColumnUses {
   /** Each column that is the {@code sys_from} of a table's current rows, with the table's id. */
   private final Map<Expr.Input, Integer> sysFroms = new HashMap<>();
 
-  private final Set<Integer> namedSysFroms = new TreeSet<>();
+  private final Map<Integer, Boolean> currentReads = new TreeMap<>();
 
   void watchSysFrom(Expr.Input column, int table) {
     sysFroms.put(column, table);
+    currentReads.putIfAbsent(table, false);
   }
 
-  Set<Integer> namedSysFroms() {
-    return Set.copyOf(namedSysFroms);
+  Map<Integer, Boolean> currentReads() {
+    return Collections.unmodifiableMap(currentReads);
   }
 
   /** The fields begin with the table's columns, in their order. */
@@ -57,7 +57,7 @@ public final class ColumnUses {
     }
     Integer table = sysFroms.get(column);
     if (table != null) {
-      namedSysFroms.add(table);
+      currentReads.put(table, true);
     }
     Origin origin = watched.remove(column);
     if (origin != null) {

@@ -34,7 +34,7 @@ public final class Selects {
         plan,
         query.names(),
         viaView ? null : pointRead(plan),
-        binding.uses().namedSysFroms(),
+        binding.uses().currentReads(),
         binding.parameterTypes(),
         binding.resolved());
   }

@@ -5,15 +5,14 @@ import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
-import io.isochron.core.batch.KeySort;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.packed.PackedBatch;
+import io.isochron.nodeapi.ChangeFold;
 import io.isochron.nodeapi.PatchCalls;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +20,6 @@ import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +63,8 @@ final class RepeatedKeys {
   }
 
   PatchCalls.Settled settle() {
-    Batch rows = lastOfEach(changesTo(suspects()));
+    List<@Nullable Patch> patches = chunks.stream().<@Nullable Patch>map(Chunk::patch).toList();
+    Batch rows = new ChangeFold(changesTo(suspects()), patches, defaults).patched();
     return new PatchCalls.Settled(PackedBatch.pack(rows), toHash);
   }
 
@@ -149,57 +148,5 @@ final class RepeatedKeys {
   private static Batch withHashes(Batch rows, LongPredicate wanted) {
     BytesVector keys = rows.keys();
     return rows.filter(row -> wanted.test(hash(keys, row)));
-  }
-
-  /** The row of each key whose last change is an upsert of only some columns. */
-  private Batch lastOfEach(List<Batch> changes) {
-    int[] chunkOf =
-        IntStream.range(0, changes.size())
-            .flatMap(i -> IntStream.range(0, changes.get(i).rows()).map(_ -> i))
-            .toArray();
-    int defaultsRow = chunkOf.length;
-    Batch all = Batch.concat(Stream.concat(changes.stream(), Stream.of(defaults)).toList());
-    BytesVector keys = all.keys();
-    LongVector ops = all.longs(ColumnIds.OP);
-    int[] order = IntStream.range(0, defaultsRow).toArray();
-    KeySort.sort(keys, order, 0, order.length);
-    int[] previous = new int[order.length];
-    for (int i = 0; i < order.length; i++) {
-      previous[order[i]] =
-          i > 0 && keys.compare(order[i], keys, order[i - 1]) == 0 ? order[i - 1] : -1;
-    }
-    int distinct = KeySort.keepLast(keys, order, 0, order.length);
-    int[] last =
-        Arrays.stream(order, 0, distinct)
-            .filter(
-                row -> ops.get(row) == ColumnIds.UPSERT && chunks.get(chunkOf[row]).patch != null)
-            .toArray();
-
-    int[] ids = ColumnIds.union(defaults.ids(), ColumnIds.KEY, ColumnIds.OP);
-    Vector[] values = new Vector[ids.length];
-    for (int column = 0; column < ids.length; column++) {
-      boolean[] keeps = chunksThatKeep(ids[column]);
-      int[] sources = last.clone();
-      for (int i = 0; i < sources.length; i++) {
-        // A key's first change was filled from the committed row, and so stands as it is.
-        while (sources[i] != defaultsRow
-            && keeps[chunkOf[sources[i]]]
-            && previous[sources[i]] >= 0) {
-          int before = previous[sources[i]];
-          sources[i] = ops.get(before) == ColumnIds.DELETE ? defaultsRow : before;
-        }
-      }
-      values[column] = all.column(ids[column]).select(sources, sources.length);
-    }
-    return new Batch(last.length, ids, values);
-  }
-
-  private boolean[] chunksThatKeep(int column) {
-    boolean[] keeps = new boolean[chunks.size()];
-    for (int i = 0; i < keeps.length; i++) {
-      Patch patch = chunks.get(i).patch;
-      keeps[i] = patch != null && Collections.binarySearch(patch.kept(), column) >= 0;
-    }
-    return keeps;
   }
 }

@@ -3,7 +3,6 @@ package io.isochron.host.stage;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.Manifest;
-import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -11,14 +10,10 @@ import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.run.MemoryBudget.Need;
 import io.isochron.nodeapi.PatchCalls;
-import io.isochron.nodeapi.StageCalls;
-import io.isochron.nodeapi.StageCalls.Fate;
 import io.isochron.nodeapi.StagedChunk;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
@@ -295,24 +290,6 @@ public final class ShardStage {
       forget(entry);
       throw SqlState.UNAVAILABLE.error("a staged chunk is unreadable: " + e.getMessage(), e);
     }
-  }
-
-  /** What each chunk here does to some keys. */
-  List<StageCalls.Finding> peek(List<byte[]> keys) {
-    List<StageCalls.Finding> findings = new ArrayList<>();
-    for (Entry entry : entries()) {
-      PackedBatch chunk = PackedBatch.wrap(new ByteSource(read(entry).packed()));
-      Map<Integer, Fate> fates = new TreeMap<>();
-      for (int key = 0; key < keys.size(); key++) {
-        int row = chunk.find(keys.get(key));
-        if (row >= 0) {
-          boolean deleted = chunk.row(row).longs(ColumnIds.OP).get(0) == ColumnIds.DELETE;
-          fates.put(key, deleted ? Fate.DELETED : Fate.UPSERTED);
-        }
-      }
-      findings.add(new StageCalls.Finding(entry.place, entry.manifest, fates));
-    }
-    return findings;
   }
 
   synchronized void clear() {

@@ -178,8 +178,9 @@ public final class StageServer {
 
   private StageCalls.Findings peek(StageCalls.Peek request) {
     Stage stage = stages.find(request.write());
-    return new StageCalls.Findings(
-        stage == null ? List.of() : stage.shard(request.shard()).peek(request.keys()));
+    return stage == null
+        ? new StageCalls.Findings(List.of(), null)
+        : new StagePage(request).read(stage.shard(request.shard()));
   }
 
   private StageCalls.Chunks fetch(StageCalls.Fetch request) {

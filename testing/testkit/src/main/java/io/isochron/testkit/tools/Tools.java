@@ -31,8 +31,10 @@ public final class Tools {
           Map.entry("minio-server", "2025.01"),
           Map.entry("nodejs", "22"),
           Map.entry("postgresql", "18"),
+          Map.entry("psqlodbc", "17_00_0002"),
           Map.entry("psycopg", "3.3"),
           Map.entry("psycopg2", "2.9"),
+          Map.entry("pyodbc", "5.3"),
           Map.entry("sqlalchemy", "2.0"),
           Map.entry("valkey-server", "9.1"));
 

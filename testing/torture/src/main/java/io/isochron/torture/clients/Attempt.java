@@ -185,6 +185,33 @@ public final class Attempt {
     }
   }
 
+  /**
+   * Sends steps under a savepoint and goes back to it, so that they leave nothing.
+   *
+   * @param fails whether the last statement before going back is one that fails
+   */
+  void sendAndUndo(List<Step> steps, boolean fails) throws SQLException {
+    int kept = changes.size();
+    Set<String> held = Set.copyOf(grants.keySet());
+    Sql.run(connection, "SAVEPOINT undone");
+    try {
+      for (Step step : steps) {
+        send(step);
+      }
+      if (fails) {
+        Sql.run(connection, "SELECT 1 / 0");
+      }
+    } catch (SQLException e) {
+      if (!"22012".equals(e.getSQLState())) {
+        throw e;
+      }
+    } finally {
+      changes.subList(kept, changes.size()).clear();
+      grants.keySet().retainAll(held);
+    }
+    Sql.run(connection, "ROLLBACK TO undone");
+  }
+
   /** Begins a COPY of this step into the write on another connection, and sends no rows yet. */
   public CopyIn join(Connection other, Step step) throws SQLException {
     String id = Sql.column(connection, "SELECT write_id()").getFirst();

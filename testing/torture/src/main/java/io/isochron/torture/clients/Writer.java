@@ -1,6 +1,7 @@
 package io.isochron.torture.clients;
 
 import io.isochron.client.Sql;
+import io.isochron.core.batch.Batch;
 import io.isochron.torture.clients.Attempt.Ending;
 import io.isochron.torture.clients.Step.Way;
 import io.isochron.torture.history.Event;
@@ -89,17 +90,33 @@ final class Writer extends Client {
     };
   }
 
+  /** A second large COPY of some columns sends all that came before it to the nodes. */
+  private List<Step> undone(String table) {
+    Step whole = step(Way.COPY, table, 100);
+    if (random.nextBoolean()) {
+      return List.of(whole, step(Way.UPDATE, table, 1));
+    }
+    Step large = Step.random(trial, random, Way.COPY_OF_VALUES, table, Batch.ROWS + 1);
+    return List.of(whole, large, large);
+  }
+
   private Step step(Way way, String table, int most) {
     int least = way == Way.JOINED_COPIES ? 2 : 1;
     return Step.random(trial, random, way, table, least + Trial.skewed(random, most));
   }
 
   private void send(Attempt attempt, List<Step> steps) throws SQLException {
+    boolean shared = false;
     for (Step step : steps) {
       if (step.way() != Way.JOINED_COPIES) {
         attempt.send(step);
+        if (!shared && random.nextInt(6) == 0) {
+          String table = random.nextInt(4) == 0 ? trial.table(random) : step.table();
+          attempt.sendAndUndo(undone(table), random.nextBoolean());
+        }
         continue;
       }
+      shared = true;
       try {
         attempt.sendJoined(
             step, firstStreams.near(random.nextInt(1 << 10)), secondStreams.near(number + 1));
