@@ -26,3 +26,16 @@ Fetching the chunks would have needed no new request, but moves megabytes for ea
 still running on another connection is not counted: waiting for it would hang a client that drives both.
 
 A seeded test runs 150 random updates, deletes and partial upserts, 25 to a write, against a map.
+
+## At any size
+
+With savepoints, "load, then fix up a few rows" became ordinary, and the 32 MB refused it. Both sources now stand behind `StagedRows`, which queries use too.
+
+| Where the stage meets the committed rows | Verdict |
+| --- | --- |
+| On the node that has the copy, before the scan's program | Scans in parallel. But that node needs the whole stage, a table that the write has created has no copy, and changes of some columns are not yet settled there. Not built |
+| In the gateway, from whole chunks | An ordered scan opens all shards, and would hold the whole stage |
+| In the gateway, from pages of about 1 MB of the wanted keys and columns | Chosen. It shares the merge with the rows in memory, and the folding of partial changes with the commit |
+
+A cursor must not see later statements. From the nodes it reads the streams below a number. In memory it keeps the map, and the next change copies it, which
+costs nothing for a query that has been read to its end.

@@ -22,7 +22,7 @@ and `drop-retry-hides-its-commit` pass on real processes.
 knows of that request. Three ways were weighed. A look that bars the label would refuse the retry that follows it. Holding the
 label from `SET` on misses a `SET` in the same packet, and lets an idle connection block others. A round trip to the client before
 the commit is not in the protocol, and a pooler would answer one in TCP.
-`OutcomesTest.aLabelThatWasAbsentWhileTheNetworkHeld...` is expected to fail. The manual had called a look final once the gateway saw
+It is a stated limit, and `OutcomesTest.aRequestThatTheNetworkHeld...` shows that such a request commits once. The manual had called a look final once the gateway saw
 the close, which a client cannot know. It now names only what a client can know, and for the rest the two ways that always settle
 it (`aWriteThatWasGivenUpStaysSo...`): repeat the write, or commit an empty one under its label.
 

@@ -1,0 +1,13 @@
+# A refused SAVEPOINT lost rows that were taken for committed
+
+**Found by** a model tester of drivers and ORMs.
+
+**How it showed.** With psqlODBC's defaults, an insert and a commit gave no error and saved nothing. With pgJDBC's autosave, five rows were accepted and
+one was saved. A nested block of SQLAlchemy or Django lost the outer block's row.
+
+**Cause.** A `SAVEPOINT` after a change was refused, and like any error that rolled the write back. The drivers ignore that error, or go back to an earlier
+savepoint of the same name. `COMMIT` then answered with the tag `ROLLBACK`, which few clients read.
+
+**Fix.** [Savepoints work anywhere](../savepoints.md), and a `COMMIT` fails if the write was lost to an error that PostgreSQL might not have given.
+
+**Test.** `SavepointsTest`, and `ClientsTest` with psqlODBC and SQLAlchemy.
