@@ -8,8 +8,8 @@ commit is this round's. Each file here is one bug, and begins with the bug's num
 | State | Bugs |
 | --- | --- |
 | Fixed | 1, 3, 5, 6, 9, 10, 12 to 19, 21 to 23, 25 to 27, 29 to 50, D4, D6 to D8, E1, E2 (as 44), part H's first four leads, and the `new-` files unless they say otherwise |
-| Fixed but for a case in the README's known issues | 7 and D2, 8, 11, 20 and D1, 24, 28, D9, and [a recovery without a write's sealers](new-recovery-keeps-write-without-rows.md) |
-| New and open, in the README's known issues | [a stale guide of a recovery](new-stale-guide-hides-notes.md); [1,000 column changes in one query](new-many-columns-stall-catalog.md); `sys.cold_files` beside very many rewrites; a statement that was described before `ALTER TABLE` |
+| Fixed but for a case in the README's known issues | 7 and D2, 8, 11, 20 and D1, 24, 28, D9 |
+| New and open, in the README's known issues | [1,000 column changes in one query](new-many-columns-stall-catalog.md); `sys.cold_files` beside very many rewrites; a statement that was described before `ALTER TABLE` |
 | Fixed, for any node that runs or starts beside the old members | 2 |
 | Right at a243c91 already | A1 to A12, B1 to B11, 4, C1 to C3, most of C5, C7's formulas, D12, E6, the catalog's untrimmed history |
 | Tried, and no safe fix exists | D10 |
@@ -88,11 +88,8 @@ The cause was not found, and nothing was tuned.
 ## Leads that nobody has tried
 
 - `RangeServer`, `LateWitness`, `LostDeltas` and many rebuilds' scans at once hold long rows that no budget counts.
-- An apply checks a server's token only before and after. A snapshot's install may drop a queued purge of the log. A lost `TRUNCATE HISTORY` past the last kept delta once left old reads at 55000.
+- An apply checks a server's token only before and after. A snapshot's install may drop a queued purge of the log.
 - A statement that reads by a key's prefix, and is answered before its Sync, can get 55P03 from unrelated writes.
 - `REVOKE` and then `GRANT` in one query roll back that user's open write.
 - On nodes of 400 MB, a lone `SYSTEM_TIME ALL` over long rows gets 53200. A rebuild whose source gives 53200 may never try another engine.
-- After a full restart, a recovery's plan says that no node has seen a later delta, though the engines have applied one. `recover` does not say that the cold store's owner must then be reset.
 - `Conversation.syncsNext` may read its inbox off the event loop. 5,850 pipelined reads did not show it.
-
-One bug has a fix left to try: [history lost through a stale guide](new-stale-guide-hides-notes.md).

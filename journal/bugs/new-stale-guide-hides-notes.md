@@ -6,4 +6,4 @@
 
 **Cause.** `HistoryNotes.of` asks nobody if the kept state has no cold range, whatever the guide adds.
 
-**Not tried,** for lack of time: asking unless the guide has no range either. It has no test.
+**Fix.** Guides and notes are gone: [no file is swept until every voter knows](../recover-forwards.md).

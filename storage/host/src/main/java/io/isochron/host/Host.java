@@ -93,7 +93,8 @@ public final class Host {
             scheduler,
             disk.folder("redo"),
             settings.redoBytes(),
-            settings.redoDelay());
+            settings.redoDelay(),
+            followed::confirm);
     RetryingTask.repeat(
         scheduler,
         "erasing purged tables from the redo log",

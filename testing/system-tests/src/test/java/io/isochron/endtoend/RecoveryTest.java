@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isochron.catalog.raft.Recovery;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -27,10 +28,15 @@ class RecoveryTest extends OnRecoveredCluster {
         .collect(Collectors.joining());
   }
 
-  /** Sets the same rows each time, and waits until every copy has them on its disk. */
-  private long load(String table, int count, int value) throws Exception {
+  /** Sets the same rows each time, and waits until every copy has applied them. */
+  private long apply(String table, int count, int value) throws Exception {
     first.copyIn(table, rows(count, value));
-    long delta = first.commit();
+    return first.number("SELECT await_applied(" + first.commit() + ")");
+  }
+
+  /** The same, until their stage has gone. That may wait for a catalog member that is down. */
+  private long load(String table, int count, int value) throws Exception {
+    long delta = apply(table, count, value);
     for (String node : cluster.config().names()) {
       Path stages = cluster.dataFolder(node).resolve("host/stage");
       while (Files.exists(stages) && stages.toFile().list().length > 0) {
@@ -50,18 +56,19 @@ class RecoveryTest extends OnRecoveredCluster {
   @Test
   @Order(1)
   void allThatTheSurvivorsLogNamesIsStillThere() throws Exception {
+    first.run("SET max_wait = '5min'");
     String create = "CREATE TABLE %s (id INTEGER PRIMARY KEY, n INTEGER) WITH (engines = '%s')";
     first.run("CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER)");
     for (String table : List.of("moved", "trimmed", "archived", "purged")) {
       first.run(create.formatted(table, "row, column"));
     }
     first.run(create.formatted("staged", "row, column, analytic"));
-    load("moved", MANY, 1);
-    load("purged", 1000, 1);
-    load("archived", 1000, 1);
-    load("t", 1000, 1);
-    long oldest = load("trimmed", MANY, 1);
-    load("trimmed", MANY, 2);
+    apply("moved", MANY, 1);
+    apply("purged", 1000, 1);
+    apply("archived", 1000, 1);
+    apply("t", 1000, 1);
+    long oldest = apply("trimmed", MANY, 1);
+    apply("trimmed", MANY, 2);
     first.run("ALTER TABLE archived ARCHIVE HISTORY BEFORE DELTA " + load("archived", 1000, 2));
     cluster.kill(
         "analytic-1"); // So that the next stage is still unreleased in the log that is kept.
@@ -74,14 +81,14 @@ class RecoveryTest extends OnRecoveredCluster {
     cluster.kill("catalog-1");
     cluster.start("analytic-1");
     first.run("SET max_wait = '1min'", "ALTER TABLE moved SET (engines = 'memory, analytic')");
-    first.run("ALTER TABLE trimmed TRUNCATE HISTORY BEFORE DELTA " + load("trimmed", MANY, 3));
-    first.run("ALTER TABLE archived TRUNCATE HISTORY BEFORE DELTA " + load("archived", 1000, 3));
+    first.run("ALTER TABLE trimmed TRUNCATE HISTORY BEFORE DELTA " + apply("trimmed", MANY, 3));
+    first.run("ALTER TABLE archived TRUNCATE HISTORY BEFORE DELTA " + apply("archived", 1000, 3));
     awaitNoRow(
         "SELECT 1 FROM sys.shards WHERE table_name = 'moved' AND engine IN ('row', 'column')");
-    lost = load("t", 1000, 2);
-    first.run("SELECT await_applied(" + lost + ")");
+    lost = apply("t", 1000, 2);
     first.run("DROP TABLE purged PURGE");
     lostAt = first.rows("SELECT committed_at FROM sys.deltas WHERE delta = " + lost).getFirst();
+    Thread.sleep(Duration.ofSeconds(6)); // Time to checkpoint, release, drop and sweep.
     disconnect();
     cluster.down();
     backUp("memory-1", "late");

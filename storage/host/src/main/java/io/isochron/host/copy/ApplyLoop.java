@@ -275,6 +275,7 @@ final class ApplyLoop {
     if (change.isSmall() && small.applyFirstOf(table, pending)) {
       return;
     }
+    context.followed().confirm(change.delta());
     context.throttle().pass(change.manifest().rows());
     ShardStage stage = context.fetcher().complete(id, change);
     upkeep.owe(change.manifest().bytes());

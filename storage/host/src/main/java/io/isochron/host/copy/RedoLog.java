@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -82,6 +83,7 @@ public final class RedoLog {
   private final Disk disk;
   private final long budgetBytes;
   private final Duration syncDelay;
+  private final LongConsumer beforeSync;
   private final RetryingTask syncing;
 
   private final ReentrantLock writing = new ReentrantLock();
@@ -106,6 +108,7 @@ public final class RedoLog {
    * @param budgetBytes the memory that it should keep within, with {@link #DISK_A_HEAP_BYTE} times
    *     that on disk; it takes no more at twice as much
    * @param syncDelay how long changes gather for one sync
+   * @param beforeSync is given the last delta that is about to reach the disk, and may block
    */
   public RedoLog(
       List<Long> recoveries,
@@ -113,7 +116,9 @@ public final class RedoLog {
       Scheduler scheduler,
       Disk disk,
       long budgetBytes,
-      Duration syncDelay) {
+      Duration syncDelay,
+      LongConsumer beforeSync) {
+    this.beforeSync = beforeSync;
     this.recoveries = List.copyOf(recoveries);
     this.scheduler = scheduler;
     this.disk = disk;
@@ -263,6 +268,10 @@ public final class RedoLog {
       blocks = List.copyOf(unsynced);
     }
     if (!blocks.isEmpty()) {
+      beforeSync.accept(
+          blocks.stream()
+              .mapToLong(it -> it.entries.getLast().change.delta())
+              .reduce(0, Math::max));
       Locks.holding(writing, () -> scheduler.run(Scheduler.Pool.SYNC, () -> append(blocks)));
     }
   }

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,9 @@ public final class Deletions {
   private final RetryingTask settling;
   private final Signal advanced = new Signal();
   private volatile CatalogState settled = CatalogState.UNFORMED;
-  private volatile @Nullable String holdUp;
+
+  /** Whether the last state was settled without a voter. For the settling task alone. */
+  private boolean isHurried;
 
   // Guarded by this.
   private final Set<Runnable> waiting = new LinkedHashSet<>();
@@ -132,11 +133,6 @@ public final class Deletions {
     return isAllowed;
   }
 
-  /** What keeps this node from deleting, if that has lasted. */
-  public Optional<String> holdUp() {
-    return Optional.ofNullable(holdUp);
-  }
-
   /** Has the state of an index settled as soon as it can be. */
   public synchronized void want(long index) {
     if (index > wanted) {
@@ -169,30 +165,25 @@ public final class Deletions {
 
   private void awaitEveryVoter(long index) {
     Backoff pauses = new Backoff(FIRST_PAUSE, LONGEST_PAUSE);
-    Deadline grace = scheduler.deadline(GRACE);
+    Deadline grace = scheduler.deadline(isHurried ? LONGEST_PAUSE : GRACE);
+    boolean hasWarned = false;
     for (Replicated now = ask(); now == null || now.index() < index; now = ask()) {
-      if (now != null && grace.hasPassed()) {
-        if (isShortOfRoom.getAsBoolean()) {
-          LOG.warn(
-              "short of room, this node deletes data without waiting for {}, whose folder is then too old to recover the catalog from",
-              now.slowest());
-          break;
-        }
-        noteHoldUp(now.slowest());
+      if (now != null && grace.hasPassed() && isShortOfRoom.getAsBoolean()) {
+        LOG.warn(
+            "short of room, this node deletes data without waiting for {}, whose folder is then too old to recover the catalog from",
+            now.slowest());
+        isHurried = true;
+        return;
+      }
+      if (now != null && grace.hasPassed() && !hasWarned) {
+        LOG.warn(
+            "this node deletes nothing that a recovery from {} could need until that member has caught up; start it, or remove it",
+            now.slowest());
+        hasWarned = true;
       }
       scheduler.sleep(pauses.next());
     }
-    holdUp = null;
-  }
-
-  private void noteHoldUp(String member) {
-    String why =
-        "it keeps data that could be deleted until %s has caught up; start that member, or remove it"
-            .formatted(member);
-    if (!why.equals(holdUp)) {
-      LOG.warn("{}", why);
-      holdUp = why;
-    }
+    isHurried = false;
   }
 
   private @Nullable Replicated ask() {

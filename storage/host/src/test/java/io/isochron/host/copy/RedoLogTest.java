@@ -95,6 +95,6 @@ class RedoLogTest {
   }
 
   private RedoLog open(Scheduler scheduler, List<Long> recoveries, OptionalLong kept) {
-    return new RedoLog(recoveries, kept, scheduler, disk.mount(), 1 << 20, SYNC_DELAY);
+    return new RedoLog(recoveries, kept, scheduler, disk.mount(), 1 << 20, SYNC_DELAY, _ -> {});
   }
 }
