@@ -133,7 +133,7 @@ class RecoveryTest extends OnRecoveredCluster {
             "CREATE TAG lost AS OF DELTA #",
             "RESTORE TABLE t TO DELTA #",
             "REVERT DELTA #",
-            "SELECT n FROM t FOR SYSTEM_TIME AS OF TIMESTAMP '" + lostAt + "'")) {
+            "SELECT n FROM t FOR SYSTEM_TIME AS OF TIMESTAMPTZ '" + lostAt + "'")) {
       second.refusal("72000", statement.replace("#", Long.toString(lost)));
       second.run("RESET delta");
     }
