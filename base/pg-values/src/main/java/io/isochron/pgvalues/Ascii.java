@@ -146,8 +146,14 @@ final class Ascii {
     }
     int first = out.extend(Math.max(length, width));
     byte[] bytes = out.array();
-    for (int at = out.size() - 1; at >= first; at--, rest /= 10) {
+    int at = out.size() - 1;
+    for (; rest < -Integer.MAX_VALUE; at--, rest /= 10) {
       bytes[at] = (byte) ('0' - rest % 10);
+    }
+    // The quick compiler, which a load runs under, makes a call of each division of longs.
+    for (long small = -rest, tenth; at >= first; at--, small = tenth) {
+      tenth = small * 0xCCCCCCCDL >>> 35;
+      bytes[at] = (byte) ('0' + small - 10 * tenth);
     }
   }
 

@@ -3,8 +3,10 @@ package io.isochron.loader.input;
 import io.isochron.client.wire.WireConnection.Field;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -24,6 +26,7 @@ final class CsvRows implements Rows {
   private final CsvRecords records;
   private final @Nullable String[] values;
   private final Numbers numbers;
+  private final Map<String, KnownDays> days = new HashMap<>();
   private final boolean anyTyped;
   private long line;
 
@@ -152,6 +155,14 @@ final class CsvRows implements Rows {
           "\"%1$s\" is not of type %2$s; if it stands for NULL in every column, use --null '%1$s'"
               .formatted(value, field.type()));
     }
+    return TableColumns.isMoment(field)
+        ? days.computeIfAbsent(
+                field.name(), _ -> new KnownDays(Dates.takesAnyTime(field.type().kind(), dialect)))
+            .read(value, it -> tidy(it, field))
+        : tidy(value, field);
+  }
+
+  private String tidy(String value, Field field) {
     notation.witness(field, value, () -> file.source.at(place(), field.name()));
     return switch (field.type().kind()) {
       case SMALLINT, INTEGER, BIGINT -> numbers.tidyWhole(value, field);

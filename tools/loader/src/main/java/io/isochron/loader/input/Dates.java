@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Dates {
   private static final int MONTHS = 12;
   private static final int LONGEST = 100;
+  private static final String ISO_TIME = "0000-00-00 00:00:00";
 
   /** Spreadsheets and most databases put these years in the 1900s, and PostgreSQL in the 2000s. */
   private static final Pattern DISPUTED_YEAR = Pattern.compile("[56]\\d");
@@ -94,9 +95,8 @@ final class Dates {
   /** All other dates have one spelling, which settles nothing. */
   static Spelling spelling(String value) {
     Matcher date =
-        SHORT_FIRST.matcher(
-            value.length() > LONGEST || isIso(value) ? "" : withoutOrnaments(value));
-    if (!date.matches() || !isNumber(date.group(3))) {
+        mayBeginWithDayOrMonth(value) ? SHORT_FIRST.matcher(withoutOrnaments(value)) : null;
+    if (date == null || !date.matches() || !isNumber(date.group(3))) {
       return new Spelling("", 0);
     }
     String time = Objects.toString(afterDate(withoutDash(date.group(5))).group("time"), "");
@@ -123,7 +123,7 @@ final class Dates {
 
   /** The order, if the date can be read in only one. */
   static @Nullable DateOrder orderShown(String value) {
-    if (value.length() > LONGEST || isIso(value)) {
+    if (!mayBeginWithDayOrMonth(value)) {
       return null;
     }
     Matcher date = SHORT_FIRST.matcher(withoutOrnaments(value));
@@ -135,15 +135,36 @@ final class Dates {
     return dayFirst == daySecond ? null : dayFirst ? DateOrder.DMY : DateOrder.MDY;
   }
 
+  private static boolean mayBeginWithDayOrMonth(String value) {
+    return value.length() <= LONGEST && !hasShape(value, "000");
+  }
+
+  /** Whether a value begins with this shape, in which a zero stands for any digit. */
+  static boolean hasShape(String value, String shape) {
+    boolean same = value.length() >= shape.length();
+    for (int at = 0; same && at < shape.length(); at++) {
+      char next = value.charAt(at);
+      same = shape.charAt(at) == '0' ? next >= '0' && next <= '9' : next == shape.charAt(at);
+    }
+    return same;
+  }
+
   private static String withoutOrnaments(String value) {
-    return ORDINAL.matcher(value.replace('\u00A0', ' ').replace('\u202F', ' ')).replaceAll("");
+    for (int at = 0; at < value.length(); at++) {
+      if (value.charAt(at) > ':') {
+        return ORDINAL.matcher(value.replace('\u00A0', ' ').replace('\u202F', ' ')).replaceAll("");
+      }
+    }
+    return value;
   }
 
   /** {@code settle} is asked about a date that could be read in either order. */
   static String tidy(
       String value, DataType.Kind kind, Dialect dialect, Supplier<@Nullable DateOrder> settle) {
     DateOrder stated = dialect.dateOrder();
-    if (isIso(value) || value.chars().noneMatch(Character::isDigit)) {
+    if (isIso(value)
+        || isIsoTime(value, kind, dialect)
+        || value.chars().noneMatch(Character::isDigit)) {
       return value;
     }
     if (value.length() > LONGEST) {
@@ -158,6 +179,9 @@ final class Dates {
           text.substring(0, shortFirst.start(1))
               + yearFirst(shortFirst, order)
               + shortFirst.group(5);
+      if (isIso(text) || isIsoTime(text, kind, dialect)) {
+        return text;
+      }
     }
     Matcher date = DATE.matcher(text);
     if (!date.lookingAt()) {
@@ -290,6 +314,19 @@ final class Dates {
         && value.charAt(4) == '-'
         && value.charAt(7) == '-'
         && isNumber(value);
+  }
+
+  /** A time in whole seconds that names no zone, for a column in which it has one reading. */
+  private static boolean isIsoTime(String value, DataType.Kind kind, Dialect dialect) {
+    return value.length() == ISO_TIME.length()
+        && hasShape(value, ISO_TIME)
+        && takesAnyTime(kind, dialect);
+  }
+
+  /** Whether every time of day that names no zone has one reading in such a column. */
+  static boolean takesAnyTime(DataType.Kind kind, Dialect dialect) {
+    return kind == DataType.Kind.TIMESTAMP
+        || kind == DataType.Kind.TIMESTAMPTZ && dialect.zone().getRules().isFixedOffset();
   }
 
   private static DateOrder order(

@@ -171,28 +171,40 @@ final class Notation {
       return known;
     }
     Map<Group, Tally> found = new HashMap<>();
+    Map<String, KnownDays> days = new HashMap<>();
     everyCell.accept(
         (column, value, place) -> {
-          boolean clear = witness(column, value, place);
-          if (TableColumns.isNumber(column)) {
+          if (TableColumns.isMoment(column)) {
+            var _ =
+                days.computeIfAbsent(column.name(), _ -> new KnownDays(true))
+                    .read(value, _ -> countDate(found, column, value, place));
+          } else if (TableColumns.isNumber(column)) {
             Group group = new Group(column.name(), Numbers.spelling(value));
-            countNumber(found.computeIfAbsent(group, _ -> new Tally()), value, clear);
-          } else if (TableColumns.isMoment(column)) {
-            Dates.Spelling spelling = Dates.spelling(value);
-            Tally tally =
-                found.computeIfAbsent(new Group(column.name(), spelling.form()), _ -> new Tally());
-            tally.clear += clear ? 1 : 0;
-            tally.padding |= spelling.padding();
+            countNumber(
+                found.computeIfAbsent(group, _ -> new Tally()),
+                value,
+                witness(column, value, place));
           }
         });
     tallies = found;
     return found;
   }
 
+  /** Returns the value. Only whether any date is clear matters, so a day may be counted once. */
+  private String countDate(
+      Map<Group, Tally> found, Field column, String value, Supplier<String> place) {
+    Dates.Spelling spelling = Dates.spelling(value);
+    Tally tally =
+        found.computeIfAbsent(new Group(column.name(), spelling.form()), _ -> new Tally());
+    tally.clear += witness(column, value, place) ? 1 : 0;
+    tally.padding |= spelling.padding();
+    return value;
+  }
+
   private static void countNumber(Tally tally, String value, boolean clear) {
     boolean point = value.indexOf('.') >= 0;
     boolean comma = value.indexOf(',') >= 0;
-    tally.hasUngrouped |= Numbers.isUngrouped(value);
+    tally.hasUngrouped = tally.hasUngrouped || Numbers.isUngrouped(value);
     if (!clear) {
       tally.unclear += point || comma ? 1 : 0;
     } else if (comma || !Numbers.lacksCents(value)) {

@@ -72,18 +72,34 @@ final class Numbers {
 
   /** The mark, if the number can be read under only one. */
   static @Nullable DecimalMark markShown(String value) {
-    int at = value.indexOf('.');
-    if (value.length() > LONGEST || at < 0 && value.indexOf(',') < 0) {
+    if (value.length() > LONGEST || value.indexOf('.') < 0 && value.indexOf(',') < 0) {
       return null;
     }
-    if (isDigits(value, at) && value.length() - at != 4) {
-      return DecimalMark.POINT;
+    int only = onlyMark(value);
+    if (only >= 0) {
+      boolean point = value.charAt(only) == '.';
+      return mayBeGroups(value, only) ? null : point ? DecimalMark.POINT : DecimalMark.COMMA;
     }
     Matcher around = around(value);
     boolean matches = around.matches();
     boolean point = matches && read(around.group(5), DecimalMark.POINT) != null;
     boolean comma = matches && read(around.group(5), DecimalMark.COMMA) != null;
     return point == comma ? null : point ? DecimalMark.POINT : DecimalMark.COMMA;
+  }
+
+  /** Where the point or comma is in digits that have one and perhaps a minus; else -1. */
+  private static int onlyMark(String value) {
+    int at = Math.max(value.indexOf('.'), value.indexOf(','));
+    return at >= 0 && isDigits(value, at) ? at : -1;
+  }
+
+  /** Whether such digits have the form of 1.234. */
+  private static boolean mayBeGroups(String value, int mark) {
+    int first = value.startsWith("-") ? 1 : 0;
+    return value.length() - mark == 4
+        && mark > first
+        && mark - first <= 3
+        && value.charAt(first) != '0';
   }
 
   /** Numbers with a currency sign and numbers without come from different sources. */
@@ -98,11 +114,15 @@ final class Numbers {
 
   /** Whether the mark may be mere ornament, as in 450.-, which is also written beside 1.250. */
   static boolean lacksCents(String value) {
-    return value.length() <= LONGEST && NO_CENTS.matcher(value).find();
+    return value.length() <= LONGEST && onlyMark(value) < 0 && NO_CENTS.matcher(value).find();
   }
 
   /** Whether a number of a thousand or more has neither points nor commas between its groups. */
   static boolean isUngrouped(String value) {
+    int mark = onlyMark(value);
+    if (mark >= 0 || isDigits(value, mark)) {
+      return (mark < 0 ? value.length() : mark) - (value.startsWith("-") ? 1 : 0) > 3;
+    }
     return value.length() <= LONGEST && UNGROUPED.matcher(value).lookingAt();
   }
 
@@ -139,8 +159,12 @@ final class Numbers {
   }
 
   String tidy(String value, Field column) {
-    if (isPlain(value) || value.length() > LONGEST) {
+    int only = onlyMark(value);
+    if (only < 0 && isDigits(value, only) || value.length() > LONGEST) {
       return value;
+    }
+    if (only >= 0 && isFraction(value, only)) {
+      return value.replace(',', '.');
     }
     Matcher around = around(value);
     if (!around.matches()) {
@@ -163,13 +187,11 @@ final class Numbers {
         + Objects.toString(around.group(6), "");
   }
 
-  /** Digits, with at most a point that cannot be taken for anything else. */
-  private boolean isPlain(String value) {
-    int point = value.indexOf('.');
-    return isDigits(value, point)
-        && (point < 0
-            || stated == DecimalMark.POINT
-            || stated == null && value.length() - point != 4);
+  /** Whether the only mark among digits cannot be taken for anything but the decimal mark. */
+  private boolean isFraction(String value, int mark) {
+    return stated == null
+        ? !mayBeGroups(value, mark)
+        : (stated == DecimalMark.POINT) == (value.charAt(mark) == '.');
   }
 
   private static boolean isDigits(String value, int point) {

@@ -52,6 +52,7 @@ final class ParquetColumn {
   private final Notation notation;
   private final Numbers numbers;
   private final Supplier<String> place;
+  private final @Nullable UsualValues usual;
 
   ParquetColumn(
       ColumnSchema schema,
@@ -68,6 +69,12 @@ final class ParquetColumn {
     this.notation = notation;
     this.place = place;
     numbers = new Numbers(dialect.decimal(), notation);
+    usual = UsualValues.of(schema, origin, field, dialect);
+  }
+
+  /** Writes a value that is not NULL, if it needs no closer look. */
+  boolean writeIfUsual(RowReader row, int index, ByteSink out) {
+    return usual != null && usual.write(row, index, out);
   }
 
   String name() {

@@ -103,6 +103,11 @@ final class ParquetOrigin {
     return impala;
   }
 
+  /** Whether every INT96 is an instant, in a load with this zone. */
+  boolean int96IsInstant(ZoneId zone) {
+    return spark || !impala && writersZone == null && zone.normalized().equals(ZoneOffset.UTC);
+  }
+
   /**
    * Refuses an INT96 whose reading as an instant differs from its reading as a clock time.
    *

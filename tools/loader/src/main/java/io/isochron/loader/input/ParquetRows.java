@@ -9,6 +9,7 @@ import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.ColumnSchema;
 import io.isochron.client.wire.WireConnection.Field;
+import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.io.IOException;
@@ -137,37 +138,59 @@ final class ParquetRows implements Rows {
 
   @Override
   public @Nullable String @Nullable [] next() {
+    try {
+      RowReader row = advance();
+      for (int i = 0; row != null && i < values.length; i++) {
+        values[i] = row.isNull(i) ? null : value(row, i, columns.get(i));
+      }
+      return row == null ? null : values;
+    } catch (IOException | RuntimeException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public boolean writeNext(ByteSink out) {
+    try {
+      RowReader row = advance();
+      for (int i = 0; row != null && i < values.length; i++) {
+        if (row.isNull(i)) {
+          RowPiece.write(null, out);
+        } else if (!columns.get(i).writeIfUsual(row, i, out)) {
+          RowPiece.write(value(row, i, columns.get(i)), out);
+        }
+        out.writeByte(i == values.length - 1 ? '\n' : '\t');
+      }
+      return row != null;
+    } catch (IOException | RuntimeException e) {
+      throw failure(e);
+    }
+  }
+
+  private IsochronException failure(Exception cause) {
+    return cause instanceof IsochronException own ? own : source.unreadable(cause);
+  }
+
+  /** The reader at the next row, or null after the last. */
+  private @Nullable RowReader advance() throws IOException {
     if (read == range.rows) {
       return null;
     }
-    try {
+    if (reader == null) {
       reader =
-          reader != null
-              ? reader
-              : file.buildRowReader()
-                  .projection(projection)
-                  .skip(range.first)
-                  .head(range.rows)
-                  .build();
-      if (!reader.hasNext()) {
-        throw new IOException("it has fewer rows than its footer says");
-      }
-      reader.next();
-      read++;
-      for (int i = 0; i < values.length; i++) {
-        values[i] = reader.isNull(i) ? null : value(reader, i, columns.get(i));
-      }
-    } catch (IsochronException e) {
-      throw e;
-    } catch (IOException | RuntimeException e) {
-      throw source.unreadable(e);
+          file.buildRowReader().projection(projection).skip(range.first).head(range.rows).build();
     }
+    if (!reader.hasNext()) {
+      throw new IOException("it has fewer rows than its footer says");
+    }
+    reader.next();
+    read++;
     if (read % 4096 == 0 || read == range.rows) {
       long due = (long) ((double) range.bytes * read / range.rows);
       progress.accept(due - reported);
       reported = due;
     }
-    return values;
+    return reader;
   }
 
   private @Nullable String value(RowReader row, int index, ParquetColumn column) {

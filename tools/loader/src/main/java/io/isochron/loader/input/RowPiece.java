@@ -25,11 +25,7 @@ record RowPiece(Source source, Form form, Function<LongConsumer, Rows> opener) i
   public long send(Sink sink, LongConsumer progress) throws SQLException {
     ByteSink out = new ByteSink(2 * Chunks.BYTES);
     try (Rows rows = opener.apply(progress)) {
-      for (@Nullable String[] row = rows.next(); row != null; row = rows.next()) {
-        for (int i = 0; i < row.length; i++) {
-          write(row[i], out);
-          out.writeByte(i == row.length - 1 ? '\n' : '\t');
-        }
+      while (rows.writeNext(out)) {
         if (out.size() >= Chunks.BYTES) {
           sink.write(ByteBuffer.wrap(out.array(), 0, out.size()));
           out.truncate(0);
@@ -40,7 +36,7 @@ record RowPiece(Source source, Form form, Function<LongConsumer, Rows> opener) i
     }
   }
 
-  private static void write(@Nullable String value, ByteSink out) {
+  static void write(@Nullable String value, ByteSink out) {
     if (value == null) {
       out.write(NULL);
       return;

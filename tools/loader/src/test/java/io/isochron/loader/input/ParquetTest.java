@@ -16,6 +16,8 @@ import dev.hardwood.schema.FileSchema;
 import dev.hardwood.writer.ParquetFileWriter;
 import dev.hardwood.writer.WriterConfig;
 import io.isochron.client.wire.WireConnection.Field;
+import io.isochron.core.bytes.ByteSink;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.schema.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,11 +26,14 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -304,20 +309,76 @@ class ParquetTest {
     return path;
   }
 
+  @Test
+  void theQuickWayWritesWhatTheCarefulOneWould() throws IOException {
+    long seed = Long.getLong("seed", new Random().nextLong());
+    Random random = new Random(seed);
+    List<LogicalType> stored = new ArrayList<>(Arrays.asList(null, LogicalType.decimal(18, 3)));
+    for (LogicalType.TimeUnit unit : LogicalType.TimeUnit.values()) {
+      stored.add(LogicalType.timestamp(true, unit));
+      stored.add(LogicalType.timestamp(false, unit));
+    }
+    List<DataType> columns =
+        List.of(DataType.BIGINT, DataType.decimal(30, 2), DataType.TIMESTAMP, DataType.TIMESTAMPTZ);
+    for (int round = 0; round < 300; round++) {
+      zone = random.nextBoolean() ? ZoneOffset.UTC : ZoneId.of("Europe/Oslo");
+      footer = random.nextBoolean() ? Map.of() : Map.of("org.apache.spark.version", "2.4.8");
+      long value = (random.nextLong() >> 14 + random.nextInt(16)) * (round % 3 == 0 ? 1 : 1000);
+      RowPiece piece =
+          piece(stored.get(random.nextInt(stored.size())), value, columns.get(round % 4));
+      assertThat(outcome(() -> quickly(piece)))
+          .as("-Dseed=%d, round %d", seed, round)
+          .isEqualTo(outcome(() -> carefully(piece)));
+    }
+    LogicalType cents = LogicalType.decimal(9, 2);
+    assertThat(quickly(piece(cents, new byte[] {-1, 6}, DataType.decimal(9, 2))))
+        .isEqualTo("-2.50");
+    assertThat(quickly(piece(LogicalType.string(), "a\tb\\".getBytes(UTF_8), DataType.TEXT)))
+        .isEqualTo("a\\tb\\\\");
+    assertThatThrownBy(
+            () -> quickly(piece(LogicalType.string(), "3.4E+17".getBytes(UTF_8), DataType.TEXT)))
+        .hasMessageContaining("--as-written");
+    footer = Map.of("org.apache.spark.legacyDateTime", "");
+    assertThatThrownBy(() -> quickly(piece(LogicalType.date(), -719_164, DataType.DATE)))
+        .hasMessageContaining("legacy calendar");
+  }
+
+  private static String outcome(Supplier<String> reading) {
+    try {
+      return reading.get();
+    } catch (IsochronException e) {
+      return e.getMessage();
+    }
+  }
+
+  private static String quickly(RowPiece piece) {
+    try (Rows rows = piece.opener().apply(_ -> {})) {
+      ByteSink out = new ByteSink();
+      rows.writeNext(out);
+      return new String(out.toArray(), UTF_8).stripTrailing();
+    }
+  }
+
+  private static String carefully(RowPiece piece) {
+    try (Rows rows = piece.opener().apply(_ -> {})) {
+      return rows.next()[0];
+    }
+  }
+
   /** What COPY is sent for a file of one value. */
   private String read(LogicalType logical, Object value, DataType type) throws IOException {
+    return carefully(piece(logical, value, type));
+  }
+
+  private RowPiece piece(LogicalType logical, Object value, DataType type) throws IOException {
     Source source = Source.of(write(logical, value), new Scratch());
     Dialect dialect =
         new Dialect(true, List.of(), 0, UTF_8, null, null, null, null, mark, null, zone, false);
     TableColumns table = new TableColumns("t", List.of(new Field("c", type)));
-    RowPiece piece =
-        (RowPiece)
-            new Inputs(List.of(source), true, 1)
-                .pieces(table, dialect, false, _ -> {})
-                .getFirst()
-                .getFirst();
-    try (Rows rows = piece.opener().apply(_ -> {})) {
-      return rows.next()[0];
-    }
+    return (RowPiece)
+        new Inputs(List.of(source), true, 1)
+            .pieces(table, dialect, false, _ -> {})
+            .getFirst()
+            .getFirst();
   }
 }
