@@ -12,10 +12,12 @@ import io.isochron.executor.eval.Evaluators;
 import io.isochron.executor.exchange.Lookahead;
 import io.isochron.executor.exchange.Parts;
 import io.isochron.executor.exchange.Resources;
+import io.isochron.executor.exchange.Spool;
 import io.isochron.executor.exchange.Task;
 import io.isochron.executor.function.Allowance;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Plan;
+import io.isochron.executor.rows.Cursors;
 import io.isochron.executor.rows.Memory;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
@@ -53,6 +55,7 @@ final class Run extends Worker {
   private final Map<Expr.SessionCall, Vector> sessionValues;
   private final IdentityHashMap<Plan, Subquery> subqueries;
   private final List<Expr.Literal> outerValues;
+  private final Map<Integer, Spool> workTables;
   private final @Nullable Trace trace;
 
   /** The constants that forks may ask for, and that are yet to be computed. */
@@ -71,19 +74,51 @@ final class Run extends Worker {
     sessionValues = new HashMap<>();
     subqueries = new IdentityHashMap<>(0);
     outerValues = List.of();
+    workTables = Map.of();
   }
 
-  private Run(Run parent, List<Expr.Literal> outerValues) {
+  private Run(Run parent, List<Expr.Literal> outerValues, Map<Integer, Spool> workTables) {
     super(parent.resources(), parent.memory(), parent.buffers());
     context = parent.context;
     trace = parent.trace;
     sessionValues = parent.sessionValues;
     subqueries = parent.subqueries;
     this.outerValues = outerValues;
+    this.workTables = workTables;
   }
 
   QueryContext context() {
     return context;
+  }
+
+  /** The rows of a subquery's step, for one row of its arguments. */
+  RowCursor openFor(Step step, List<Expr.Literal> arguments) {
+    return new Run(this, arguments, workTables).openOnce(step);
+  }
+
+  /** The rows of a step for which a work table has these rows. */
+  RowCursor openOver(Step step, int workTable, Spool rows) {
+    Map<Integer, Spool> tables = new HashMap<>(workTables);
+    tables.put(workTable, rows);
+    return new Run(this, outerValues, tables).openOnce(step);
+  }
+
+  private RowCursor openOnce(Step step) {
+    checkCancelled();
+    return Cursors.lazy(() -> open(step)).onClose(this::forgetValues);
+  }
+
+  Spool workTable(int id) {
+    return requireNonNull(workTables.get(id));
+  }
+
+  /** The values of a row of arguments. */
+  static List<Expr.Literal> literals(List<Expr> arguments, Rows values, int row) {
+    List<Expr.Literal> literals = new ArrayList<>();
+    for (int i = 0; i < values.width(); i++) {
+      literals.add(Expr.Literal.of(arguments.get(i).type(), values.column(i), row));
+    }
+    return literals;
   }
 
   /** A step's rows, as one stream. */
@@ -262,10 +297,7 @@ final class Run extends Worker {
             expr.plan(), plan -> new Subquery(Steps.of(plan), new HashMap<>(), new HashMap<>()));
     Vector out = expr.type().newVector(arguments.count());
     for (int row = 0; row < arguments.count(); row++) {
-      List<Expr.Literal> values = new ArrayList<>();
-      for (int i = 0; i < arguments.width(); i++) {
-        values.add(Expr.Literal.of(expr.arguments().get(i).type(), arguments.column(i), row));
-      }
+      List<Expr.Literal> values = literals(expr.arguments(), arguments, row);
       Vector answer = subquery.answers.get(values);
       if (answer == null) {
         answer = answer(subquery, values, expr.type());
@@ -287,7 +319,7 @@ final class Run extends Worker {
       throw known;
     }
     try {
-      return new Run(this, values).onlyValue(subquery.step, type);
+      return onlyValue(openFor(subquery.step, values), type);
     } catch (IsochronException e) {
       subquery.lastFailure.clear();
       subquery.lastFailure.put(values, e);
@@ -295,9 +327,8 @@ final class Run extends Worker {
     }
   }
 
-  private Vector onlyValue(Step step, DataType type) {
-    context.checkCancelled();
-    try (RowCursor cursor = open(step)) {
+  private static Vector onlyValue(RowCursor cursor, DataType type) {
+    try (cursor) {
       Rows rows = cursor.next();
       if (rows == null) {
         return new Expr.Literal(type, null).toVector();
@@ -306,8 +337,6 @@ final class Run extends Worker {
         throw SingleValue.secondRow();
       }
       return rows.column(0);
-    } finally {
-      forgetValues();
     }
   }
 }

@@ -75,6 +75,24 @@ final class Steps {
       case Plan.Sort sort -> OrderedSteps.of(sort, null);
       case Plan.Limit limit -> OrderedSteps.of(limit);
       case Plan.Join join -> JoinSteps.of(join);
+      case Plan.Lateral lateral -> {
+        Step left = of(lateral.left());
+        Step right = of(lateral.right());
+        yield Step.serial(
+            "Lateral join, for each row",
+            List.of(left, right),
+            run -> new LateralRows(lateral, left, right, run));
+      }
+      case Plan.Recursive recursive -> {
+        Step first = of(recursive.first());
+        Step next = of(recursive.next());
+        yield Step.serial(
+            "Recursive union",
+            List.of(first, next),
+            run -> new RecursiveRows(recursive, first, next, run));
+      }
+      case Plan.WorkTable table ->
+          new Step("Work table", List.of(), run -> run.workTable(table.id()).readParts(run));
       case Plan.SetOperation operation -> setOperation(operation);
       case Plan.Window window -> {
         Windows windows = new Windows(window);

@@ -115,3 +115,22 @@ delete from t where id > 5 returning information_schema._pg_expandarray(array[id
 select sum(id) over (w order by id) from t window w as (rows 1 following)
 select label from t group by rollup (id)
 select label from t group by grouping sets ((id, a), (a))
+with recursive x (n) as (select n from x) select * from x
+with recursive x (n) as (select n from x union all select 1) select * from x
+with recursive x (n) as (select 1 union all select a.n from x a, x b) select * from x
+with recursive x (n) as (select 1 union all select (select n from x)) select * from x
+with recursive x (n) as (select 1 union all select n from t left join x on n = id) select * from x
+with recursive x (n) as (select 1 union all select max(n) from x) select * from x
+with recursive x (n) as (select 1 union all select n + 0.5 from x) select * from x
+with recursive x (n) as (select 1 union all select n, n from x) select * from x
+with recursive x (n) as (select 1 union all select n from x limit 3) select * from x
+with recursive x (n) as (select 3 union all select 6 / (n - 2) - 4 from x) select * from x
+select * from t, (select t.a) x
+select * from t right join lateral (select t.a) x on true
+select * from t, lateral u
+select sum(a) over (order by a, b range 1 preceding) from t
+select sum(a) over (order by a range 1.5 preceding) from t
+select sum(a) over (order by label range 1 preceding) from t
+select sum(a) over (order by day range interval '-1 day' preceding) from u
+select width_bucket(1.0, 2, 2, 3)
+select power(-2.0, 0.5)

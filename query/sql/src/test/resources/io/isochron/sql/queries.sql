@@ -265,3 +265,35 @@ select count(*), sum(x) from generate_series(1, 90) g (x) where exists (select 1
 select count(*), count(distinct (i % 20) * 1.0), count(distinct (i % 3 - 1)::float8 * 0) from generate_series(1, 200) g (i)
 select count(*) from (select round(i % 30, i % 4) n, (i % 5) * interval '24 hours' from generate_series(1, 300) g (i) except all select j, (j % 5) * interval '1 day' from generate_series(1, 90) h (j)) e
 select i from generate_series(1, 500) g (i) order by repeat('x', i % 3) desc, i * 31 % 17, i limit 9 offset 333
+with recursive x as (select 1) select * from x
+with recursive x (n) as (select 1 union all select n + 1 from x where n < 100) select sum(n), count(*) from x
+with recursive x (n) as (select 1 union all select n + 1 from x) select n from x limit 5
+with recursive x (n) as (values (1), (1) union select n * 3 % 7 from x) select * from x
+with recursive g as (select id, 0 depth, label path from t where id = 2 union all select t.id, depth + 1, path || '/' || t.id from t join g on t.b = g.id and depth < 4) select * from g join u using (id)
+with recursive b (m, owed) as (select 0, 1000.0 union all select m + 1, round(owed * 1.05, 2) - 100 from b where m < 6) select * from b order by m
+with recursive a as (select * from b), b (n, d) as (select 1, date '2027-01-31' union all select n + 1, (d + interval '1 month')::date from b where n < 4), c as (select 1 union select 2) select * from a, b x, c where x.n = a.n
+select id, (with recursive x (n) as (select t.b union all select n - 1 from x where n > 0) select sum(n) from x) from t
+with recursive x (n, s) as (select 1, 'a' union all select n + 1, s || k from x, (values ('b'), ('c')) v (k) where n < 6 and not exists (select 1 from u where u.id = n + 10)) select count(*), max(s) from x
+select * from t, lateral (select t.a) x
+select id, y from t cross join lateral (select a * 2 x) p, lateral (select x + b y) q where y > 20
+select id, g from t, generate_series(1, t.b) g
+select id, g from t left join lateral generate_series(2, b) g on g < id
+select t.id, e from t, lateral unnest(array[a, b]) e
+select t.id, x.id from t, lateral (select id from u where u.a = t.a or u.id > t.id) x
+select t.id, x.* from t left join lateral (select id, 1 one, t.b + u.id s from u where u.a = t.a) x on true
+select t.id, x.* from t left join lateral (select id, 1 one from u where u.a = t.a) x on x.id > t.b
+select u.id, x.id from u, lateral (select id from t where t.a = u.a order by value desc, id limit 1) x
+select u.id, x.id from u left join lateral (select id from t where t.b = u.id order by id desc limit 1) x on x.id < 6
+select u.id, x.id from u left join lateral (select id from t where t.id > u.id order by id limit 2 offset 1) x on true
+select u.id, x.* from u, lateral (select 60 / (id - 4) q from t where t.id = u.id order by 1 limit 1) x
+select t.id, x.* from t left join lateral (select count(*) n, max(day), sum(u.id) + t.b s from u where u.a = t.a) x on true
+select t.id, x.* from t join lateral (select count(*) n from u where u.id < t.id having count(*) > 1) x on n < 4
+select t.id, v.line, x.* from t, v join lateral (select t.a + v.a s union all select t.b) x on s > 2
+select (select max(x.s) from u, lateral (select u.a + t.b s from v where v.a = u.a) x) from t
+select id, sum(a) over (order by a range 10 preceding), count(*) over (order by b desc nulls last range between 1 preceding and 1 following) from t
+select id, count(*) over (order by value range between 0.05 following and unbounded following), min(id) over (partition by status order by a nulls first range between 20 preceding and 1 preceding) from t
+select id, sum(a) over (order by day range interval '5 days' preceding), last_value(id) over (order by at range between current row and '1 year' following), count(*) over (order by delta range between 1.75 preceding and 0 following) from u
+select sum(s * i) from (select i, sum(i) over (order by i * i % 1009 range between 30 preceding and 7 following) s from generate_series(1, 500) g (i)) w
+select width_bucket(value, 0, 200, 4), width_bucket(a::float8, 20, -7, 3), width_bucket(b, 1, 3, 2) from t
+select round(corr(a, b)::numeric, 10), round(covar_pop(a, b)::numeric, 10), round(covar_samp(a, value)::numeric, 6), round(regr_slope(a, b)::numeric, 10), round(regr_intercept(a, b)::numeric, 10), corr(a, 1), covar_samp(a, b) filter (where id = 1) from t
+select round(power(1.05, 30 / 365.0), 15), round(power(123.456, -2.5), 18), round(0.5 ^ 0.5, 15), round(power(1.0000001, 20000000), 12), round(power(-1.000001, 1000001), 12), round(0 ^ 0.5, 3), round(1e30 ^ 1.5)

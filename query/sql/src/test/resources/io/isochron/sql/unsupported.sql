@@ -1,7 +1,5 @@
-with recursive x as (select 1) select * from x
 with x as (delete from stock returning *) select 1
 with x as (select 'a' as item) insert into stock select * from x
-select * from t, lateral (select t.a) x
 select * from (select * from t for update) u
 select * from t for update skip locked
 select * into copied from t
@@ -18,7 +16,6 @@ select time '12:00'
 select x'ff'
 select @ -1
 select (select sum(t.a)) from t
-select sum(a) over (order by a range 1 preceding) from t
 select sum(a) over (order by a groups 1 preceding) from t
 select sum(a) over (rows 1 preceding exclude current row) from t
 select id from t order by a fetch first 1 row with ties
@@ -31,7 +28,6 @@ select 1 from t left join u cross join v on t.a = u.a
 select 1 from t left join u natural left join v using (id)
 select at at time zone interval '2 hours' from u
 select timezone(interval '2 hours', at::timestamp) from u
-select * from t, generate_series(1, t.b)
 select (array[1])[1:2]
 select array[array[1]]
 update stock set item = item || 'x'
@@ -61,14 +57,14 @@ select substring('abcd' from '(a|ab)(c|bcd)')
 select regexp_replace('aa', 'a+?', '')
 select 'a' is normalized
 select sum(a) over (order by a rows (1 + 1) preceding) from t
-select sum(a) over (order by day range interval '1 day' preceding) from u
 select mode() within group (order by a) from t
 select percentile_cont(array[0.5]::float8[]) within group (order by a) from t
 select to_char(1.5, 'RN')
 select to_date('2027 5', 'YYYY DDD')
 select format('%s', 1)
-select corr(a, b) over () from t
 select unnest(array_agg(a)) from t
 select id = any (array[1, 3])::int from t
 select id = any (select id from u)::int from t
 select operator(pg_catalog.-) 2 + 3
+with recursive x (n) as (select 1 union all select n + 1 from x where n < 3) search depth first by n set s select n from x
+with recursive x (n) as (select 1 union all select n + 1 from x where n < 3) cycle n set c using p select n from x

@@ -45,6 +45,8 @@ public final class Accumulators {
           case "var_pop" -> new Spread(types.getFirst(), false, false);
           case "stddev", "stddev_samp" -> new Spread(types.getFirst(), true, true);
           case "stddev_pop" -> new Spread(types.getFirst(), false, true);
+          case "corr", "covar_pop", "covar_samp", "regr_slope", "regr_intercept" ->
+              new Covariance(call.name());
           case "string_agg" -> new Joined();
           case "array_agg" -> new Gathered();
           case "percentile_cont" -> new Percentile(types.getFirst(), true);

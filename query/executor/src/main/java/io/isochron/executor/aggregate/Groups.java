@@ -115,7 +115,7 @@ public final class Groups {
     return Stream.concat(accumulators.stream(), Arrays.stream(spellings).filter(Objects::nonNull));
   }
 
-  int size() {
+  public int size() {
     return table.size();
   }
 

@@ -105,6 +105,9 @@ public sealed interface Work {
     /** Groups take about so many times the bytes of their partial rows. */
     private static final int OVERHEAD = 3;
 
+    /** If under 4% of the rows so far were repeats, about 200,000 groups or more are to come. */
+    private static final int TELLING_GROUPS = 16_000;
+
     /** Whether a batch is {@link #TOO_MANY}. Groups have a key or a call. */
     public static boolean isTooMany(Rows batch) {
       return batch.width() == 0;
@@ -138,8 +141,13 @@ public sealed interface Work {
     private Rows group(Rows first, RowCursor rest, Memory.Share share, long[] room) {
       Groups groups = new Groups(ExprTrees.types(keys), calls);
       long bytes = 0;
+      long count = 0;
       for (Rows rows = first; rows != null; ) {
         groups.add(rows);
+        count += rows.count();
+        if (limit != ALL && groups.size() > TELLING_GROUPS && count < groups.size() * 1.04) {
+          room[0] = -1;
+        }
         bytes = groups.byteSize();
         boolean hasRoom = bytes < MAX_BYTES && bytes / OVERHEAD <= room[0] && share.trySet(bytes);
         rows = hasRoom ? rest.next() : null;

@@ -83,8 +83,7 @@ final class DoubleFunctions {
       throw Numerics.zeroToNegativePower();
     }
     if (base < 0 && Math.floor(exponent) < exponent) {
-      throw SqlState.INVALID_POWER.error(
-          "a negative number raised to a non-integer power yields a complex result");
+      throw Numerics.complexPower();
     }
     double power = finite(StrictMath.pow(base, exponent), base, exponent);
     return base == 0 || Double.isInfinite(base) || Double.isInfinite(exponent)

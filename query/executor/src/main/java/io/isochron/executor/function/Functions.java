@@ -28,6 +28,7 @@ public final class Functions {
     IntegerFunctions.addTo(OVERLOADS);
     DecimalFunctions.addTo(OVERLOADS);
     DoubleFunctions.addTo(OVERLOADS);
+    Buckets.addTo(OVERLOADS);
     TextFunctions.addTo(OVERLOADS);
     PatternFunctions.addTo(OVERLOADS);
     TimeFunctions.addTo(OVERLOADS);

@@ -47,6 +47,8 @@ final class GroupSignatures {
           Stream.concat(statistic(), Stream.of(Signature.of(DataType.INTERVAL, INTERVAL))).toList();
       case "variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop" ->
           statistic().toList();
+      case "corr", "covar_pop", "covar_samp", "regr_slope", "regr_intercept" ->
+          List.of(Signature.of(DataType.DOUBLE, DOUBLE, DOUBLE));
       case "min", "max" ->
           List.of(new Signature(List.of(any == VARCHAR ? TEXT : any), GroupSignatures::likeFirst));
       case "single_value" -> List.of(new Signature(List.of(any), GroupSignatures::likeFirst));

@@ -133,6 +133,36 @@ public sealed interface Plan {
     }
   }
 
+  /**
+   * WITH RECURSIVE: the rows of {@code first}, then those that {@code next} makes of them, then
+   * those that it makes of these, until there are none.
+   *
+   * @param next reads the last round's rows as the {@link WorkTable} of this id
+   * @param all whether a row is kept that has come before
+   */
+  record Recursive(int id, boolean all, Plan first, Plan next) implements Plan {
+    @Override
+    public List<DataType> types() {
+      return first.types();
+    }
+  }
+
+  /** The rows of the last round of the {@link Recursive} above it that has this id. */
+  record WorkTable(int id, List<DataType> types) implements Plan {}
+
+  /**
+   * A LATERAL join that runs its right side for each left row.
+   *
+   * @param arguments over the left rows; the right side reads them as {@link Expr.Outer}
+   */
+  record Lateral(Plan left, Plan right, List<Expr> arguments, boolean keepsUnmatched)
+      implements Plan {
+    @Override
+    public List<DataType> types() {
+      return concat(left.types(), right.types());
+    }
+  }
+
   /** The operators of {@link SetOperation}. */
   enum SetOperator {
     UNION,

@@ -50,6 +50,10 @@ public final class KeyFilter {
               push(
                   group.input(), ExprTrees.mapInputs(key, _ -> group.keys().get(index)), condition),
               it -> new Plan.Aggregate(it, group.keys(), group.calls()));
+      case Plan.Window window when window.partition().contains(input) ->
+          wrap(
+              push(window.input(), key, condition),
+              it -> new Plan.Window(it, window.partition(), window.order(), window.calls()));
       case Plan.Join join -> push(join, index, key, condition);
       default -> null;
     };

@@ -62,32 +62,43 @@ public final class Numerics {
     return new BigDecimal(root, scale + 1).setScale(scale, RoundingMode.HALF_UP);
   }
 
-  /** Supports whole exponents only. */
   public static BigDecimal power(BigDecimal base, BigDecimal exponent) {
-    if (exponent.stripTrailingZeros().scale() > 0
-        || exponent
-                .abs()
-                .compareTo(
-                    BigDecimal.valueOf(MAX_WHOLE_DIGITS / Math.max(base.precision(), base.scale())))
-            > 0) {
-      throw SqlState.NOT_SUPPORTED.error(
-          "a numeric power with a fractional or very large exponent is not supported; cast to"
-              + " double precision");
-    }
-    int times = exponent.intValueExact();
-    if (base.signum() == 0 && times < 0) {
+    boolean isWhole = exponent.stripTrailingZeros().scale() <= 0;
+    if (base.signum() == 0 && exponent.signum() < 0) {
       throw zeroToNegativePower();
+    } else if (base.signum() < 0 && !isWhole) {
+      throw complexPower();
     }
     int shift = base.precision() - base.scale() - 1;
     double digits =
         base.signum() == 0
             ? 0
-            : times * (shift + StrictMath.log10(base.abs().movePointLeft(shift).doubleValue()));
+            : exponent.doubleValue()
+                * (shift + StrictMath.log10(base.abs().movePointLeft(shift).doubleValue()));
     int scale = chosenScale((int) digits, Math.max(base.scale(), exponent.scale()));
-    BigDecimal exact = base.pow(Math.abs(times));
-    return times < 0
-        ? BigDecimal.ONE.divide(exact, scale, RoundingMode.HALF_UP)
-        : exact.setScale(scale, RoundingMode.HALF_UP);
+    long mostExact = MAX_WHOLE_DIGITS / Math.max(base.precision(), base.scale());
+    if (isWhole && exponent.abs().compareTo(BigDecimal.valueOf(mostExact)) <= 0) {
+      BigDecimal exact = base.pow(Math.abs(exponent.intValueExact()));
+      return exponent.signum() < 0
+          ? BigDecimal.ONE.divide(exact, scale, RoundingMode.HALF_UP)
+          : exact.setScale(scale, RoundingMode.HALF_UP);
+    }
+    if (!(Math.abs(digits) <= MAX_CHOSEN_SCALE)
+        || Math.max(base.precision(), exponent.precision()) > MAX_CHOSEN_SCALE) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "a numeric power of over 1,000 digits needs a small, whole exponent; cast to double precision");
+    }
+    BigDecimal size =
+        base.signum() == 0
+            ? BigDecimal.ZERO
+            : Powers.of(base.abs(), exponent, Math.max(0, (int) digits + 1) + scale);
+    boolean isNegative = base.signum() < 0 && exponent.toBigInteger().testBit(0);
+    return (isNegative ? size.negate() : size).setScale(scale, RoundingMode.HALF_UP);
+  }
+
+  public static IsochronException complexPower() {
+    return SqlState.INVALID_POWER.error(
+        "a negative number raised to a non-integer power yields a complex result");
   }
 
   private static int chosenScale(int wholeDigits, int least) {

@@ -43,12 +43,11 @@ final class FrameAggregate implements Computation {
   /** Going backwards, the state of the partition's last rows: one batch of them, two, and so on. */
   private final List<byte[]> tails = new ArrayList<>();
 
-  FrameAggregate(
-      WindowCall.Aggregated window, RowReader arguments, RowReader marks, Growth growth) {
+  FrameAggregate(WindowCall.Aggregated window, RowReader arguments, Frames frames, Growth growth) {
     this.window = window;
     this.arguments = arguments;
     this.growth = growth;
-    frames = new Frames(window.frame(), marks);
+    this.frames = frames;
     accumulator = newAccumulator(window);
     backwards =
         window.frame().start() != null

@@ -24,13 +24,18 @@ final class Positions implements Computation {
   /** The partition's first row that has an argument for {@code ntile}. */
   private long firstTiled;
 
-  Positions(WindowCall.Positional call, RowReader arguments, RowReader marks, Growth growth) {
+  Positions(
+      WindowCall.Positional call,
+      RowReader arguments,
+      RowReader marks,
+      Frames frames,
+      Growth growth) {
     name = call.name();
     this.arguments = arguments;
     this.growth = growth;
     others = arguments.another();
     peers = new Peers(marks);
-    frames = new Frames(call.frame(), marks);
+    this.frames = frames;
     value =
         switch (name) {
           case "row_number" -> (row, out) -> appendLong(row - first + 1, out);

@@ -35,6 +35,11 @@ final class RowReader {
     return new RowReader(rows, columns);
   }
 
+  /** The same, with only one of the columns. */
+  RowReader ofColumn(int column) {
+    return new RowReader(rows, columns[column]);
+  }
+
   int width() {
     return columns.length;
   }

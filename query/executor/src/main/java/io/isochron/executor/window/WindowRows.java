@@ -41,10 +41,12 @@ final class WindowRows implements RowCursor {
     marks = new RowReader(sorted, window.values.size());
     for (WindowCall call : window.plan.calls()) {
       RowReader arguments = new RowReader(sorted, window.values.placesOf(Windows.arguments(call)));
+      RowReader range = new RowReader(sorted, window.values.placesOf(call.frame().range()));
+      Frames frames = new Frames(call.frame(), window.plan.order(), marks, range);
       computations.add(
           switch (call) {
-            case WindowCall.Aggregated it -> new FrameAggregate(it, arguments, marks, growth);
-            case WindowCall.Positional it -> new Positions(it, arguments, marks, growth);
+            case WindowCall.Aggregated it -> new FrameAggregate(it, arguments, frames, growth);
+            case WindowCall.Positional it -> new Positions(it, arguments, marks, frames, growth);
           });
     }
   }

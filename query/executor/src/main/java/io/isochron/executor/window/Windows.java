@@ -44,7 +44,11 @@ public final class Windows implements RangePartitions.Operator {
             types,
             Stream.concat(
                     all.stream().map(SortKey::value),
-                    plan.calls().stream().flatMap(call -> arguments(call).stream()))
+                    plan.calls().stream()
+                        .flatMap(
+                            call ->
+                                Stream.concat(
+                                    arguments(call).stream(), call.frame().range().stream())))
                 .toList());
     keys = values.over(all);
   }

@@ -10,6 +10,7 @@ import io.isochron.executor.plan.Plan.JoinKind;
 import io.isochron.sql.bind.Scope.Field;
 import io.isochron.sql.bind.Scope.Range;
 import io.isochron.sql.logical.Digits;
+import io.isochron.sql.logical.Laterals;
 import io.isochron.sql.logical.Node;
 import io.isochron.sql.logical.Relation;
 import io.isochron.sql.statement.TableStatements;
@@ -26,7 +27,6 @@ import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
-import org.jspecify.annotations.Nullable;
 
 /** Binds a FROM clause. */
 final class FromBinder {
@@ -58,11 +58,16 @@ final class FromBinder {
   private final QueryBinder queries;
   private final Syntax syntax;
   private final Scope outer;
-  private int sources;
+
+  /** What LATERAL and the arguments of functions see: the items before theirs too. */
+  private Scope lateral;
+
+  private boolean hasLateral;
 
   FromBinder(QueryBinder queries, Scope outer) {
     this.queries = queries;
     this.outer = outer;
+    lateral = outer;
     syntax = queries.syntax;
   }
 
@@ -78,7 +83,13 @@ final class FromBinder {
       return new ArrayList<>(List.of(item(from)));
     }
     List<From> items = queries.binding.nested(() -> items(join.getLeft()));
+    Scope before = lateral;
+    lateral =
+        before.inner(
+            items.stream().flatMap(it -> it.ranges().stream()).toList(),
+            items.stream().flatMap(it -> it.columns().stream()).toList());
     From right = bind(join.getRight());
+    lateral = before;
     items.add(join.getJoinType() == JoinType.COMMA ? right : join(join, items.removeLast(), right));
     return items;
   }
@@ -106,10 +117,13 @@ final class FromBinder {
   }
 
   private From source(SqlNode source) {
-    if (sources++ > 0
-        && source.getKind() == SqlKind.COLLECTION_TABLE
-        && namesColumn(((SqlCall) source).operand(0))) {
-      throw syntax.unsupported("a function in FROM that reads a column", source);
+    if (source.getKind() == SqlKind.LATERAL) {
+      SqlNode query = ((SqlCall) source).operand(0);
+      if (!query.isA(SqlKind.QUERY)) {
+        throw syntax.syntaxError(query);
+      }
+      hasLateral = true;
+      return derived("", queries.bindTyped(query, lateral));
     }
     if (source instanceof SqlIdentifier name && name.isSimple()) {
       Scope.With query = outer.query(name.getSimple());
@@ -120,17 +134,11 @@ final class FromBinder {
     if (source.isA(SqlKind.QUERY)) {
       return derived("", queries.bindTyped(source, outer));
     }
-    From table = new TableBinder(queries).bind(source, outer);
+    boolean isFunction = source.getKind() == SqlKind.COLLECTION_TABLE;
+    hasLateral |= isFunction;
+    From table = new TableBinder(queries).bind(source, isFunction ? lateral : outer);
     queries.binding.parameters().learn(table.node());
     return table;
-  }
-
-  /** PostgreSQL would look for such a name among the earlier items first. */
-  private static boolean namesColumn(@Nullable SqlNode node) {
-    return node instanceof SqlIdentifier
-        || (node instanceof SqlCall call
-            && !call.isA(SqlKind.QUERY)
-            && call.getOperandList().stream().anyMatch(FromBinder::namesColumn));
   }
 
   private From derived(String name, Relation query) {
@@ -196,12 +204,28 @@ final class FromBinder {
     if (ranges.size() > MAX_RANGES) {
       throw SqlState.TOO_COMPLEX.error("a FROM clause can have at most " + MAX_RANGES + " tables");
     }
-    Node node =
-        kind == JoinKind.INNER
-            ? Node.filter(new Node.Join(kind, left.node(), right.node(), List.of()), conditions)
-            : new Node.Join(kind, left.node(), right.node(), conditions);
     return new From(
-        node, ranges, Stream.concat(left.columns().stream(), right.columns().stream()).toList());
+        joined(kind, left.node(), right, conditions),
+        ranges,
+        Stream.concat(left.columns().stream(), right.columns().stream()).toList());
+  }
+
+  private Node joined(JoinKind kind, Node left, From right, List<Expr> conditions) {
+    if (!hasLateral || !Laterals.reads(right.node(), left)) {
+      return kind == JoinKind.INNER
+          ? Node.filter(new Node.Join(kind, left, right.node(), List.of()), conditions)
+          : new Node.Join(kind, left, right.node(), conditions);
+    }
+    if (kind.keepsUnmatchedRight()) {
+      throw SqlState.INVALID_COLUMN_REFERENCE.error(
+          "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
+    }
+    List<Expr.Input> columns =
+        Stream.concat(right.columns().stream(), right.ranges().stream().flatMap(Range::all))
+            .map(Field::column)
+            .distinct()
+            .toList();
+    return Laterals.join(queries.workspace, kind, left, right.node(), columns, conditions);
   }
 
   /** The named columns are compared, and each pair becomes one column, ahead of the others. */

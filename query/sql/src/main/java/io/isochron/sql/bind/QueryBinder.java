@@ -138,23 +138,27 @@ final class QueryBinder {
 
   private Relation with(SqlWith with, Ending ending, Scope outer) {
     Map<String, Scope.With> queries = new LinkedHashMap<>();
-    Scope scope = outer;
+    boolean recursive = ((SqlWithItem) with.withList.getFirst()).recursive.booleanValue();
+    Scope scope = recursive ? new Scope(outer, List.of(), List.of(), queries) : outer;
     for (SqlNode node : with.withList) {
       workspace.spend(Workspace.RELATION_STEPS);
       SqlWithItem item = (SqlWithItem) node;
       String name = item.name.getSimple();
       Scope.With query = new Scope.With(this, item, scope);
+      query.mayRecur = recursive;
       if (queries.put(name, query) != null) {
         throw syntax.error(
             SqlState.DUPLICATE_ALIAS,
             "WITH query name \"" + name + "\" specified more than once",
             item.name);
       }
+      scope = recursive ? scope : new Scope(scope, List.of(), List.of(), Map.of(name, query));
+    }
+    for (Scope.With query : queries.values()) {
       if (binding.parameters().dependOnOrder(syntax)) {
         Relation _ =
             use(query); // PostgreSQL types parameters by it before the query that reads it.
       }
-      scope = new Scope(scope, List.of(), List.of(), Map.of(name, query));
     }
     Relation body = bind(with.body, ending, scope);
     for (Scope.With query : List.copyOf(queries.values()).reversed()) {
@@ -168,7 +172,16 @@ final class QueryBinder {
   /** A new copy of a WITH query. */
   static Relation use(Scope.With query) {
     query.used = true;
-    Relation relation = query.binder.bindTyped(query.item.query, query.scope);
+    Relation relation;
+    if (query.recursion != null) {
+      relation = query.recursion.workTable();
+    } else if (query.mayRecur) {
+      query.recursion = new Recursion(query);
+      relation = query.recursion.bind();
+      query.recursion = null;
+    } else {
+      relation = query.binder.bindTyped(query.item.query, query.scope);
+    }
     List<SqlNode> aliases = query.item.columnList == null ? List.of() : query.item.columnList;
     return new Relation(
         relation.node(), query.binder.rename(relation.names(), aliases), relation.values());
@@ -190,15 +203,21 @@ final class QueryBinder {
   }
 
   private Relation combine(SqlCall call, Scope outer) {
-    Plan.SetOperator operator = Plan.SetOperator.valueOf(call.getKind().name());
-    Relation left = bind(call.operand(0), outer);
-    Relation right = bind(call.operand(1), outer);
+    return combine(call, bind(call.operand(0), outer), bind(call.operand(1), outer));
+  }
+
+  void requireSameWidth(SqlCall call, Relation left, Relation right) {
     if (left.values().size() != right.values().size()) {
       throw syntax.error(
           SqlState.SYNTAX_ERROR,
-          "each " + operator + " query must have the same number of columns",
+          "each " + call.getKind() + " query must have the same number of columns",
           call.operand(1));
     }
+  }
+
+  Relation combine(SqlCall call, Relation left, Relation right) {
+    Plan.SetOperator operator = Plan.SetOperator.valueOf(call.getKind().name());
+    requireSameWidth(call, left, right);
     List<List<Expr>> rows = unify(List.of(left.values(), right.values()), operator.name());
     rows.forEach(binding.parameters()::learn);
     List<Expr.Input> columns = newColumns(ExprTrees.types(rows.getFirst()));

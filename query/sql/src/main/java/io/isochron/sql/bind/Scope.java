@@ -53,6 +53,11 @@ record Scope(
     final Scope scope;
     boolean used;
 
+    /** Set while it is being bound after WITH RECURSIVE, where its own name is in scope. */
+    @Nullable Recursion recursion;
+
+    boolean mayRecur;
+
     With(QueryBinder binder, SqlWithItem item, Scope scope) {
       this.binder = binder;
       this.item = item;

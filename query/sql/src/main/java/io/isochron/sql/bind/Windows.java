@@ -4,9 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.DataType;
 import io.isochron.executor.function.Functions;
+import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.SortKey;
+import io.isochron.executor.plan.Types;
 import io.isochron.executor.plan.WindowCall;
 import io.isochron.sql.logical.Node;
 import io.isochron.sql.logical.Nodes;
@@ -55,7 +59,8 @@ final class Windows {
             window.getOrderList().stream()
                 .map(it -> SelectBinder.sortKey(it, binder::bind))
                 .toList());
-    WindowCall call = Functions.window(name, arguments, filter, frame(window));
+    WindowCall call =
+        Functions.window(name, arguments, filter, frame(window, ordering.order(), binder));
     queries.binding.parameters().learn(Nodes.operands(call).toList());
     return calls
         .computeIfAbsent(ordering, _ -> new LinkedHashMap<>())
@@ -112,7 +117,7 @@ final class Windows {
     return whole;
   }
 
-  private WindowCall.Frame frame(SqlWindow window) {
+  private WindowCall.Frame frame(SqlWindow window, List<SortKey> order, ExprBinder binder) {
     SqlNode lower = window.getLowerBound();
     SqlNode upper = window.getUpperBound();
     if (lower == null) {
@@ -123,10 +128,73 @@ final class Windows {
         || side(lower) > (upper == null ? 0 : side(upper))) {
       throw error("a frame cannot end before it starts", lower);
     }
+    if (!window.isRows() && (lower instanceof SqlCall || upper instanceof SqlCall)) {
+      if (order.size() != 1) {
+        throw error(
+            "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column", lower);
+      }
+      SortKey key = order.getFirst();
+      List<Expr> range = List.of(key.value(), edge(lower, key, binder), edge(upper, key, binder));
+      return new WindowCall.Frame(
+          WindowCall.Unit.RANGE,
+          SqlWindow.isUnboundedPreceding(lower) ? null : 0L,
+          upper != null && SqlWindow.isUnboundedFollowing(upper) ? null : 0L,
+          Exprs.unify(range, "RANGE"));
+    }
     return new WindowCall.Frame(
         window.isRows() ? WindowCall.Unit.ROWS : WindowCall.Unit.GROUPS,
-        distance(lower, window),
-        upper == null ? Long.valueOf(0) : distance(upper, window));
+        distance(lower),
+        upper == null ? Long.valueOf(0) : distance(upper));
+  }
+
+  /** The key at which a RANGE begins or ends. */
+  private Expr edge(@Nullable SqlNode bound, SortKey key, ExprBinder binder) {
+    Expr value = queries.workspace.again(key.value());
+    if (!(bound instanceof SqlCall call)) {
+      return value;
+    }
+    Expr given = binder.bind(call.operand(0));
+    if (!Nodes.uses(List.of(given)).isEmpty()) {
+      throw syntax.error(
+          SqlState.INVALID_COLUMN_REFERENCE, "argument of RANGE must not contain variables", bound);
+    }
+    DataType type = offsetType(value.type(), given, bound);
+    Expr offset = Constants.fold(Exprs.coerce(given, type));
+    Expr zero = Constants.fold(Exprs.coerce(Exprs.untyped("0"), type));
+    Expr checked =
+        Exprs.when(
+            List.of(new Expr.IsNull(offset), Exprs.compare(Comparison.LESS, offset, zero)),
+            List.of(
+                new Expr.Raise(
+                    SqlState.NULL_NOT_ALLOWED, "a frame's offset must not be null", type),
+                new Expr.Raise(
+                    SqlState.INVALID_FRAME_OFFSET,
+                    "invalid preceding or following size in window function",
+                    type)),
+            offset);
+    return Functions.call(
+        (side(bound) < 0) == key.descending() ? "+" : "-", List.of(value, checked));
+  }
+
+  private DataType offsetType(DataType key, Expr offset, SqlNode bound) {
+    DataType.Kind kind = offset.type().kind();
+    boolean isUntyped = offset instanceof Expr.Untyped;
+    DataType type =
+        switch (key.kind()) {
+          case SMALLINT, INTEGER, BIGINT ->
+              isUntyped || Types.isInteger(kind) ? DataType.BIGINT : null;
+          case DECIMAL -> isUntyped || Types.isExact(kind) ? DataType.NUMERIC : null;
+          case DOUBLE ->
+              isUntyped || Types.isExact(kind) || kind == key.kind() ? DataType.DOUBLE : null;
+          case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL ->
+              isUntyped || kind == DataType.Kind.INTERVAL ? DataType.INTERVAL : null;
+          default -> null;
+        };
+    if (type == null) {
+      throw syntax.unsupported(
+          "RANGE over %s with an offset of %s".formatted(key, offset.type()), bound);
+    }
+    return type;
   }
 
   private static int side(SqlNode bound) {
@@ -136,13 +204,13 @@ final class Windows {
     return SqlWindow.isUnboundedPreceding(bound) || bound.getKind() == SqlKind.PRECEDING ? -1 : 1;
   }
 
-  private @Nullable Long distance(SqlNode bound, SqlWindow window) {
+  private @Nullable Long distance(SqlNode bound) {
     if (!(bound instanceof SqlCall offset)) {
       return SqlWindow.isCurrentRow(bound) ? Long.valueOf(0) : null;
     }
     OptionalLong rows = Constants.integer(syntax.value(offset.operand(0)));
-    if (!window.isRows() || rows.isEmpty()) {
-      throw syntax.unsupported("a frame's offset other than a number of ROWS", bound);
+    if (rows.isEmpty()) {
+      throw syntax.unsupported("an offset of ROWS other than a number", bound);
     }
     return side(bound) * rows.getAsLong();
   }

@@ -128,6 +128,18 @@ final class Lowering {
         yield new Lowered(plan, input.columns);
       }
       case Node.Combine combine -> combine(combine, needed);
+      case Node.Lateral it -> {
+        Lowered input = lower(it.input(), below).narrow(below);
+        yield new Lowered(
+            new Plan.Lateral(
+                input.plan, it.right(), input.read(it.arguments()), it.keepsUnmatched()),
+            Stream.concat(input.columns.stream(), it.columns().stream()).toList());
+      }
+      case Node.Recursive it -> {
+        Plan first = project(it.first().node(), it.first().values());
+        Plan next = project(it.next().node(), it.next().values());
+        yield new Lowered(new Plan.Recursive(it.id(), it.all(), first, next), it.columns());
+      }
     };
   }
 
@@ -223,17 +235,8 @@ final class Lowering {
   }
 
   private Lowered window(Node.Window window, Lowered input) {
-    List<WindowCall> calls = new ArrayList<>();
-    for (Definition<WindowCall> definition : window.calls()) {
-      calls.add(
-          switch (definition.value()) {
-            case WindowCall.Aggregated it ->
-                new WindowCall.Aggregated(it.call().map(input::read), it.frame());
-            case WindowCall.Positional it ->
-                new WindowCall.Positional(
-                    it.name(), input.read(it.arguments()), it.frame(), it.type());
-          });
-    }
+    List<WindowCall> calls =
+        window.calls().stream().map(it -> it.value().map(input::read)).toList();
     Plan plan =
         new Plan.Window(
             input.plan, input.read(window.partition()), input.readKeys(window.order()), calls);

@@ -39,6 +39,19 @@ public sealed interface Node {
 
   record Limit(Node input, @Nullable Expr offset, @Nullable Expr count) implements Node {}
 
+  /** See {@link Plan.Lateral}, whose right side gives these columns. */
+  record Lateral(
+      Node input,
+      Plan right,
+      List<Expr> arguments,
+      boolean keepsUnmatched,
+      List<Expr.Input> columns)
+      implements Node {}
+
+  /** See {@link Plan.Recursive}. */
+  record Recursive(int id, boolean all, Relation first, Relation next, List<Expr.Input> columns)
+      implements Node {}
+
   /** UNION, INTERSECT or EXCEPT. */
   record Combine(
       Plan.SetOperator operator,

@@ -32,6 +32,16 @@ public final class Nodes {
       case Node.Window n ->
           new Node.Window(f.apply(n.input()), n.partition(), n.order(), n.calls());
       case Node.Repeat n -> new Node.Repeat(f.apply(n.input()), n.times(), n.index());
+      case Node.Lateral n ->
+          new Node.Lateral(
+              f.apply(n.input()), n.right(), n.arguments(), n.keepsUnmatched(), n.columns());
+      case Node.Recursive n ->
+          new Node.Recursive(
+              n.id(),
+              n.all(),
+              n.first().withNode(f.apply(n.first().node())),
+              n.next().withNode(f.apply(n.next().node())),
+              n.columns());
       case Node.Sort n -> new Node.Sort(f.apply(n.input()), n.keys());
       case Node.Limit n -> new Node.Limit(f.apply(n.input()), n.offset(), n.count());
       case Node.Combine n ->
@@ -44,7 +54,7 @@ public final class Nodes {
     };
   }
 
-  static List<Node> inputs(Node node) {
+  public static List<Node> inputs(Node node) {
     List<Node> inputs = new ArrayList<>();
     Node _ =
         mapInputs(
@@ -77,6 +87,9 @@ public final class Nodes {
                   Stream.concat(n.partition().stream(), n.order().stream().map(SortKey::value)),
                   n.calls().stream().flatMap(it -> operands(it.value())));
           case Node.Repeat n -> Stream.of(n.times());
+          case Node.Lateral n -> n.arguments().stream();
+          case Node.Recursive n ->
+              Stream.concat(n.first().values().stream(), n.next().values().stream());
           case Node.Sort n -> n.keys().stream().map(SortKey::value);
           case Node.Limit n ->
               Stream.concat(Stream.ofNullable(n.offset()), Stream.ofNullable(n.count()));
@@ -91,10 +104,12 @@ public final class Nodes {
   }
 
   public static Stream<Expr> operands(WindowCall call) {
-    return switch (call) {
-      case WindowCall.Aggregated it -> operands(it.call());
-      case WindowCall.Positional it -> it.arguments().stream();
-    };
+    Stream<Expr> own =
+        switch (call) {
+          case WindowCall.Aggregated it -> operands(it.call());
+          case WindowCall.Positional it -> it.arguments().stream();
+        };
+    return Stream.concat(own, call.frame().range().stream());
   }
 
   /** The ids of the columns that a node gives. */
@@ -108,6 +123,11 @@ public final class Nodes {
     switch (node) {
       case Node.Leaf n -> n.columns().forEach(it -> ids.set(it.index()));
       case Node.Combine n -> n.columns().forEach(it -> ids.set(it.index()));
+      case Node.Recursive n -> n.columns().forEach(it -> ids.set(it.index()));
+      case Node.Lateral n -> {
+        addColumns(n.input(), ids);
+        n.columns().forEach(it -> ids.set(it.index()));
+      }
       case Node.Group n -> {
         add(n.keys(), ids);
         add(n.calls(), ids);

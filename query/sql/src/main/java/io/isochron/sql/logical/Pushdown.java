@@ -41,6 +41,7 @@ final class Pushdown {
       case Node.Sort sort -> new Node.Sort(push(sort.input(), conditions), sort.keys());
       case Node.Extend extend -> through(node, conditions, added(node, extend.input()));
       case Node.Repeat repeat -> through(node, conditions, added(node, repeat.input()));
+      case Node.Lateral lateral -> through(node, conditions, added(node, lateral.input()));
       case Node.Group group when !group.keys().isEmpty() -> {
         BitSet barred = added(node, group.input());
         // Equal values of these types can differ in form, which a condition could tell apart.

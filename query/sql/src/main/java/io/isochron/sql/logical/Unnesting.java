@@ -83,10 +83,8 @@ final class Unnesting {
             call ->
                 switch (call) {
                   case WindowCall.Aggregated it ->
-                      new WindowCall.Aggregated(outer.replace(it.call()), it.frame());
-                  case WindowCall.Positional it ->
-                      new WindowCall.Positional(
-                          it.name(), ExprTrees.map(it.arguments(), joined), it.frame(), it.type());
+                      new WindowCall.Aggregated(outer.replace(it.call()), it.frame().map(joined));
+                  case WindowCall.Positional it -> it.map(joined);
                 });
     return new Node.Window(outer.node, partition, order, calls);
   }
@@ -94,7 +92,7 @@ final class Unnesting {
   private static boolean isSorted(Node node) {
     return switch (node) {
       case Node.Sort _ -> true;
-      case Node.Filter _, Node.Extend _, Node.Limit _, Node.Repeat _ ->
+      case Node.Filter _, Node.Extend _, Node.Limit _, Node.Repeat _, Node.Lateral _ ->
           isSorted(Nodes.inputs(node).getFirst());
       default -> false;
     };

@@ -137,7 +137,7 @@ public final class Workspace {
     return plan(relation.node(), relation.values(), List.of());
   }
 
-  private Plan plan(Node node, List<Expr> values, List<Expr.Input> outer) {
+  Plan plan(Node node, List<Expr> values, List<Expr.Input> outer) {
     Node joined = new Unnesting(this).rewrite(node);
     return new Lowering(this, outer).project(Pushdown.rewrite(joined), values);
   }

@@ -372,6 +372,15 @@ final class QueryText {
       typedLiteral(token);
     } else if (token.is("is") || token.is("isnull") || token.is("notnull")) {
       test(token);
+    } else if (token.is("lateral") && (awaitsTable() || last.equals("("))) {
+      // A function is lateral anyway, and what follows is read as if this word were not there.
+      tokens.next();
+      text.append(tokens.at("(") ? "lateral " : "");
+      if (!tokens.at("(") && !tokens.peek(1).is("(") && !tokens.peek(3).is("(")) {
+        throw tokens.syntaxError();
+      }
+    } else if (last.equals("with") && token.is("recursive") && tokens.peek(1).isName()) {
+      keyword();
     } else if (last.equals("select") && tokens.at("distinct", "on", "(")) {
       tokens.expect("distinct", "on");
       write(token, Statement.quoted(Syntax.DISTINCT_ON));

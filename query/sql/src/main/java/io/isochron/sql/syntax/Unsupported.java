@@ -26,7 +26,7 @@ final class Unsupported {
     Token next = tokens.peek(1);
     boolean afterParenthesis = last.equals("(") || last.equals(")");
     return switch (word) {
-      case "lateral", "overlaps", "tablesample", "variadic" -> upper(word);
+      case "overlaps", "tablesample", "variadic" -> upper(word);
       case "current_time", "localtime" -> "type time";
       case "(" -> when(last.equals("set"), "SET with a list of columns");
       case "from" ->
@@ -46,7 +46,10 @@ final class Unsupported {
       case "similar" -> "SIMILAR TO";
       case "into" -> "SELECT INTO";
 
-      case "recursive" -> when(last.equals("with"), "WITH RECURSIVE");
+      case "search", "cycle" ->
+          when(
+              last.equals(")") && (tokens.peek(2).is("first") || tokens.peek(2).is("set")),
+              upper(word) + " after a WITH query");
 
       case "for" ->
           when(
