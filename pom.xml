@@ -32,6 +32,7 @@
     <module>engines/row</module>
     <module>engines/sorted-runs</module>
     <module>engines/valkey</module>
+    <module>engines/tarantool</module>
     <module>engines/clickhouse</module>
     <module>query/executor</module>
     <module>query/sql</module>
@@ -132,6 +133,11 @@
       <dependency>
         <groupId>io.isochron</groupId>
         <artifactId>isochron-engine-valkey</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isochron</groupId>
+        <artifactId>isochron-engine-tarantool</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -312,6 +318,23 @@
         <groupId>info.picocli</groupId>
         <artifactId>picocli</artifactId>
         <version>4.7.7</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tarantool</groupId>
+        <artifactId>cartridge-driver</artifactId>
+        <version>0.13.0</version>
+        <exclusions>
+          <!-- For discovering a Cartridge cluster's members. -->
+          <exclusion>
+            <groupId>com.fasterxml.jackson.core</groupId>
+            <artifactId>*</artifactId>
+          </exclusion>
+          <!-- Since Netty 4.2 this brings every codec. -->
+          <exclusion>
+            <groupId>io.netty</groupId>
+            <artifactId>netty-codec</artifactId>
+          </exclusion>
+        </exclusions>
       </dependency>
       <dependency>
         <groupId>redis.clients</groupId>

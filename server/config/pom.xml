@@ -67,6 +67,11 @@
     </dependency>
     <dependency>
       <groupId>io.isochron</groupId>
+      <artifactId>isochron-engine-tarantool</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
       <artifactId>isochron-engine-clickhouse</artifactId>
       <scope>test</scope>
     </dependency>

@@ -68,6 +68,10 @@
     </dependency>
     <dependency>
       <groupId>io.isochron</groupId>
+      <artifactId>isochron-engine-tarantool</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
       <artifactId>isochron-engine-clickhouse</artifactId>
     </dependency>
     <dependency>

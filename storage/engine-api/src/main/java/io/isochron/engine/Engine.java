@@ -1,5 +1,6 @@
 package io.isochron.engine;
 
+import java.time.Duration;
 import io.isochron.core.batch.BatchCursor;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,11 @@ public interface Engine extends AutoCloseable {
   /** What it is short of, and the way out, while that makes it slower than it should be. */
   default Optional<String> shortage() {
     return Optional.empty();
+  }
+
+  /** The least time between two rises of a copy's floor, where each costs a pass over the copy. */
+  default Duration floorPause() {
+    return Duration.ZERO;
   }
 
   /**

@@ -68,7 +68,7 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"row", "column", "memory", "analytic", "postgres", "valkey", "clickhouse"})
+  @CsvSource({"row", "column", "memory", "analytic", "postgres", "valkey", "clickhouse", "tarantool"})
   void anEngineIsKnownOnlyThroughTheInterface(String engine) {
     String[] own = packages("engine." + engine);
     classes()
@@ -86,8 +86,9 @@ class ArchitectureTest {
     "org.apache.calcite.., sql",
     "org.apache.parquet.., cold",
     "redis.clients.., engine.valkey",
+    "io.tarantool.., engine.tarantool",
     "io.prometheus.., console",
-    "io.netty.., rpc pgwire gateway console config node"
+    "io.netty.., rpc pgwire gateway console config node engine.tarantool"
   })
   void aLargeLibraryStaysBehindItsModules(String library, String modules) {
     noClasses()

@@ -1,5 +1,6 @@
 package io.isochron.endtoend;
 
+import io.isochron.testkit.tools.TarantoolServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -27,11 +28,12 @@ import org.postgresql.PGConnection;
 /** Tables in every kind of real server, beside the built-in engines. */
 class RealEnginesTest extends OnCluster {
   private static final List<String> ENGINES =
-      List.of("postgres", "valkey", "clickhouse", "row", "column");
+      List.of("postgres", "valkey", "clickhouse", "tarantool", "row", "column");
   private static final String IN_THEM = " WITH (engines = '" + String.join(",", ENGINES) + "')";
 
   private PostgresServer postgres;
   private ValkeyServer valkey;
+  private TarantoolServer tarantool;
   private ClickHouseServer clickHouse;
 
   @BeforeAll
@@ -42,6 +44,8 @@ class RealEnginesTest extends OnCluster {
         new ClickHouseServer(
             0, ClickHouseServer.Build.valueOf(System.getProperty("clickhouse", "DEBIAN")));
     cluster.add("clickhouse", clickHouse.url(), node -> node.withMemoryMb(600));
+    tarantool = new TarantoolServer(0);
+    cluster.add("tarantool", tarantool.url(), node -> node.withMemoryMb(600));
     cluster.add("postgres", postgres.url(), node -> node.withMemoryMb(600));
     cluster.add("valkey", valkey.url(), node -> node.withMemoryMb(600));
   }
@@ -50,6 +54,7 @@ class RealEnginesTest extends OnCluster {
   void stopServers() {
     postgres.close();
     valkey.close();
+    tarantool.close();
     clickHouse.close();
   }
 

@@ -55,7 +55,7 @@ final class ClickHouseStore implements Store {
 
   static Store create(Table table, Schema schema) {
     Head origin = Head.origin(Layout.of(schema));
-    Head first = origin.applied(0);
+    Head first = origin.next(0);
     Rows rows = new Rows(origin.layout());
     rows.add(origin, 1);
     rows.add(first, 1);
@@ -87,9 +87,11 @@ final class ClickHouseStore implements Store {
   /** One insert, however many the deltas are. */
   @Override
   public void applyAll(long previous, Schema schema, List<Copy.Delta> deltas) {
-    prepare(previous, schema);
     long delta = deltas.getLast().delta();
+    table.http().inTurn(() -> {
+    prepare(previous, schema);
     add(BatchCursor.of(List.of(ChangeLog.of(deltas))), last -> last.applied(delta));
+    });
   }
 
   private void prepare(long previous, Schema schema) {
@@ -146,7 +148,7 @@ final class ClickHouseStore implements Store {
     Locks.holding(
         chain,
         () -> {
-          Head next = step.apply(head);
+          Head next = step.apply(head).next(rows.bytes());
           rows.add(head, -1);
           rows.add(next, 1);
           table.insert(rows);
@@ -157,9 +159,7 @@ final class ClickHouseStore implements Store {
   /** Changes without their values, for a write that rests on them. */
   private Pages changes(String deltas) {
     Mark needed = new Mark(head.mark().applied(), Long.MAX_VALUE);
-    return new Pages(
-        table,
-        head.layout().only(new int[0]),
+    return new Pages(table, head, new int[0],
         KeyRange.ALL,
         deltas,
         seen -> seen.mark().require(needed));
@@ -220,9 +220,7 @@ final class ClickHouseStore implements Store {
   @Override
   public BatchCursor scan(Mark needed, Scan scan) {
     Pages pages =
-        new Pages(
-            table,
-            head.layout().only(scan.columns()),
+        new Pages(table, head, scan.columns(),
             scan.keys(),
             "sys_from <= " + scan.last(),
             seen -> seen.mark().require(needed));
@@ -238,9 +236,6 @@ final class ClickHouseStore implements Store {
           page = changes == null ? null : ChangeLog.versions(scan, changes.without(Table.TRY));
           given = 0;
           ended = changes == null;
-          if (ended) {
-            mark().require(needed);
-          }
         }
         if (page == null) {
           return null;

@@ -25,39 +25,42 @@ import java.util.Arrays;
  * @param purged the floor up to which changes have been removed
  * @param attempt what the changes of an apply are stamped with; an undone one's is not used again
  * @param unfinished whether there may be changes past the applied delta
+ * @param bytes the size of all inserts so far, and so at least that of the changes
  */
-record Head(int id, Mark mark, long purged, int attempt, boolean unfinished, Layout layout) {
+record Head(
+    int id, Mark mark, long purged, int attempt, boolean unfinished, long bytes, Layout layout) {
   private static final String KIND = "CHLA";
   private static final SecureRandom IDS = new SecureRandom();
 
   static Head origin(Layout layout) {
-    return new Head(0, new Mark(0, 0), 0, 0, false, layout);
+    return new Head(0, new Mark(0, 0), 0, 0, false, 0, layout);
+  }
+
+  /** The same under a new id, for an insert of so many bytes. */
+  Head next(long added) {
+    int next = IDS.nextInt(1, Integer.MAX_VALUE);
+    return new Head(next, mark, purged, attempt, unfinished, bytes + added, layout);
   }
 
   Head applied(long delta) {
-    return next(new Mark(delta, mark.floor()), purged, attempt, false, layout);
+    return new Head(id, new Mark(delta, mark.floor()), purged, attempt, false, bytes, layout);
   }
 
   Head applying() {
-    return next(mark, purged, attempt, true, layout);
+    return new Head(id, mark, purged, attempt, true, bytes, layout);
   }
 
   Head undone() {
-    return next(mark, purged, attempt + 1, false, layout);
+    return new Head(id, mark, purged, attempt + 1, false, bytes, layout);
   }
 
   Head purging(long floor, long done) {
     Mark raised = new Mark(mark.applied(), Math.max(mark.floor(), floor));
-    return next(raised, Math.max(purged, done), attempt, unfinished, layout);
+    return new Head(id, raised, Math.max(purged, done), attempt, unfinished, bytes, layout);
   }
 
   Head with(Layout wider) {
-    return next(mark, purged, attempt, unfinished, wider);
-  }
-
-  private static Head next(Mark mark, long purged, int attempt, boolean open, Layout layout) {
-    int id = IDS.nextInt(1, Integer.MAX_VALUE);
-    return new Head(id, mark, purged, attempt, open, layout);
+    return new Head(id, mark, purged, attempt, unfinished, bytes, wider);
   }
 
   boolean isSameAs(Head other) {
@@ -79,6 +82,7 @@ record Head(int id, Mark mark, long purged, int attempt, boolean unfinished, Lay
     out.writeLong(purged);
     out.writeInt(attempt);
     out.writeByte(unfinished ? 1 : 0);
+    out.writeLong(bytes);
     out.write(layout.encode(KIND));
     return out.toArray();
   }
@@ -91,6 +95,7 @@ record Head(int id, Mark mark, long purged, int attempt, boolean unfinished, Lay
         in.readLong(),
         in.readInt(),
         in.readByte() != 0,
+        in.readLong(),
         Layout.decode(KIND, Arrays.copyOfRange(rest, in.position(), rest.length)));
   }
 }

@@ -42,6 +42,7 @@ final class Http implements AutoCloseable {
   private static final int USUAL_PORT = 8123;
   private static final int USUAL_TLS_PORT = 8443;
   private static final int MOST_AT_ONCE = 16;
+  private static final int SMALL_APPLIES_AT_ONCE = 3;
 
   /**
    * The server keeps its reply until the statement has ended, so that an error shows in the status.
@@ -69,6 +70,7 @@ final class Http implements AutoCloseable {
           .build();
   private final Semaphore reads = new Semaphore(MOST_AT_ONCE, true);
   private final Semaphore writes = new Semaphore(MOST_AT_ONCE, true);
+  private final Semaphore smallApplies = new Semaphore(SMALL_APPLIES_AT_ONCE, true);
   private final String server;
   private final String address;
   private final String login;
@@ -115,6 +117,19 @@ final class Http implements AutoCloseable {
     String sql = "INSERT INTO %s (%s) FORMAT Native".formatted(table, block.names());
     String query = "&query=" + URLEncoder.encode(sql, UTF_8).replace("+", "%20");
     send(writes, settings() + query, block.body(), LONG);
+  }
+
+  /**
+   * Runs the requests of a small apply. Those cost the same however many deltas they carry, so they
+   * would take all of the server's time from reads and rebuilds, and gain nothing by it.
+   */
+  void inTurn(Runnable smallApply) {
+    smallApplies.acquireUninterruptibly();
+    try {
+      smallApply.run();
+    } finally {
+      smallApplies.release();
+    }
   }
 
   private String settings() {

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * are chosen beforehand, from a sample in which a row's chance goes by its size.
  */
 final class Pages implements BatchCursor {
+  /** Many scans want only their first rows. */
+  private static final int FIRST_ROWS = 2048;
+
   private static final int SAMPLES_A_PAGE = 16;
   private static final int SAMPLE_BYTES = Batch.BYTES / SAMPLES_A_PAGE;
 
@@ -45,6 +48,9 @@ final class Pages implements BatchCursor {
   private final String condition;
   private final Consumer<Head> check;
 
+  /** Whether all of the table fits in a page, so that it needs no sample. */
+  private final boolean isSmall;
+
   /** Where the pages that are left end, but for the last; null until they are chosen. */
   private @Nullable Deque<Place> ends;
 
@@ -57,9 +63,11 @@ final class Pages implements BatchCursor {
    * @param deltas a condition on {@code sys_from}
    * @param check is given the head beside each page
    */
-  Pages(Table table, Layout wanted, KeyRange keys, String deltas, Consumer<Head> check) {
+  Pages(Table table, Head head, int[] columns, KeyRange keys, String deltas, Consumer<Head> check) {
     this.table = table;
-    this.wanted = wanted;
+    wanted = head.layout().only(columns);
+    ends = head.bytes() <= Batch.BYTES ? new ArrayDeque<>() : null;
+    isSmall = ends != null;
     this.check = check;
     condition =
         "sys_key >= %s%s AND %s"
@@ -88,10 +96,12 @@ final class Pages implements BatchCursor {
         condition
             + (start == null ? "" : " AND " + start.andAfter())
             + (end == null ? "" : " AND " + end.before());
-    Table.Reading page = table.read(wanted, within, ", sys_from", Http.LONG);
+    boolean isCapped = isSmall && start == null;
+    String order = ", sys_from" + (isCapped ? " LIMIT " + (Table.HEADS + FIRST_ROWS) : "");
+    Table.Reading page = table.read(wanted, within, order, Http.LONG);
     check.accept(page.head());
     Batch changes = ChangeLog.withEnds(page.changes());
-    done = end == null;
+    done = end == null && !(isCapped && changes.rows() == FIRST_ROWS);
     if (done || changes.rows() == 0) {
       start = end;
       return changes;

@@ -33,6 +33,9 @@ record Table(Http http, String name, Writers writers, Consumer<@Nullable String>
 
   static final String IS_HEAD = "sys_key = ''";
 
+  /** The rows that pass that: the origin and one head. */
+  static final int HEADS = 2;
+
   /**
    * Small granules, for lookups and pages. Merged parts go soon, since small commits make many. A
    * table opens however many of its parts a power loss broke: its head shows what is missing.
@@ -138,7 +141,7 @@ record Table(Http http, String name, Writers writers, Consumer<@Nullable String>
     for (int i = 0; i < wanted.values().size(); i++) {
       rows = rows.with(wanted.values().get(i).id(), vectors[SYSTEM.size() + i]);
     }
-    return new Reading(head, unpackRest(rows.slice(2, rows.rows()), rest, wanted.restIds()));
+    return new Reading(head, unpackRest(rows.slice(HEADS, rows.rows()), rest, wanted.restIds()));
   }
 
   /** The rows with an empty key come first, and must be the origin and one head. */
@@ -148,7 +151,7 @@ record Table(Http http, String name, Writers writers, Consumer<@Nullable String>
     if (heads == 0) {
       throw Mark.lost();
     }
-    if (heads != 2 || (ids.get(0) == 0) == (ids.get(1) == 0)) {
+    if (heads != HEADS || (ids.get(0) == 0) == (ids.get(1) == 0)) {
       throw SqlState.DAMAGED.error(
           "its server has lost a part of the copy, or has taken an insert that was given up on");
     }
@@ -156,10 +159,10 @@ record Table(Http http, String name, Writers writers, Consumer<@Nullable String>
     return Head.of((int) ids.get(row), rows.longs(ColumnIds.SYS_FROM).get(row), rest.get(row));
   }
 
-  /** {@code rest} has two rows more than the changes, at its start. */
+  /** {@code rest} begins with the rows of the heads. */
   private static Batch unpackRest(Batch changes, BytesVector rest, int[] ids) {
     Vector[] vectors = Batch.newVectors(ids, changes.rows());
-    for (int row = 2; ids.length > 0 && row < rest.size(); row++) {
+    for (int row = HEADS; ids.length > 0 && row < rest.size(); row++) {
       RowCodec.decode(new ByteSource(rest.data(), rest.start(row), rest.end(row)), ids, vectors);
     }
     for (int i = 0; i < ids.length; i++) {

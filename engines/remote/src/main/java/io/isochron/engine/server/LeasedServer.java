@@ -1,5 +1,7 @@
 package io.isochron.engine.server;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.StoredRow;
@@ -39,6 +41,12 @@ final class LeasedServer implements Server {
    */
   private volatile long covered;
 
+  /** The latest delta that any copy has been given. */
+  private final AtomicLong toCover = new AtomicLong();
+
+  private final SharedStep looks = new SharedStep();
+  private final SharedStep renewals = new SharedStep();
+
   /** {@code elsewhere} records a new namespace as the node's, and gives a client for it. */
   LeasedServer(Server first, Lease lease, Supplier<Server> elsewhere) {
     clients.add(first);
@@ -53,10 +61,10 @@ final class LeasedServer implements Server {
   /**
    * Runs a step of the lease, and moves on if that fails. False if the server is no longer ours.
    */
-  private boolean keeps(Server server, Supplier<Boolean> step) {
+  private boolean keeps(Server server, BooleanSupplier step) {
     takeLock();
     try {
-      if (server.equals(current()) && !step.get()) {
+      if (server.equals(current()) && !step.getAsBoolean()) {
         clients.add(elsewhere.get());
         covered = 0;
       }
@@ -82,10 +90,23 @@ final class LeasedServer implements Server {
   private Server renewed() {
     while (true) {
       Server server = current();
-      if (keeps(server, () -> lease.renew(server))) {
+      if (keeps(server, renewal(server))) {
         return server;
       }
     }
+  }
+
+  /** A step that sees the lease renewed after this call, or else answers false. */
+  private BooleanSupplier renewal(Server server) {
+    return renewals.ask(
+        () -> {
+          long delta = toCover.get();
+          boolean held = lease.renew(server);
+          if (held) {
+            covered = Math.max(covered, delta);
+          }
+          return held;
+        });
   }
 
   /** As {@link ServerEngine#disownEarlierStates}. */
@@ -157,7 +178,7 @@ final class LeasedServer implements Server {
       }
     }
 
-    private void require(Supplier<Boolean> step) {
+    private void require(BooleanSupplier step) {
       if (!keeps(server, step)) {
         throw SqlState.DAMAGED.error(
             "another copy of this node's disk may have written in its server");
@@ -180,21 +201,14 @@ final class LeasedServer implements Server {
 
     /** Leaves the server with a token that no disk has whose history lacks the delta. */
     private void cover(long delta) {
-      if (!server.equals(current()) || !isCovered(delta)) {
-        require(() -> isCovered(delta) || renewFor(delta));
+      toCover.accumulateAndGet(delta, Math::max);
+      BooleanSupplier renews = renewal(server);
+      BooleanSupplier isLatest =
+          looks.ask(() -> server.equals(current()) && lease.isLatestIn(server));
+      BooleanSupplier isCovered = () -> delta <= covered && isLatest.getAsBoolean();
+      if (!server.equals(current()) || !isCovered.getAsBoolean()) {
+        require(() -> isCovered.getAsBoolean() || renews.getAsBoolean());
       }
-    }
-
-    private boolean isCovered(long delta) {
-      return delta <= covered && lease.isLatestIn(server);
-    }
-
-    private boolean renewFor(long delta) {
-      boolean held = lease.renew(server);
-      if (held) {
-        covered = Math.max(covered, delta);
-      }
-      return held;
     }
 
     private void covering(long delta, Runnable write) {
@@ -239,7 +253,7 @@ final class LeasedServer implements Server {
     @Override
     public byte @Nullable [] purge(long floor, byte[] from) {
       if (floor > purged && floor > mark().floor()) {
-        require(() -> lease.renew(server));
+        require(renewal(server));
       }
       purged = floor;
       return store.purge(floor, from);

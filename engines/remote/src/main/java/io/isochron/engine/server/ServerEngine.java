@@ -1,5 +1,6 @@
 package io.isochron.engine.server;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.batch.BatchCursor;
@@ -87,6 +88,11 @@ public final class ServerEngine implements Engine {
   @Override
   public List<CopyId> stored() {
     return claims.copies();
+  }
+
+  @Override
+  public Duration floorPause() {
+    return Duration.ofMinutes(1);
   }
 
   @Override

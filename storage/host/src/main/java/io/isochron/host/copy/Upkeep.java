@@ -1,6 +1,7 @@
 package io.isochron.host.copy;
 
 import io.isochron.catalog.state.CatalogState;
+import java.time.Duration;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.Locks;
@@ -35,6 +36,8 @@ final class Upkeep {
 
   /** Of the staged changes that no checkpoint has yet been begun for. */
   private final AtomicLong owedBytes = new AtomicLong();
+
+  private volatile boolean floorRests;
 
   Upkeep(HostServices context, CopyId id, CopySlot slot) {
     this.context = context;
@@ -161,8 +164,23 @@ final class Upkeep {
   private void dropHistory(Table table, Copy copy, long allowed) {
     long floor = Math.min(allowed, witness.droppable(table, copy));
     // A copy that has not applied the floor is about to be rebuilt.
-    if (floor > copy.historyFloor() && floor <= copy.applied()) {
+    if (floor > copy.historyFloor() && floor <= copy.applied() && !floorRests) {
       copy.dropHistory(floor);
+      restFloor(context.engine().floorPause());
+    }
+  }
+
+  private void restFloor(Duration pause) {
+    if (pause.isPositive()) {
+      floorRests = true;
+      context
+          .scheduler()
+          .after(
+              pause,
+              () -> {
+                floorRests = false;
+                soon();
+              });
     }
   }
 
