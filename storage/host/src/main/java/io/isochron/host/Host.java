@@ -1,5 +1,6 @@
 package io.isochron.host;
 
+import io.isochron.host.copy.ServerViews;
 import io.isochron.catalog.Catalog;
 import io.isochron.cold.ColdReader;
 import io.isochron.cold.store.ColdStore;
@@ -140,6 +141,7 @@ public final class Host {
 
     if (engine instanceof ServerEngine served) {
       ServerWatch.start(scheduler, served, copies);
+      ServerViews.start(context, served, copies);
     }
     new StageServer(catalog, scheduler, stages, fetcher, memory.part(settings.scanBytes()))
         .serve(network);

@@ -1,5 +1,13 @@
 package io.isochron.endtoend;
 
+import io.isochron.testkit.postgres.PostgresPrograms;
+import io.isochron.testkit.tools.Tools;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.ArrayList;
+import java.util.stream.Stream;
 import io.isochron.testkit.tools.TarantoolServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -128,6 +136,86 @@ class RealEnginesTest extends OnCluster {
     for (String query : queries) {
       assertThat(rowsOfEach(query)).isNotEmpty();
     }
+  }
+
+  @Test
+  void eachServersOwnUsersReadATableAtAnyDeltaThatItHolds() throws SQLException {
+    OwnUsers users = new OwnUsers(postgres, clickHouse, tarantool);
+    first.run("CREATE TABLE own (lane TEXT, n INTEGER, price DECIMAL(5,2), PRIMARY KEY (lane, n))" + IN_THEM);
+    long created = first.number("SELECT last_commit_delta()");
+    List<Long> deltas =
+        List.of(
+            created,
+            first.commit("UPSERT INTO own SELECT 'L' || n % 3, n - 5, n + 0.25 FROM generate_series(1, 40) AS g (n)"),
+            first.commit("UPDATE own SET price = NULL WHERE n = 1"),
+            first.commit("DELETE FROM own WHERE n > 20"),
+            first.commit("UPSERT INTO own VALUES ('L0', 22, -0.01)"));
+    first.run("CREATE TABLE elsewhere (id INTEGER PRIMARY KEY)");
+    long untouched = first.number("SELECT last_commit_delta()");
+    for (long delta : Stream.concat(deltas.stream(), Stream.of(untouched)).toList()) {
+      users.awaitRows(
+          first.rows("SELECT lane, n, price FROM own FOR SYSTEM_TIME AS OF DELTA " + delta),
+          "own", delta, "lane", "n", "price");
+    }
+    users.assertRefused("own", created - 1, "n");
+    users.assertRefused("own", untouched + 1, "n");
+
+    first.run(
+        "ALTER TABLE own ADD COLUMN fee DECIMAL(30,2) DEFAULT -1.25",
+        "ALTER TABLE own ADD COLUMN note TEXT DEFAULT 'a ? \"b\"'",
+        "ALTER TABLE own RENAME COLUMN price TO delta");
+    long last = first.commit("UPSERT INTO own VALUES ('L1', 2, 1.11, NULL, 'new')");
+    users.awaitRows(
+        first.rows("SELECT n, delta, fee, note FROM own"), "own", last, "n", "delta", "fee", "note");
+
+    first.run("ALTER TABLE own TRUNCATE HISTORY BEFORE DELTA " + last);
+    users.awaitRefusal("own", untouched, "n");
+    users.awaitRows(first.rows("SELECT n FROM own"), "own", last, "n");
+    first.run("DROP TABLE own");
+    users.awaitRefusal("own", last, "n");
+  }
+
+  @Test
+  void theManualsChangeOfEngineProvesEveryDeltaAndDisturbsNoClient() throws Exception {
+    first.run(
+        "CREATE TABLE shipments (id INTEGER PRIMARY KEY, round INTEGER) WITH (engines = 'row,column,analytic')");
+    List<Long> history = new ArrayList<>();
+    for (int round = 0; round < 4; round++) {
+      history.add(first.commit(everyShipment(round)));
+    }
+    first.run(
+        "ALTER TABLE shipments TRUNCATE HISTORY BEFORE DELTA " + history.get(1),
+        "ALTER TABLE shipments ARCHIVE HISTORY BEFORE DELTA " + history.get(2));
+
+    Future<String> recipe = ForkJoinPool.commonPool().submit(this::runRecipe);
+    for (int round = 4; !recipe.isDone(); round++) {
+      first.commit(everyShipment(round));
+      // The recipe checks each delta, so a few reads go between two.
+      for (int read = 0; read < 5 * round && !recipe.isDone(); read++) {
+        assertThat(second.rows("SELECT DISTINCT round FROM shipments")).containsExactly("" + round);
+      }
+    }
+
+    List<String> proof = recipe.get().lines().filter(it -> it.startsWith("clickhouse|")).toList();
+    assertThat(proof.size()).isGreaterThanOrEqualTo(3);
+    assertThat(proof).doesNotHaveDuplicates();
+    awaitRows(
+        "SELECT count(*) FROM sys.shards WHERE table_name = 'shipments' AND engine = 'analytic'", "0");
+    first.run("SELECT await_applied(last_commit_delta())");
+    assertThat(first.rowsOfEach(List.of("row", "clickhouse"), "SELECT count(*) FROM shipments"))
+        .containsExactly("300");
+  }
+
+  private static String everyShipment(int round) {
+    return "UPSERT INTO shipments SELECT n, " + round + " FROM generate_series(1, 300) AS g (n)";
+  }
+
+  private String runRecipe() throws IOException {
+    String manual = Files.readString(Tools.checkout().resolve("docs/recipes.md"));
+    String script = manual.split("## Changing an engine", 2)[1].split("```(sh)?", 3)[1];
+    Map<String, String> variables = new HashMap<>(cluster.connection().variables());
+    variables.put("PATH", PostgresPrograms.folder() + ":" + System.getenv("PATH"));
+    return Tools.run(cluster.folder(), List.of("sh", "-c", script), variables);
   }
 
   @Test

@@ -160,14 +160,13 @@ final class ClickHouseStore implements Store {
   private Pages changes(String deltas) {
     Mark needed = new Mark(head.mark().applied(), Long.MAX_VALUE);
     return new Pages(table, head, new int[0],
-        KeyRange.ALL,
-        deltas,
+        KeyRange.ALL, Selection.of(deltas),
         seen -> seen.mark().require(needed));
   }
 
   @Override
-  public int[] typedColumns() {
-    return head.layout().typedIds();
+  public Layout layout() {
+    return head.layout();
   }
 
   @Override
@@ -194,12 +193,9 @@ final class ClickHouseStore implements Store {
       while (end < keys.size() && among.length() < MOST_KEY_TEXT) {
         among.append(among.isEmpty() ? "" : ",").append(Sql.literal(keys.get(end++)));
       }
+      String condition = "sys_key IN (%s) AND sys_from <= %s".formatted(among, delta);
       Table.Reading found =
-          table.read(
-              head.layout(),
-              "sys_key IN (%s) AND sys_from <= %s".formatted(among, delta),
-              ", sys_from DESC LIMIT 1 BY sys_key, if(%s, sys_try, 0)".formatted(Table.IS_HEAD),
-              Http.BRIEF);
+          table.read(head.layout(), new Selection(condition, true, ""), 0, Http.BRIEF);
       found.head().mark().require(needed);
       while (rows.size() < end) {
         rows.add(rowOf(keys.get(rows.size()), found.changes()));
@@ -222,7 +218,7 @@ final class ClickHouseStore implements Store {
     Pages pages =
         new Pages(table, head, scan.columns(),
             scan.keys(),
-            "sys_from <= " + scan.last(),
+            Selection.of(scan, head.layout()),
             seen -> seen.mark().require(needed));
     return new BatchCursor() {
       private @Nullable Batch page;

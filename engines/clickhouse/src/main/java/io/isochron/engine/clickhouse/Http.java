@@ -55,7 +55,7 @@ final class Http implements AutoCloseable {
 
   /** Each of these is turned off, in a server that has it. */
   private static final List<String> UNWANTED =
-      List.of("async_insert", "use_query_cache", "optimize_on_insert", "limit", "offset");
+      List.of("async_insert", "use_query_cache", "optimize_on_insert", "enable_optimize_predicate_expression", "limit", "offset");
 
   private static final Pattern CODE = Pattern.compile("Code: (\\d{1,4})");
 
@@ -110,6 +110,12 @@ final class Http implements AutoCloseable {
 
   void execute(String sql) {
     send(writes, settings(), text(sql), LONG);
+  }
+
+  /** The same for a statement that grows with a table's shards and columns. */
+  void executeLarge(String sql) {
+    String limits = "&max_query_size=100000000&max_ast_elements=100000000&max_expanded_ast_elements=100000000";
+    send(writes, settings() + limits, text(sql), LONG);
   }
 
   /** The server takes a block whole or not at all, as one part. */

@@ -1,5 +1,6 @@
 package io.isochron.engine.clickhouse;
 
+import io.isochron.engine.server.Views;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Schema;
@@ -28,8 +29,21 @@ final class Namespace implements Server {
     writers = new Writers(http, qualified(WRITER));
   }
 
-  private String qualified(String suffix) {
-    return Sql.name(database) + "." + Sql.name(prefix + suffix);
+  String prefix() {
+    return prefix;
+  }
+
+  String inDatabase(String name) {
+    return Sql.name(database) + "." + Sql.name(name);
+  }
+
+  String qualified(String suffix) {
+    return inDatabase(prefix + suffix);
+  }
+
+  /** The table from which the views learn which deltas they can answer. */
+  String progress() {
+    return qualified("progress");
   }
 
   /** Only a trial shows what a user may do, so this makes a table and drops it again. */
@@ -53,21 +67,28 @@ final class Namespace implements Server {
     }
   }
 
-  private void createDatabaseIfMissing() {
+  void createDatabaseIfMissing() {
     if (http.texts("SELECT name FROM system.databases WHERE name = " + Sql.literal(database))
         .isEmpty()) {
       http.execute("CREATE DATABASE IF NOT EXISTS " + Sql.name(database));
     }
   }
 
-  /** The names of the tables, less the prefix. An old server fails if any is dropped meanwhile. */
+  /** The names of the tables, less the prefix. */
   private List<String> suffixes() {
+    return tables("name", "startsWith(name, " + Sql.literal(prefix) + ")").stream()
+        .map(name -> name.substring(prefix.length()))
+        .toList();
+  }
+
+  /** A text for some of the database's tables. An old server fails if any is dropped meanwhile. */
+  List<String> tables(String text, String condition) {
     String sql =
-        "SELECT name FROM system.tables WHERE database = %s AND startsWith(name, %s)"
-            .formatted(Sql.literal(database), Sql.literal(prefix));
+        "SELECT %s FROM system.tables WHERE database = %s AND %s"
+            .formatted(text, Sql.literal(database), condition);
     for (int tries = 1; ; tries++) {
       try {
-        return http.texts(sql).stream().map(name -> name.substring(prefix.length())).toList();
+        return http.texts(sql);
       } catch (IsochronException e) {
         if (e.state() != SqlState.DAMAGED) {
           throw e;
@@ -129,6 +150,11 @@ final class Namespace implements Server {
       createWritersIfMissing();
     }
     return writers.replace(expected, next);
+  }
+
+  @Override
+  public Optional<Views> views() {
+    return Optional.of(new TableViews(http, this));
   }
 
   @Override

@@ -45,7 +45,7 @@ final class Pages implements BatchCursor {
 
   private final Table table;
   private final Layout wanted;
-  private final String condition;
+  private final Selection selection;
   private final Consumer<Head> check;
 
   /** Whether all of the table fits in a page, so that it needs no sample. */
@@ -60,21 +60,19 @@ final class Pages implements BatchCursor {
   /**
    * The changes in a range of keys.
    *
-   * @param deltas a condition on {@code sys_from}
    * @param check is given the head beside each page
    */
-  Pages(Table table, Head head, int[] columns, KeyRange keys, String deltas, Consumer<Head> check) {
+  Pages(Table table, Head head, int[] columns, KeyRange keys, Selection among, Consumer<Head> check) {
     this.table = table;
     wanted = head.layout().only(columns);
     ends = head.bytes() <= Batch.BYTES ? new ArrayDeque<>() : null;
     isSmall = ends != null;
     this.check = check;
-    condition =
-        "sys_key >= %s%s AND %s"
+    selection = among.and(
+        "sys_key >= %s%s"
             .formatted(
                 Sql.literal(keys.from().length == 0 ? new byte[] {0} : keys.from()),
-                keys.to() == null ? "" : " AND sys_key < " + Sql.literal(keys.to()),
-                deltas);
+                keys.to() == null ? "" : " AND sys_key < " + Sql.literal(keys.to())));
   }
 
   @Override
@@ -92,13 +90,10 @@ final class Pages implements BatchCursor {
   }
 
   private Batch read(@Nullable Place end) {
-    String within =
-        condition
-            + (start == null ? "" : " AND " + start.andAfter())
-            + (end == null ? "" : " AND " + end.before());
+    Selection within = start == null ? selection : selection.and(start.andAfter());
+    within = end == null ? within : within.and(end.before());
     boolean isCapped = isSmall && start == null;
-    String order = ", sys_from" + (isCapped ? " LIMIT " + (Table.HEADS + FIRST_ROWS) : "");
-    Table.Reading page = table.read(wanted, within, order, Http.LONG);
+    Table.Reading page = table.read(wanted, within, isCapped ? FIRST_ROWS : 0, Http.LONG);
     check.accept(page.head());
     Batch changes = ChangeLog.withEnds(page.changes());
     done = end == null && !(isCapped && changes.rows() == FIRST_ROWS);
@@ -124,7 +119,7 @@ final class Pages implements BatchCursor {
         SELECT sys_key, sys_from, toInt64(%s) AS size FROM %s
         WHERE %s AND cityHash64(sys_key, sys_from) %% %s < size ORDER BY sys_key, sys_from
         """
-            .formatted(size, table.name(), condition, SAMPLE_BYTES);
+            .formatted(size, table.name(), selection.condition(), SAMPLE_BYTES);
     Vector[] sample =
         table
             .http()
@@ -133,8 +128,8 @@ final class Pages implements BatchCursor {
     long bytes = 0;
     for (int row = 0; row < sample[0].size(); row++) {
       if (bytes >= Batch.BYTES) {
-        chosen.add(
-            new Place(((BytesVector) sample[0]).get(row), ((LongVector) sample[1]).get(row)));
+        long delta = selection.latestOnly() ? 0 : ((LongVector) sample[1]).get(row);
+        chosen.add(new Place(((BytesVector) sample[0]).get(row), delta));
         bytes = 0;
       }
       bytes += Math.max(SAMPLE_BYTES, ((LongVector) sample[2]).get(row));

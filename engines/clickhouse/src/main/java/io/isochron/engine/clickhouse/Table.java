@@ -106,28 +106,36 @@ record Table(Http http, String name, Writers writers, Consumer<@Nullable String>
   }
 
   Head head() {
-    return read(new Layout(List.of(), List.of(), new int[0]), "0", "", Http.BRIEF).head();
+    Layout none = new Layout(List.of(), List.of(), new int[0]);
+    return read(none, Selection.of("0"), 0, Http.BRIEF).head();
   }
 
   /**
-   * The changes that pass a condition on the sorting key, with the values in a layout. They are
-   * read from the same set of parts as the head.
+   * Some changes in order, with the values in a layout. They are read from the same set of parts as
+   * the head.
    *
-   * @param order what follows {@code ORDER BY sys_key}
+   * @param most how many, or 0 for all
    */
-  Reading read(Layout wanted, String condition, String order, Duration patience) {
+  Reading read(Layout wanted, Selection selection, int most, Duration patience) {
     List<Column> columns = new ArrayList<>(SYSTEM);
     wanted.values().forEach(field -> columns.add(value(field)));
+    String stored = columns.stream().map(Column::name).collect(Collectors.joining(", "));
     columns.add(
         new Column("if(%s, %s, '')".formatted(IS_HEAD, writers.expression()), WireType.STRING));
+    String source =
+        "FROM %s FINAL WHERE %s OR (%s) ORDER BY sys_key, sys_from"
+            .formatted(name, IS_HEAD, selection.condition());
+    if (selection.latestOnly()) {
+      source += " DESC LIMIT 1 BY sys_key, if(" + IS_HEAD + ", sys_try, 0)";
+    }
+    if (!selection.filter().isEmpty()) {
+      source =
+          "FROM (SELECT %s, ifNull(%s, 0) AS passes %s) WHERE %s OR passes ORDER BY sys_key"
+              .formatted(stored, selection.filter(), source, IS_HEAD);
+    }
     String sql =
-        "SELECT %s FROM %s FINAL WHERE %s OR (%s) ORDER BY sys_key%s"
-            .formatted(
-                columns.stream().map(Column::name).collect(Collectors.joining(", ")),
-                name,
-                IS_HEAD,
-                condition,
-                order);
+        "SELECT %s, %s %s%s"
+            .formatted(stored, columns.getLast().name(), source, most == 0 ? "" : " LIMIT " + (HEADS + most));
     Vector[] vectors = http.query(sql, columns.stream().map(Column::type).toList(), patience);
     Batch rows =
         new Batch(

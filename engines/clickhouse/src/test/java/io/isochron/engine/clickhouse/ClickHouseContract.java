@@ -1,5 +1,7 @@
 package io.isochron.engine.clickhouse;
 
+import java.util.stream.Collectors;
+import io.isochron.testkit.engine.Showcase;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -32,6 +34,9 @@ abstract class ClickHouseContract extends ServerContract {
   private static final CopyId ID = new CopyId(1, 0);
 
   abstract ClickHouseServer server();
+
+  /** The types of the columns of {@link Showcase}, and then its values, as this build prints them. */
+  abstract List<String> showcase();
 
   @Override
   protected ServerProvider plugin() {
@@ -207,6 +212,37 @@ abstract class ClickHouseContract extends ServerContract {
             assertThat(server().run(rows)).containsExactly("100000");
           }
         });
+  }
+
+  @Test
+  void aViewHasATablesOwnNamesAndTypesAndAnswersExactlyOrFails() {
+    String name = Showcase.NAME.replace("\\", "\\\\").replace("`", "\\`");
+    try (Showcase table = new Showcase(client("isochron_shown"))) {
+      String values = showcase().getLast();
+      assertThat(server().read(name, 1, "*"))
+          .containsExactlyInAnyOrder("full\t-7\t" + values, "\t-7" + "\t\\N".repeat(10));
+      table.replaceColumnsByDefaults();
+      assertThat(server().read(name, 2, "*"))
+          .containsExactlyInAnyOrder("full\t-7\t" + values, "\t-7\t" + values);
+      String types =
+          Stream.of("n", "yes", "cents", "day", "moment", "id", "`" + name + "`")
+              .map(column -> "toTypeName(" + column + ")")
+              .collect(Collectors.joining(", "));
+      assertThat(server().read(name, 2, types)).containsOnly(showcase().getFirst());
+      table.checkRefusals(
+          delta -> server().read(name, delta, "n"), () -> backUp("isochron_shown"));
+    }
+  }
+
+  @Test
+  void aTableOfTheUsersOwnIsNeverReplacedByAView() {
+    String url = url().replace("kestrel", "taken");
+    server().run("CREATE DATABASE taken");
+    server().run("CREATE VIEW taken." + Sql.name(Showcase.NAME) + " AS SELECT 42");
+    try (var _ = new Showcase(plugin().client(ServerUrl.parse(url), "isochron_taken"))) {
+      assertThat(server().run("SELECT * FROM taken." + Sql.name(Showcase.NAME)))
+          .containsExactly("42");
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.isochron.engine.clickhouse;
 
+import java.util.List;
 import io.isochron.testkit.tools.ClickHouseServer;
 import java.io.IOException;
 import org.junit.jupiter.api.AfterAll;
@@ -21,5 +22,13 @@ class DebianClickHouseTest extends ClickHouseContract {
   @Override
   ClickHouseServer server() {
     return server;
+  }
+
+  @Override
+  List<String> showcase() {
+    return List.of(
+        "Int32\tNullable(UInt8)\tNullable(Decimal(5, 2))\tNullable(Int32)\tNullable(Int64)\tNullable(UUID)\tNullable(String)",
+        "1\t-32768\t-9223372036854775808\t-999.99\t-9999999999999999999999999999.9999999999\t0.1"
+            + "\t-1\t-1\tf0112233-4455-6677-8899-aabbccddeeff\té\\'");
   }
 }

@@ -1,5 +1,6 @@
 package io.isochron.engine.postgres;
 
+import io.isochron.engine.server.Views;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.error.SqlState;
@@ -142,6 +143,11 @@ final class Namespace implements Server {
                   "INSERT INTO " + table + " VALUES (true, ?) ON CONFLICT DO NOTHING", next)
               == 1;
         });
+  }
+
+  @Override
+  public Optional<Views> views() {
+    return Optional.of(new Functions(sessions, name, this::ensureSchema));
   }
 
   @Override

@@ -198,8 +198,8 @@ final class PostgresStore implements Store {
   }
 
   @Override
-  public int[] typedColumns() {
-    return layout.typedIds();
+  public Layout layout() {
+    return layout;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.isochron.engine.postgres;
 
+import java.util.ArrayList;
+import io.isochron.testkit.engine.Showcase;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -234,6 +236,52 @@ class PostgresContractTest extends ServerContract {
         NumberedRows.apply(fresh, NumberedRows.upserts(LongStream.of(1)));
       }
       assertThat(backendsOf(namespace)).isEqualTo(backends);
+    }
+  }
+
+  @Test
+  void aFunctionHasATablesOwnNamesAndTypesAndAnswersExactlyOrFails() {
+    String schema = "isochron_shown";
+    String values =
+        "t,-32768,-9223372036854775808,-999.99,-9999999999999999999999999999.9999999999,0.1,"
+            + "1969-12-31,\"1969-12-31 23:59:59.999999\",f0112233-4455-6677-8899-aabbccddeeff,é')";
+    try (Showcase table = new Showcase(plugin().client(ServerUrl.parse(url()), schema))) {
+      assertThat(shown("shown::text", 1))
+          .containsExactlyInAnyOrder("(full,-7," + values, "(\"\",-7" + ",".repeat(10) + ")");
+      table.replaceColumnsByDefaults();
+      assertThat(shown("shown::text", 2))
+          .containsExactlyInAnyOrder("(full,-7," + values, "(\"\",-7," + values);
+      assertThat(shown("concat_ws(' ', pg_typeof(wide), pg_typeof(day), " + Columns.quoted(Showcase.NAME) + ")", 2))
+          .containsOnly("numeric date é'");
+      table.checkRefusals(
+          delta -> shown("n", delta),
+          () -> {
+            String saved = "saved_" + UUID.randomUUID().toString().replace('-', '_');
+            String stores = "(current|history)";
+            execute("CREATE SCHEMA " + saved);
+            forTables(schema, stores, "CREATE TABLE " + saved + ".%1$I AS TABLE " + schema + ".%1$I");
+            return () ->
+                forTables(
+                    schema,
+                    stores,
+                    "DROP TABLE " + schema + ".%1$I; CREATE TABLE " + schema + ".%1$I AS TABLE " + saved + ".%1$I");
+          });
+    }
+  }
+
+  private static List<String> shown(String value, long delta) {
+    String function = "isochron_shown." + Columns.quoted(Showcase.NAME);
+    try (Connection connection = server.connect();
+        Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery("SELECT " + value + " FROM " + function + "(" + delta + ") shown")) {
+      List<String> lines = new ArrayList<>();
+      while (rows.next()) {
+        lines.add(rows.getString(1));
+      }
+      return lines;
+    } catch (SQLException e) {
+      throw new IllegalStateException(e.getMessage(), e);
     }
   }
 

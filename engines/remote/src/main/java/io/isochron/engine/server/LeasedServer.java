@@ -152,6 +152,13 @@ final class LeasedServer implements Server {
     current().setNote(number);
   }
 
+  /** None in a namespace that another has taken. */
+  @Override
+  public Optional<Views> views() {
+    Server server = current();
+    return server.views().filter(_ -> lease.isHeldIn(server));
+  }
+
   @Override
   public void close() {
     clients.forEach(Server::close);
@@ -228,8 +235,8 @@ final class LeasedServer implements Server {
     }
 
     @Override
-    public int[] typedColumns() {
-      return store.typedColumns();
+    public @Nullable Layout layout() {
+      return store.layout();
     }
 
     @Override

@@ -22,6 +22,10 @@ final class Pins {
       this.floor = floor;
     }
 
+    Generation generation() {
+      return generation;
+    }
+
     long floor() {
       return floor;
     }

@@ -48,6 +48,11 @@ public interface Server extends AutoCloseable {
     return true;
   }
 
+  /** Empty if the server's own users get no views, or none may be made now. */
+  default Optional<Views> views() {
+    return Optional.empty();
+  }
+
   @Override
   void close();
 }

@@ -1,5 +1,6 @@
 package io.isochron.engine.server;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.batch.Batch;
@@ -126,7 +127,15 @@ final class ServerCopy implements Copy {
   @Override
   public int[] typedColumns() {
     Store made = store;
-    return made == null ? new int[0] : made.typedColumns();
+    Layout layout = made == null ? null : made.layout();
+    return layout == null ? new int[0] : layout.typedIds();
+  }
+
+  /** Its part in a view that needs a delta of it. Empty if that is 0, so that it adds no row. */
+  Optional<TableView.Part> part(long needed) {
+    return needed == 0
+        ? Optional.empty()
+        : Optional.of(new TableView.Part(pin.generation(), requireNonNull(store).layout(), needed));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.isochron.engine.server;
 
+import java.util.Optional;
 import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -28,6 +29,7 @@ public final class ServerEngine implements Engine {
   private final Pins pins = new Pins();
   private final RandomGenerator tokens;
   private final Runnable afterSweep;
+  private final Publisher publisher;
 
   /** Takes over the client, and does not need the server to be up. */
   public ServerEngine(Server server, Disk disk) {
@@ -44,6 +46,7 @@ public final class ServerEngine implements Engine {
     this.afterSweep = afterSweep;
     this.tokens = tokens;
     claims = new Claims(disk);
+    publisher = new Publisher(server);
   }
 
   /**
@@ -143,6 +146,20 @@ public final class ServerEngine implements Engine {
     if (server instanceof LeasedServer leased) {
       leased.disownEarlierStates();
     }
+  }
+
+  /**
+   * The part that one of this engine's copies has in a view, unless that is none.
+   *
+   * @param needed at most the delta that it has applied
+   */
+  public Optional<TableView.Part> partOf(Copy copy, long needed) {
+    return ((ServerCopy) copy).part(needed);
+  }
+
+  /** Shows just these tables to the server's own users. It costs nothing unless they differ. */
+  public void publish(List<TableView> tables) {
+    publisher.publish(tables);
   }
 
   /** Removes from the server what was dropped, replaced or never finished, once nobody reads it. */

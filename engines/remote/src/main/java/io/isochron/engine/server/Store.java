@@ -47,8 +47,10 @@ public interface Store {
     }
   }
 
-  /** As {@link Copy#typedColumns}. */
-  int[] typedColumns();
+  /** Its columns; null in a server that types none. */
+  default @Nullable Layout layout() {
+    return null;
+  }
 
   /** Fills a new store, with what {@link Engine#restore} is given. */
   void fill(Snapshot snapshot, BatchCursor versions);

@@ -1,5 +1,6 @@
 package io.isochron.engine.tarantool;
 
+import io.isochron.engine.server.Views;
 import java.security.SecureRandom;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -77,6 +78,11 @@ final class Namespace implements Server {
         .getFirst()
         .asBooleanValue()
         .getBoolean();
+  }
+
+  @Override
+  public Optional<Views> views() {
+    return Optional.of(new Functions(requests, prefix));
   }
 
   @Override

@@ -67,11 +67,6 @@ record TarantoolStore(
   }
 
   @Override
-  public int[] typedColumns() {
-    return new int[0];
-  }
-
-  @Override
   public void fill(Snapshot snapshot, BatchCursor versions) {
     add(0, snapshot.delta(), ChangeLog.leaving(versions));
     requests.write("purge", space, snapshot.historyFloor(), Bytes.EMPTY, 0);

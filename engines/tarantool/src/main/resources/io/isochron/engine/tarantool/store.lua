@@ -152,14 +152,19 @@ function writes.settle(name)
   set_mark(copy(name))
 end
 
+-- A space whose key is a number, made if it is missing.
+local function by_number(name)
+  if not box.space[name] then
+    box.schema.space.create(name, {engine = 'memtx'}):create_index('number')
+  end
+  return box.space[name]
+end
+
 function writes.replace_writer(name, expected, next_token)
   if token(name) ~= expected then
     return false
   end
-  if not box.space[name] then
-    box.schema.space.create(name, {engine = 'memtx'}):create_index('one')
-  end
-  box.space[name]:replace({1, next_token})
+  by_number(name):replace({1, next_token})
   return true
 end
 
@@ -237,6 +242,48 @@ function writes.purge(name, new_floor, from, most)
     local later = space:select({key, oldest[2]}, {iterator = 'GT', limit = 1})[1]
     return later and later[1] == key and later[2] <= new_floor and oldest
   end)
+end
+
+-- The stored functions whose comments begin so.
+local function functions(label)
+  return box.space._vfunc:pairs():filter(function(it)
+    return (it[17] or ''):startswith(label)
+  end)
+end
+
+function reads.views(prefix)
+  return functions(prefix):map(function(it) return it[17]:sub(#prefix + 1) end):totable()
+end
+
+-- The definition goes into the body in hexadecimal, so that no name in it is ever read as Lua.
+-- A function is never changed in place, so its grants are given again.
+function writes.define(name, prefix, stamp, body, definition)
+  local old = box.space._vfunc.index.name:get(name)
+  local grants = old and box.space._vpriv.index.object:select({'function', old[1]}) or {}
+  if old and not (old[17] or ''):startswith(prefix) then
+    error(('it has another function "%s"; drop that'):format(name), 0)
+  elseif old then
+    box.schema.func.drop(name)
+  end
+  body = ("function(...) return (function(DEFINITION)\n%s\nend)('%s')(...) end")
+      :format(body, require('msgpack').encode(definition):hex())
+  box.schema.func.create(name, {body = body, comment = prefix .. stamp, setuid = true})
+  for _, grant in ipairs(grants) do
+    box.space._priv:replace(grant:update({{'=', 1, box.session.euid()}, {'=', 4, box.func[name].id}}))
+  end
+end
+
+function writes.withdraw(comment, progress, id)
+  for _, old in ipairs(functions(comment):totable()) do
+    box.schema.func.drop(old[3])
+  end
+  by_number(progress):delete(id)
+end
+
+function writes.advance(progress, views)
+  for _, view in ipairs(views) do
+    by_number(progress):replace(view)
+  end
 end
 
 local function reply(succeeded, ...)

@@ -1,5 +1,8 @@
 package io.isochron.engine.tarantool;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.HexFormat;
+import io.isochron.testkit.engine.Showcase;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -157,6 +160,36 @@ class TarantoolContractTest extends ServerContract {
     // No connection is made before the first request.
     assertThatThrownBy(() -> client("tarantool://elsewhere.invalid:3301", "open"))
         .hasMessageContaining("tls=off");
+  }
+
+  @Test
+  void aFunctionHasATablesOwnNamesAndTypesAndAnswersExactlyOrFails() {
+    String values =
+        "true -32768 -9223372036854775808LL -999.99 -9999999999999999999999999999.9999999999 0.1"
+            + " -1 -1 f0112233-4455-6677-8899-aabbccddeeff é'";
+    try (Showcase table = new Showcase(client(url(), "isochron_shown"))) {
+      assertThat(shown(1))
+          .containsExactlyInAnyOrder("full -7 " + values, " -7" + " null".repeat(10));
+      table.replaceColumnsByDefaults();
+      assertThat(shown(2)).containsExactlyInAnyOrder("full -7 " + values, " -7 " + values);
+      table.checkRefusals(TarantoolContractTest::shown, () -> backUp("isochron_shown_t1"));
+    }
+  }
+
+  private static List<String> shown(long delta) {
+    return server.run(
+        """
+        local name, lines = ('%s'):fromhex(), {}
+        for _, row in ipairs(box.func[name]:call({%s})) do
+          local fields = {}
+          for _, column in ipairs({'lane', 'n', 'yes', 'small', 'delta', 'cents', 'wide', 'real', 'day', 'moment', 'id', name}) do
+            table.insert(fields, row[column] == nil and 'null' or tostring(row[column]))
+          end
+          table.insert(lines, table.concat(fields, ' '))
+        end
+        return lines
+        """
+            .formatted(HexFormat.of().formatHex(Showcase.NAME.getBytes(UTF_8)), delta));
   }
 
   @Test

@@ -63,11 +63,6 @@ record ValkeyStore(Script script) implements Store {
   }
 
   @Override
-  public int[] typedColumns() {
-    return new int[0];
-  }
-
-  @Override
   public void fill(Snapshot snapshot, BatchCursor versions) {
     Steps steps = new Steps(script, 0, Script.AT_REST);
     versions.forEach(batch -> steps.add(members(batch)));

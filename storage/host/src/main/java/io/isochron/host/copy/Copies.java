@@ -60,6 +60,12 @@ public final class Copies {
     return follower.slot.acquire();
   }
 
+  /** The same, or null if it is not serving. */
+  @Nullable CopyHandle tryAcquire(CopyId id) {
+    ApplyLoop follower = followers.get(id);
+    return follower == null ? null : follower.slot.tryAcquire();
+  }
+
   /** Fences a copy that others contradict, with all that it has applied in files that are kept. */
   public void dispute(CopyId id, String reason) {
     try (CopyHandle handle = acquire(id)) {

@@ -25,11 +25,13 @@ public final class ClickHouseServer extends RealServer {
     EMBEDDED
   }
 
+  private final Build build;
   private final List<String> command;
 
   /** Starts a server on this port, or on any free one if it is 0. */
   public ClickHouseServer(int port, Build build) throws IOException {
     super(port);
+    this.build = build;
     command = build == Build.DEBIAN ? debian() : embedded();
     start();
   }
@@ -102,6 +104,15 @@ public final class ClickHouseServer extends RealServer {
   @Override
   protected String readyLine() {
     return "Ready for connections";
+  }
+
+  /** Some columns of a table's view at a delta, asked for as the manual says. */
+  public List<String> read(String table, long delta, String columns) {
+    String source =
+        build == Build.DEBIAN
+            ? "`%s` SETTINGS insert_distributed_timeout = %s".formatted(table, delta)
+            : "`%s`(delta = %s)".formatted(table, delta);
+    return run("SELECT " + columns + " FROM kestrel." + source);
   }
 
   /** Runs a statement as its own users would, and returns its rows with tabs between fields. */

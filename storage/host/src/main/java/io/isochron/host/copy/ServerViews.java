@@ -1,0 +1,107 @@
+package io.isochron.host.copy;
+
+import io.isochron.catalog.state.DeltaGaps;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Change;
+import io.isochron.catalog.state.Shard;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.run.RetryingTask;
+import io.isochron.engine.Copy;
+import io.isochron.engine.CopyId;
+import io.isochron.engine.server.ServerEngine;
+import io.isochron.engine.server.TableView;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Tells a server's own users which deltas its copies can answer. Only the catalog knows that: a
+ * copy takes no note of a delta that leaves its shard alone.
+ */
+public final class ServerViews {
+  private static final Duration PAUSE = Duration.ofMillis(200);
+
+  private final HostServices context;
+  private final ServerEngine engine;
+  private final Copies copies;
+
+  private ServerViews(HostServices context, ServerEngine engine, Copies copies) {
+    this.context = context;
+    this.engine = engine;
+    this.copies = copies;
+  }
+
+  public static void start(HostServices context, ServerEngine engine, Copies copies) {
+    ServerViews views = new ServerViews(context, engine, copies);
+    RetryingTask.repeat(context.scheduler(), "publishing the server's views", PAUSE, views::publish);
+  }
+
+  private void publish() {
+    CatalogState state = context.catalog().state();
+    engine.publish(
+        state.tables().values().stream()
+            .filter(table -> table.existsAt(state.lastDelta()))
+            .filter(table -> table.shards().stream().anyMatch(context::isPlacedHere))
+            .map(table -> viewOf(table, state))
+            .toList());
+  }
+
+  private TableView viewOf(Table table, CatalogState state) {
+    long last = state.lastDelta();
+    List<TableView.Part> parts = new ArrayList<>();
+    for (int number = 0; number < table.shards().size(); number++) {
+      Shard shard = table.shards().get(number);
+      if (context.isPlacedHere(shard)) {
+        try (CopyHandle handle = copies.tryAcquire(new CopyId(table.id(), number))) {
+          if (handle == null) {
+            return view(table, state, List.of(), List.of());
+          }
+          Copy copy = handle.copy();
+          long applied = Math.min(copy.applied(), shard.lastChange());
+          last = Math.min(last, reach(shard, applied));
+          engine.partOf(copy, applied).ifPresent(parts::add);
+        }
+      }
+    }
+    long first = Math.max(table.createdAt(), table.history().oldestHot());
+    return view(table, state, readable(state.gaps(), first, last), parts);
+  }
+
+  /** The last delta at which a copy is sure to have every change of its shard. */
+  private static long reach(Shard shard, long applied) {
+    if (applied < shard.released()) {
+      return applied;
+    }
+    List<Change> missing = shard.between(applied, Long.MAX_VALUE);
+    return missing.isEmpty() ? Long.MAX_VALUE : missing.getFirst().delta() - 1;
+  }
+
+  /** The ends of the ranges from first to last that no recovery has skipped. */
+  static List<Long> readable(DeltaGaps skipped, long first, long last) {
+    List<Long> ends = new ArrayList<>();
+    long from = first;
+    for (DeltaGaps.Gap gap : skipped.gaps()) {
+      addRange(ends, from, Math.min(last, gap.confirmed()));
+      from = Math.max(from, gap.next());
+    }
+    addRange(ends, from, last);
+    return ends;
+  }
+
+  private static void addRange(List<Long> ends, long first, long last) {
+    if (first <= last) {
+      ends.addAll(List.of(first, last + 1));
+    }
+  }
+
+  private static TableView view(
+      Table table, CatalogState state, List<Long> deltas, List<TableView.Part> parts) {
+    return new TableView(
+        table.id(),
+        table.name(),
+        table.schema(),
+        table.backfillsAt(state.lastDelta()),
+        deltas,
+        parts);
+  }
+}
