@@ -1,0 +1,60 @@
+# ClickHouse and Tarantool as engines
+
+`engines/remote` asks one thing of a server: the mark must share the fate of the rows, and be read in the same step. PostgreSQL
+has transactions for that, and Valkey scripts. ClickHouse has neither, and Debian's 18.16 does not sync, so a power loss can take any of its parts.
+
+## ClickHouse: a chain of heads
+
+What is atomic there is one insert of one block, and one read of one table. These were weighed by reasoning:
+
+| Option | Why not |
+| --- | --- |
+| A table of published deltas | It outlives lost rows, and is read in another snapshot. |
+| A mark row in the last block of a delta | It shows a lost last part, but not a lost earlier one, nor a request that a paused server takes after its retry. |
+| A ledger row in every block, whose sum must match | Right, but every read sums a row for each insert ever made. Deleting old ones blinds it. |
+| `query_id` as a lock around check and insert | It stops late requests, and not lost parts. |
+| Purge and undo by `ALTER TABLE DELETE` | Asynchronous, and part by part, so a power loss could keep a row and lose its delete. |
+
+So each block takes back the previous head row and adds the next, and the server's own merges collapse the pairs. Any hole or fork leaves other
+than two heads, in the snapshot that has the rows. Purge and undo are blocks on the same chain. Nothing is prevented, and all is noticed; the price is a rebuild.
+
+The first version used `CollapsingMergeTree`, which depends on the order of a row and its cancellation. The contract's backup by `INSERT ... SELECT` changed that order,
+and heads came back to life. `VersionedCollapsingMergeTree` does not care.
+
+18.16 cannot read in key order without sorting, so `ORDER BY ... LIMIT` for each page would be quadratic. The pages' ends come from one sample, weighted by bytes.
+Its `system.tables` also fails with "table doesn't exist" when any table is dropped meanwhile, which at first passed for a lost copy.
+
+It never counts as a disk. A current server can sync inserts, but that is a property of one server and of settings that a DBA can change, while the catalog goes by the role.
+
+The makers' JDBC driver gave no result for `SELECT 1` on 18.16, so the plug-in uses the JDK's HTTP client and the format `Native`. A cut request in `RowBinary` commits its first rows.
+
+## Small commits starved the rest
+
+The fault test emptied the server under 320 busy copies, on four cores of a crowded machine. Copies came back at 1.7 a second, and it missed its 120 s.
+An insert with its merges costs the server 3.2 ms, and a read of a head 0.6 ms. Each apply also read the lease's token twice, and each new copy renewed it in four
+requests under one lock, behind 16 others.
+
+| Change, each on top of the last | The same seed |
+| --- | --- |
+| Callers share a look at the lease, and a renewal, as in a group commit. Three small applies run at a time | Still failed: with history archived every few seconds, purges held the lock and the server |
+| A server's copy drops history at most once a minute, and a small copy is scanned without a sample | RESULT |
+
+## Tarantool
+
+It has Valkey's layout: changes that are only added, and an apply as a chain of steps. Its one thread takes requests in order, so lookups wait for whatever
+was let in before them. A node lets in four steps and two pages of 500 rows each, on connections apart from the lookups.
+
+Values over 500,000 bytes are split, since the default limit of a tuple is 1 MB and a row may have 8. A read there sees commits that are not yet synced, so opening a copy writes its mark again.
+
+The makers' driver works on Netty 4.2, but only its lower layer is used. The upper one decodes strings as text, its factory hides why a login failed, and its timers keep each reply in memory until they ring.
+
+## Views for the servers' own users
+
+A store knows the last delta that changed its shard, and not that later ones left it alone. So the node publishes, five times a second, the deltas that are covered and the mark that
+each store needs for them. The view checks both. A server that is set back then fails the check, whichever of its tables went back.
+
+Views of 18.16 take no parameter. Rows with `sys_from` and `sys_to` could not fail for a delta that is missing, so the view reads the delta from a setting that no SELECT uses.
+Its dates stay numbers there, since its own types silently lose 1969 and microseconds.
+
+The first views gave no rows, and no error, in the moment before a new table's first stores were published. PostgreSQL and ClickHouse 18.16 both proved that such a view is empty,
+and never ran its check. Each now has a branch that the planner cannot see through.
