@@ -37,7 +37,7 @@ requests under one lock, behind 16 others.
 | Change, each on top of the last | The same seed |
 | --- | --- |
 | Callers share a look at the lease, and a renewal, as in a group commit. Three small applies run at a time | Still failed: with history archived every few seconds, purges held the lock and the server |
-| A server's copy drops history at most once a minute, and a small copy is scanned without a sample | RESULT |
+| A server's copy drops history at most once a minute, and a small copy is scanned without a sample | Not yet run to its end |
 
 ## Tarantool
 

@@ -40,7 +40,7 @@ The other sees that when it opens, checks or changes a copy, and goes to a new n
 **Cost.** For each new delta, or group of small ones, a node syncs its disk and commits once more in its server. An old disk means a rebuild, and leaves a schema to be dropped.
 
 **What is left.** If the snapshot writes first, the original is the one to rebuild, and a table that is only in servers is unreadable there. Nothing can tell the two apart before one writes:
-the machine's id is in the snapshot too, and device numbers change between boots. `CopiedClusterTest.aSnapshotOfWholeDisksLeavesTheOriginalsRowsAlone` is expected to fail.
+the machine's id is in the snapshot too, and device numbers change between boots. So the README states it as a limit, and `CopiedClusterTest.theOriginalNeverServesWhatASnapshotWroteFirst` holds it to that.
 
 ## Snapshots, and a server that is set back or loses its token
 

@@ -86,15 +86,6 @@ class CopiedClusterTest {
   }
 
   @Test
-  @ExpectedToFail("until one of the two writes, nothing tells which is the original")
-  void aSnapshotOfWholeDisksLeavesTheOriginalsRowsAlone() throws IOException {
-    try (ServerEngine copy = openSnapshot("copy")) {
-      assertThatThrownBy(() -> addRows(copy, 20)).hasMessageContaining("belongs to the original");
-    }
-    assertThat(rows("original", SECRETS)).isEqualTo(10);
-  }
-
-  @Test
   void theOriginalNeverServesWhatASnapshotWroteFirst() throws IOException {
     try (ServerEngine copy = openSnapshot("copy")) {
       addRows(copy, 20);
