@@ -61,6 +61,10 @@ public final class Gateways {
     C dial(Address gateway) throws SQLException;
   }
 
+  public List<Address> addresses() {
+    return addresses;
+  }
+
   public int count() {
     return addresses.size();
   }
@@ -96,6 +100,7 @@ public final class Gateways {
     unfit = failing;
     CompletableFuture<Boolean> found = new CompletableFuture<>();
     List<CompletableFuture<Void>> tests = new ArrayList<>();
+    List<CompletableFuture<Void>> worthWaitingFor = new ArrayList<>();
     for (Address gateway : addresses) {
       tests.add(
           CompletableFuture.runAsync(
@@ -109,12 +114,16 @@ public final class Gateways {
                 }
               },
               Thread.ofPlatform().daemon()::start));
+      if (!blamed.contains(gateway)) {
+        worthWaitingFor.add(tests.getLast());
+      }
     }
     CompletableFuture<Boolean> over =
         CompletableFuture.allOf(tests.toArray(CompletableFuture<?>[]::new))
             .handle((_, _) -> found.complete(false));
     boolean any = found.completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS).join();
-    over.completeOnTimeout(false, GRACE.toMillis(), TimeUnit.MILLISECONDS).join();
+    CompletableFuture<?> rest = any ? CompletableFuture.allOf(worthWaitingFor.toArray(CompletableFuture<?>[]::new)) : over;
+    rest.handle((_, _) -> true).completeOnTimeout(false, GRACE.toMillis(), TimeUnit.MILLISECONDS).join();
     return any;
   }
 

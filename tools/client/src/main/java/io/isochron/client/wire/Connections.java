@@ -1,5 +1,7 @@
 package io.isochron.client.wire;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.isochron.client.Gateways;
 import io.isochron.rpc.Address;
 import java.sql.SQLException;
@@ -16,10 +18,17 @@ public final class Connections implements AutoCloseable {
 
   private final Gateways gateways;
   private final Login login;
+  private final boolean isImpatient;
+  private final Probes probes = new Probes();
   private final Map<String, Pulse> open = new HashMap<>();
   private boolean closed;
 
   public Connections(Gateways gateways, Login login) {
+    this(gateways, login, false);
+  }
+
+  private Connections(Gateways gateways, Login login, boolean isImpatient) {
+    this.isImpatient = isImpatient;
     this.gateways = gateways;
     this.login = login;
   }
@@ -33,12 +42,22 @@ public final class Connections implements AutoCloseable {
     connection.whenUnavailable(blame);
     synchronized (this) {
       // The first hash of a record takes a new JVM some 20 ms.
-      open.computeIfAbsent(gateway.toString(), _ -> Pulse.start(gateway, blame)).add(connection);
+      open.computeIfAbsent(gateway.toString(), _ -> Pulse.start(gateway, alternativesTo(gateway), probes, blame)).add(connection);
       if (closed) {
         close();
       }
     }
     return connection;
+  }
+
+  private List<Address> alternativesTo(Address gateway) {
+    List<Address> others = new ArrayList<>();
+    for (Address other : isImpatient ? gateways.addresses() : List.<Address>of()) {
+      if (!other.toString().equals(gateway.toString())) {
+        others.add(other);
+      }
+    }
+    return others;
   }
 
   /** As {@link Gateways#review}: a gateway is fit if it can learn the latest delta. */
@@ -55,6 +74,11 @@ public final class Connections implements AutoCloseable {
   /** A set of its own, to the same gateways. */
   public Connections another() {
     return new Connections(gateways, login);
+  }
+
+  /** The same, for a job that would rather start over than wait long for a silent gateway. */
+  public Connections anotherImpatient() {
+    return new Connections(gateways, login, true);
   }
 
   public int gatewayCount() {

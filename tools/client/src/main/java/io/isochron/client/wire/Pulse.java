@@ -1,9 +1,7 @@
 package io.isochron.client.wire;
 
 import io.isochron.rpc.Address;
-import java.io.IOException;
-import java.net.Socket;
-import java.nio.ByteBuffer;
+import io.isochron.client.wire.Probes.Answer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -12,30 +10,44 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Cuts a job's connections to one gateway once that has stalled or vanished. A wait may rightly be
  * long, as when a write is pushed back, so the gateway must also ignore a new connection.
+ *
+ * <p>A job that has somewhere else to go waits only for half as long as it has run, since starting
+ * over then costs little more than waiting on would. Where answers are slow anyway, it waits longer.
  */
 final class Pulse {
-  private static final Duration PERIOD = Duration.ofSeconds(2);
-
-  /** As long as the catalog waits before it gives a gateway up. */
   private static final Duration SILENCE = Duration.ofSeconds(10);
 
-  /**
-   * Asks for GSS encryption, which a gateway declines at once and without asking any other node.
-   */
-  private static final int GSS_REQUEST = 80_877_104;
+  /** After this long, the catalog gives a gateway up, and its writes too. */
+  private static final Duration GIVEN_UP = Duration.ofSeconds(5);
 
+  private static final Duration LEAST_SILENCE = Duration.ofMillis(600);
+  private static final Duration LAST_CALL = Duration.ofMillis(100);
+
+  /** A gateway that is short of cores may take this many times its slowest answer so far. */
+  private static final int SLOWDOWN = 12;
+
+  /** How many times it looks at the connections in the time that it would wait for an answer. */
+  private static final int LOOKS = 5;
+
+  private final long began = System.nanoTime();
   private final Address gateway;
+  private final List<Address> alternatives;
+  private final Probes probes;
   private final Runnable onSilence;
   private final List<WireConnection> connections = new CopyOnWriteArrayList<>();
   private volatile boolean closed;
 
-  private Pulse(Address gateway, Runnable onSilence) {
+  private Pulse(Address gateway, List<Address> alternatives, Probes probes, Runnable onSilence) {
     this.gateway = gateway;
+    this.alternatives = alternatives;
+    this.probes = probes;
     this.onSilence = onSilence;
   }
 
-  static Pulse start(Address gateway, Runnable onSilence) {
-    Pulse pulse = new Pulse(gateway, onSilence);
+  /** Takes the gateways on which the job would gladly start over, if any. */
+  static Pulse start(
+      Address gateway, List<Address> alternatives, Probes probes, Runnable onSilence) {
+    Pulse pulse = new Pulse(gateway, alternatives, probes, onSilence);
     Thread.ofPlatform().daemon().start(pulse::watch);
     return pulse;
   }
@@ -54,14 +66,45 @@ final class Pulse {
     long aliveAt = System.nanoTime();
     while (!closed) {
       long seen = steps();
-      LockSupport.parkNanos(PERIOD.toNanos());
-      if (!standsAt(seen) || answers() || !standsAt(seen)) {
+      LockSupport.parkNanos(patience().toNanos() / LOOKS);
+      // An impatient job asks even while all is well, to learn how long an answer takes.
+      if (closed || alternatives.isEmpty() && !standsAt(seen)) {
         aliveAt = System.nanoTime();
-      } else if (System.nanoTime() - aliveAt >= SILENCE.toNanos()) {
-        onSilence.run();
-        connections.forEach(WireConnection::giveUp);
+        continue;
+      }
+      Duration waited = patience();
+      Answer answer = probes.ask(gateway, waited);
+      // Bytes that only filled a socket's buffer are no sign of life, so silence alone will do here.
+      if (answer == Answer.NONE && isSilentAlone(aliveAt) && isWaiting()) {
+        cut();
+      } else if (answer == Answer.GIVEN || !standsAt(seen)) {
+        aliveAt = System.nanoTime();
+      } else if (System.nanoTime() - aliveAt >= SILENCE.toNanos()
+          && (waited.equals(SILENCE) || probes.ask(gateway, SILENCE) != Answer.GIVEN)
+          && standsAt(seen)) {
+        cut();
       }
     }
+  }
+
+  private void cut() {
+    onSilence.run();
+    connections.forEach(WireConnection::giveUp);
+  }
+
+  private Duration patience() {
+    long wanted = Math.max((System.nanoTime() - began) / 2, SLOWDOWN * probes.slowestNanos());
+    return alternatives.isEmpty()
+        ? SILENCE
+        : Duration.ofNanos(Math.clamp(wanted, LEAST_SILENCE.toNanos(), GIVEN_UP.toNanos()));
+  }
+
+  /** If the others are as slow, the fault is this machine's or the network's. */
+  private boolean isSilentAlone(long since) {
+    Duration usual = LAST_CALL.plusNanos(probes.slowestNanos());
+    return alternatives.stream().anyMatch(other -> probes.ask(other, usual) == Answer.GIVEN)
+        && probes.ask(gateway, LAST_CALL) == Answer.NONE
+        && System.nanoTime() - since >= Math.min(GIVEN_UP.toNanos(), SLOWDOWN * probes.slowestNanos());
   }
 
   private long steps() {
@@ -69,18 +112,10 @@ final class Pulse {
   }
 
   private boolean standsAt(long steps) {
-    return steps() == steps && connections.stream().anyMatch(WireConnection::isWaiting);
+    return steps() == steps && isWaiting();
   }
 
-  private boolean answers() {
-    int millis = Math.toIntExact(SILENCE.toMillis());
-    try (Socket socket = new Socket()) {
-      socket.connect(gateway.resolve(), millis);
-      socket.setSoTimeout(millis);
-      socket.getOutputStream().write(ByteBuffer.allocate(8).putInt(8).putInt(GSS_REQUEST).array());
-      return socket.getInputStream().read() >= 0;
-    } catch (IOException silent) {
-      return false;
-    }
+  private boolean isWaiting() {
+    return connections.stream().anyMatch(WireConnection::isWaiting);
   }
 }

@@ -51,6 +51,8 @@ public final class Retries {
     if (!passing && !hasChoice || System.nanoTime() - giveUpAt >= 0) {
       throw failure;
     }
-    LockSupport.parkNanos(PAUSE.toNanos());
+    if (!hasChoice || setbacks > 1) {
+      LockSupport.parkNanos(PAUSE.toNanos());
+    }
   }
 }

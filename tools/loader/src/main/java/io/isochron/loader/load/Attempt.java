@@ -33,6 +33,7 @@ final class Attempt implements AutoCloseable {
   private boolean connected;
   private boolean opened;
   private boolean commitSent;
+  private @Nullable String writeId;
 
   /** The load has a label. */
   Attempt(Connections connections, int turn, Load load, Inputs inputs, int mostStreams) {
@@ -64,17 +65,26 @@ final class Attempt implements AutoCloseable {
     return commitSent;
   }
 
+  /** The id of its write, if it got as far as learning that. */
+  @Nullable String writeId() {
+    return writeId;
+  }
+
   /**
    * Returns the write's delta.
    *
    * @param tidy whether to read every CSV file cell by cell
    * @param twin a label that must not have committed either
+   * @param abandoned the write of the attempt before, which a silent gateway may still hold
    * @param beforeCommit may throw, and nothing is saved then
    */
-  long run(boolean tidy, @Nullable String twin, Consumer<String> notes, Runnable beforeCommit)
+  long run(boolean tidy, @Nullable String twin, @Nullable String abandoned, Consumer<String> notes, Runnable beforeCommit)
       throws SQLException {
     WireConnection owner = connections.open(turn, PATIENCE);
     connected = true;
+    if (abandoned != null) {
+      cancel(owner, abandoned);
+    }
     TableColumns columns = open(owner);
     if (twin != null) {
       requireUnused(owner, twin);
@@ -82,7 +92,8 @@ final class Attempt implements AutoCloseable {
     // Opens the write to other connections, while the files' heads are being read.
     owner.ask("SELECT write_id()");
     List<List<Piece>> files = inputs.pieces(columns, load.dialect(), tidy, notes);
-    String setUp = "SET write = " + Sql.literal(owner.answer().getFirst()) + "; " + setZone();
+    writeId = owner.answer().getFirst();
+    String setUp = "SET write = " + Sql.literal(writeId) + "; " + setZone();
     long[] shares;
     if (load.replace()) {
       shares = replace(owner, setUp, columns, files);
@@ -101,6 +112,14 @@ final class Attempt implements AutoCloseable {
     beforeCommit.run();
     return commit(
         owner, Loader.fingerprint(load, digests) + (load.deltaBytes() > 0 ? Loader.PART : ""));
+  }
+
+  /** If that write is committing, exactly one of the two wins, and the label then says which. */
+  private void cancel(WireConnection owner, String write) throws SQLException {
+    String label = Sql.literal(requireNonNull(load.label()));
+    if (owner.run("SELECT write_id FROM sys.writes WHERE label = " + label).contains(write)) {
+      owner.run("SELECT cancel_write(" + Sql.literal(write) + ")");
+    }
   }
 
   /** Takes the label and the table, whose columns then cannot change. */

@@ -58,6 +58,12 @@ public final class Loader {
   /** The last attempt reached a gateway and was then cut short, rather than turned away. */
   private boolean setBack;
 
+  /** Some attempt was. Only the first gives a gateway up quickly, which may be a mistake. */
+  private boolean wasCutShort;
+
+  /** The write of the last attempt that opened one. */
+  private @Nullable String abandoned;
+
   /** An earlier run may have committed the label, for all that this one has been told. */
   private boolean labelUnchecked;
 
@@ -226,11 +232,13 @@ public final class Loader {
   }
 
   private long tryOnce() throws SQLException {
-    Attempt attempt = new Attempt(gateways.another(), turn, load, inputs, streams);
+    Attempt attempt = new Attempt(wasCutShort ? gateways.another() : gateways.anotherImpatient(), turn, load, inputs, streams);
     try (attempt) {
-      return attempt.run(tidy, twin, notes, beforeCommit);
+      return attempt.run(tidy, twin, abandoned, notes, beforeCommit);
     } catch (SQLException e) {
       setBack = attempt.wasOpened() || (attempt.connected() && !is(e, SqlState.TABLE_BUSY));
+      wasCutShort |= setBack;
+      abandoned = attempt.wasOpened() ? attempt.writeId() : abandoned;
       // The catalog looks at the label first, and names a table only if that is what is held.
       if (is(e, SqlState.TABLE_BUSY) && e instanceof ServerError busy) {
         labelUnchecked &= busy.table().isEmpty();
