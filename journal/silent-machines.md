@@ -21,3 +21,19 @@ paused during a write of 50,000 rows, the old clients had it acknowledged after 
 The last row remains. A write whose streams go through every gateway loses its work so far with any machine, so one that usually takes
 30 s can take twice that. To do better, the catalog would have to forget one stream and let its client send it again, and every stage
 would have to tell a stream's chunks from the rest in its manifest. That was not tried.
+
+## Starting over sooner
+
+The main job on four loopback "machines" (a million rows, deltas of 200,000, all on four crowded cores, so only the differences mean much), with the leader's machine frozen in mid-write. A delta usually took 3 to 4 s.
+
+| `load` gives a silent gateway up | The delta was acknowledged after | Loads of seven that started over needlessly |
+| --- | --: | --: |
+| Only once the catalog has, or after 10 s | 22 s | 0 |
+| After 0.7 s, if another gateway answers; it then cancels its old write | 5.6 s, where others took 3 to 5.5 | **4** |
+| The same, or after twelve times the slowest answer so far, up to 10 s | 20 s, on a host five times overloaded | 0 |
+
+The probe is answered by the loops that also do TLS and COPY, so on a starved machine a healthy gateway can ignore it for a second. Hence the third rule, which is the one in use, though only up to the 5 s after which the catalog gives up anyway.
+Only a load's first try is impatient, so a mistake costs one restart, of a load that had run for at most twice the wait. A thread of its own for the probe would give a cleaner signal, but logins would have to change loops half-way.
+
+The second try met one more wait: the holder that takes a silent sealer's place gave that one a second's start. The gateway now names the nodes that have left its chunks unanswered for a second, and they get none.
+The work so far is still lost, so a machine that fails late in a long write costs that write's time again.

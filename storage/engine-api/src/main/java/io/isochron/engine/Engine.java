@@ -1,7 +1,7 @@
 package io.isochron.engine;
 
-import java.time.Duration;
 import io.isochron.core.batch.BatchCursor;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

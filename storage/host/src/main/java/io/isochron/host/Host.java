@@ -1,6 +1,5 @@
 package io.isochron.host;
 
-import io.isochron.host.copy.ServerViews;
 import io.isochron.catalog.Catalog;
 import io.isochron.cold.ColdReader;
 import io.isochron.cold.store.ColdStore;
@@ -27,6 +26,7 @@ import io.isochron.host.copy.PeerVersions;
 import io.isochron.host.copy.Rebuilds;
 import io.isochron.host.copy.RedoLog;
 import io.isochron.host.copy.RestoreFiles;
+import io.isochron.host.copy.ServerViews;
 import io.isochron.host.copy.ServerWatch;
 import io.isochron.host.copy.Throttle;
 import io.isochron.host.copy.UpkeepPacer;

@@ -73,7 +73,12 @@ public final class StageCalls {
   /** The gateway is to count the chunks as still on their way for a pause, which slows it. */
   public record Stored(int pauseMillis) {}
 
-  public record Seal(long write, List<Staged> shards) {}
+  /**
+   * The shards that a node is to seal.
+   *
+   * @param silent nodes that have left the gateway's chunks unanswered, and so are not waited for
+   */
+  public record Seal(long write, List<Staged> shards, Set<String> silent) {}
 
   public record Sealed(Boot sealer, List<CopyId> shards) {}
 

@@ -68,7 +68,16 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"row", "column", "memory", "analytic", "postgres", "valkey", "clickhouse", "tarantool"})
+  @CsvSource({
+    "row",
+    "column",
+    "memory",
+    "analytic",
+    "postgres",
+    "valkey",
+    "clickhouse",
+    "tarantool"
+  })
   void anEngineIsKnownOnlyThroughTheInterface(String engine) {
     String[] own = packages("engine." + engine);
     classes()

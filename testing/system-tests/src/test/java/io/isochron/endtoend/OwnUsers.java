@@ -1,6 +1,5 @@
 package io.isochron.endtoend;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import io.isochron.testkit.tools.TarantoolServer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
 
@@ -18,15 +18,19 @@ record OwnUsers(PostgresServer postgres, ClickHouseServer clickHouse, TarantoolS
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   /** For each server, a read of some columns at a delta, with commas between fields. */
-  private Map<String, Callable<List<String>>> reads(String table, long delta, List<String> columns) {
+  private Map<String, Callable<List<String>>> reads(
+      String table, long delta, List<String> columns) {
     String list = String.join(", ", columns);
-    return Map.of("postgres",
+    return Map.of(
+        "postgres",
         () -> inPostgres(table, delta, list),
-"clickhouse",        () ->
+        "clickhouse",
+        () ->
             clickHouse.read(table, delta, list).stream()
                 .map(row -> row.replace("\\N", "null").replace('\t', ','))
                 .toList(),
-"tarantool",        () ->
+        "tarantool",
+        () ->
             tarantool.run(
                 """
                 local rows, place = {}
@@ -56,8 +60,12 @@ record OwnUsers(PostgresServer postgres, ClickHouseServer clickHouse, TarantoolS
 
   /** Each server must give these rows as soon as it gives any. */
   void awaitRows(List<String> expected, String table, long delta, String... columns) {
-    reads(table, delta, List.of(columns)).forEach((server, read) ->
-      assertThat(once(read)).as("%s at delta %s", server, delta).containsExactlyInAnyOrderElementsOf(expected));
+    reads(table, delta, List.of(columns))
+        .forEach(
+            (server, read) ->
+                assertThat(once(read))
+                    .as("%s at delta %s", server, delta)
+                    .containsExactlyInAnyOrderElementsOf(expected));
   }
 
   void assertRefused(String table, long delta, String column) {

@@ -1,21 +1,15 @@
 package io.isochron.endtoend;
 
-import io.isochron.testkit.postgres.PostgresPrograms;
-import io.isochron.testkit.tools.Tools;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.Future;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import io.isochron.testkit.tools.TarantoolServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.isochron.oracle.Findings;
 import io.isochron.oracle.Round;
+import io.isochron.testkit.postgres.PostgresPrograms;
 import io.isochron.testkit.postgres.PostgresServer;
 import io.isochron.testkit.tools.ClickHouseServer;
+import io.isochron.testkit.tools.TarantoolServer;
+import io.isochron.testkit.tools.Tools;
 import io.isochron.testkit.tools.ValkeyServer;
 import java.io.IOException;
 import java.net.URI;
@@ -23,11 +17,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -141,12 +141,15 @@ class RealEnginesTest extends OnCluster {
   @Test
   void eachServersOwnUsersReadATableAtAnyDeltaThatItHolds() throws SQLException {
     OwnUsers users = new OwnUsers(postgres, clickHouse, tarantool);
-    first.run("CREATE TABLE own (lane TEXT, n INTEGER, price DECIMAL(5,2), PRIMARY KEY (lane, n))" + IN_THEM);
+    first.run(
+        "CREATE TABLE own (lane TEXT, n INTEGER, price DECIMAL(5,2), PRIMARY KEY (lane, n))"
+            + IN_THEM);
     long created = first.number("SELECT last_commit_delta()");
     List<Long> deltas =
         List.of(
             created,
-            first.commit("UPSERT INTO own SELECT 'L' || n % 3, n - 5, n + 0.25 FROM generate_series(1, 40) AS g (n)"),
+            first.commit(
+                "UPSERT INTO own SELECT 'L' || n % 3, n - 5, n + 0.25 FROM generate_series(1, 40) AS g (n)"),
             first.commit("UPDATE own SET price = NULL WHERE n = 1"),
             first.commit("DELETE FROM own WHERE n > 20"),
             first.commit("UPSERT INTO own VALUES ('L0', 22, -0.01)"));
@@ -155,7 +158,11 @@ class RealEnginesTest extends OnCluster {
     for (long delta : Stream.concat(deltas.stream(), Stream.of(untouched)).toList()) {
       users.awaitRows(
           first.rows("SELECT lane, n, price FROM own FOR SYSTEM_TIME AS OF DELTA " + delta),
-          "own", delta, "lane", "n", "price");
+          "own",
+          delta,
+          "lane",
+          "n",
+          "price");
     }
     users.assertRefused("own", created - 1, "n");
     users.assertRefused("own", untouched + 1, "n");
@@ -166,7 +173,13 @@ class RealEnginesTest extends OnCluster {
         "ALTER TABLE own RENAME COLUMN price TO delta");
     long last = first.commit("UPSERT INTO own VALUES ('L1', 2, 1.11, NULL, 'new')");
     users.awaitRows(
-        first.rows("SELECT n, delta, fee, note FROM own"), "own", last, "n", "delta", "fee", "note");
+        first.rows("SELECT n, delta, fee, note FROM own"),
+        "own",
+        last,
+        "n",
+        "delta",
+        "fee",
+        "note");
 
     first.run("ALTER TABLE own TRUNCATE HISTORY BEFORE DELTA " + last);
     users.awaitRefusal("own", untouched, "n");
@@ -200,7 +213,8 @@ class RealEnginesTest extends OnCluster {
     assertThat(proof.size()).isGreaterThanOrEqualTo(3);
     assertThat(proof).doesNotHaveDuplicates();
     awaitRows(
-        "SELECT count(*) FROM sys.shards WHERE table_name = 'shipments' AND engine = 'analytic'", "0");
+        "SELECT count(*) FROM sys.shards WHERE table_name = 'shipments' AND engine = 'analytic'",
+        "0");
     first.run("SELECT await_applied(last_commit_delta())");
     assertThat(first.rowsOfEach(List.of("row", "clickhouse"), "SELECT count(*) FROM shipments"))
         .containsExactly("300");

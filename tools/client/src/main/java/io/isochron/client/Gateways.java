@@ -122,8 +122,11 @@ public final class Gateways {
         CompletableFuture.allOf(tests.toArray(CompletableFuture<?>[]::new))
             .handle((_, _) -> found.complete(false));
     boolean any = found.completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS).join();
-    CompletableFuture<?> rest = any ? CompletableFuture.allOf(worthWaitingFor.toArray(CompletableFuture<?>[]::new)) : over;
-    rest.handle((_, _) -> true).completeOnTimeout(false, GRACE.toMillis(), TimeUnit.MILLISECONDS).join();
+    CompletableFuture<?> rest =
+        any ? CompletableFuture.allOf(worthWaitingFor.toArray(CompletableFuture<?>[]::new)) : over;
+    rest.handle((_, _) -> true)
+        .completeOnTimeout(false, GRACE.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
     return any;
   }
 

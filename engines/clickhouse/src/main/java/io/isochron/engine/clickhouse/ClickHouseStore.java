@@ -88,10 +88,13 @@ final class ClickHouseStore implements Store {
   @Override
   public void applyAll(long previous, Schema schema, List<Copy.Delta> deltas) {
     long delta = deltas.getLast().delta();
-    table.http().inTurn(() -> {
-    prepare(previous, schema);
-    add(BatchCursor.of(List.of(ChangeLog.of(deltas))), last -> last.applied(delta));
-    });
+    table
+        .http()
+        .inTurn(
+            () -> {
+              prepare(previous, schema);
+              add(BatchCursor.of(List.of(ChangeLog.of(deltas))), last -> last.applied(delta));
+            });
   }
 
   private void prepare(long previous, Schema schema) {
@@ -159,8 +162,12 @@ final class ClickHouseStore implements Store {
   /** Changes without their values, for a write that rests on them. */
   private Pages changes(String deltas) {
     Mark needed = new Mark(head.mark().applied(), Long.MAX_VALUE);
-    return new Pages(table, head, new int[0],
-        KeyRange.ALL, Selection.of(deltas),
+    return new Pages(
+        table,
+        head,
+        new int[0],
+        KeyRange.ALL,
+        Selection.of(deltas),
         seen -> seen.mark().require(needed));
   }
 
@@ -216,7 +223,10 @@ final class ClickHouseStore implements Store {
   @Override
   public BatchCursor scan(Mark needed, Scan scan) {
     Pages pages =
-        new Pages(table, head, scan.columns(),
+        new Pages(
+            table,
+            head,
+            scan.columns(),
             scan.keys(),
             Selection.of(scan, head.layout()),
             seen -> seen.mark().require(needed));

@@ -55,7 +55,13 @@ final class Http implements AutoCloseable {
 
   /** Each of these is turned off, in a server that has it. */
   private static final List<String> UNWANTED =
-      List.of("async_insert", "use_query_cache", "optimize_on_insert", "enable_optimize_predicate_expression", "limit", "offset");
+      List.of(
+          "async_insert",
+          "use_query_cache",
+          "optimize_on_insert",
+          "enable_optimize_predicate_expression",
+          "limit",
+          "offset");
 
   private static final Pattern CODE = Pattern.compile("Code: (\\d{1,4})");
 
@@ -114,7 +120,8 @@ final class Http implements AutoCloseable {
 
   /** The same for a statement that grows with a table's shards and columns. */
   void executeLarge(String sql) {
-    String limits = "&max_query_size=100000000&max_ast_elements=100000000&max_expanded_ast_elements=100000000";
+    String limits =
+        "&max_query_size=100000000&max_ast_elements=100000000&max_expanded_ast_elements=100000000";
     send(writes, settings() + limits, text(sql), LONG);
   }
 

@@ -1,12 +1,12 @@
 package io.isochron.engine.clickhouse;
 
-import io.isochron.engine.server.Views;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Schema;
 import io.isochron.engine.server.Generation;
 import io.isochron.engine.server.Server;
 import io.isochron.engine.server.Store;
+import io.isochron.engine.server.Views;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;

@@ -62,17 +62,19 @@ final class Pages implements BatchCursor {
    *
    * @param check is given the head beside each page
    */
-  Pages(Table table, Head head, int[] columns, KeyRange keys, Selection among, Consumer<Head> check) {
+  Pages(
+      Table table, Head head, int[] columns, KeyRange keys, Selection among, Consumer<Head> check) {
     this.table = table;
     wanted = head.layout().only(columns);
     ends = head.bytes() <= Batch.BYTES ? new ArrayDeque<>() : null;
     isSmall = ends != null;
     this.check = check;
-    selection = among.and(
-        "sys_key >= %s%s"
-            .formatted(
-                Sql.literal(keys.from().length == 0 ? new byte[] {0} : keys.from()),
-                keys.to() == null ? "" : " AND sys_key < " + Sql.literal(keys.to())));
+    selection =
+        among.and(
+            "sys_key >= %s%s"
+                .formatted(
+                    Sql.literal(keys.from().length == 0 ? new byte[] {0} : keys.from()),
+                    keys.to() == null ? "" : " AND sys_key < " + Sql.literal(keys.to())));
   }
 
   @Override

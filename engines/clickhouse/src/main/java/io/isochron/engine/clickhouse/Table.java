@@ -135,7 +135,11 @@ record Table(Http http, String name, Writers writers, Consumer<@Nullable String>
     }
     String sql =
         "SELECT %s, %s %s%s"
-            .formatted(stored, columns.getLast().name(), source, most == 0 ? "" : " LIMIT " + (HEADS + most));
+            .formatted(
+                stored,
+                columns.getLast().name(),
+                source,
+                most == 0 ? "" : " LIMIT " + (HEADS + most));
     Vector[] vectors = http.query(sql, columns.stream().map(Column::type).toList(), patience);
     Batch rows =
         new Batch(

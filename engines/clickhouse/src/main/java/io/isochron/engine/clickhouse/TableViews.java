@@ -1,10 +1,7 @@
 package io.isochron.engine.clickhouse;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import io.isochron.core.batch.BytesVector;
-import io.isochron.core.batch.Vector;
 import io.isochron.core.error.SqlState;
 import io.isochron.engine.server.TableView;
 import io.isochron.engine.server.Views;
@@ -40,7 +37,8 @@ record TableViews(Http http, Namespace namespace) implements Views {
   public void define(TableView view) {
     createProgress();
     String name = namespace.inDatabase(view.name());
-    List<String> same = namespace.tables("create_table_query", "name = " + Sql.literal(view.name()));
+    List<String> same =
+        namespace.tables("create_table_query", "name = " + Sql.literal(view.name()));
     if (same.stream().anyMatch(text -> !text.contains(label("")))) {
       throw SqlState.DUPLICATE_TABLE.error(
           "its database has another \"%s\"; drop or rename that".formatted(view.name()));
@@ -51,7 +49,8 @@ record TableViews(Http http, Namespace namespace) implements Views {
     if (!isCurrent) {
       http.execute("DROP TABLE IF EXISTS " + name);
     }
-    http.executeLarge((isCurrent ? "CREATE OR REPLACE VIEW " : "CREATE VIEW ") + name + " AS " + query);
+    http.executeLarge(
+        (isCurrent ? "CREATE OR REPLACE VIEW " : "CREATE VIEW ") + name + " AS " + query);
   }
 
   private void createProgress() {
@@ -79,7 +78,10 @@ record TableViews(Http http, Namespace namespace) implements Views {
     }
     http.execute(
         views.stream()
-            .map(it -> "(%s, %s, %s, %s)".formatted(it.id(), it.stamp().shape(), it.deltas(), it.needed()))
+            .map(
+                it ->
+                    "(%s, %s, %s, %s)"
+                        .formatted(it.id(), it.stamp().shape(), it.deltas(), it.needed()))
             .collect(joining(", ", "INSERT INTO " + namespace.progress() + " VALUES ", "")));
   }
 }

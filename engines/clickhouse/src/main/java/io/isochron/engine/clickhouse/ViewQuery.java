@@ -34,7 +34,10 @@ record ViewQuery(TableView view, Namespace namespace, boolean isCurrent) {
    * constant, since a server that can tell that no row will pass does not run the check.
    */
   String sql(String label) {
-    String nothing = view.columns().stream().map(it -> "materialize(" + none(it) + ") AS " + alias(it)).collect(joining(", "));
+    String nothing =
+        view.columns().stream()
+            .map(it -> "materialize(" + none(it) + ") AS " + alias(it))
+            .collect(joining(", "));
     List<String> branches = new ArrayList<>();
     branches.add("SELECT materialize(toInt8(1)) AS gone, " + nothing + " FROM system.one");
     view.parts().forEach(part -> branches.add(latest(part)));
@@ -107,7 +110,9 @@ record ViewQuery(TableView view, Namespace namespace, boolean isCurrent) {
   /** A purge may have begun since the check, so the floor is read again beside the rows. */
   private String latest(TableView.Part part) {
     String values =
-        view.columns().stream().map(it -> value(part, it) + " AS " + alias(it)).collect(joining(", "));
+        view.columns().stream()
+            .map(it -> value(part, it) + " AS " + alias(it))
+            .collect(joining(", "));
     String isHeld = "sys_key != '' OR " + FLOOR + " <= " + delta();
     return """
         SELECT * FROM (SELECT sys_op AS gone, %s FROM %s FINAL WHERE if(%s, %s, sys_from <= %s)
@@ -137,7 +142,8 @@ record ViewQuery(TableView view, Namespace namespace, boolean isCurrent) {
         .map(
             it ->
                 "CAST(if(sys_from < %s, %s, %s) AS %s)"
-                    .formatted(it.since(), constant(column, it.vector()), stored, type(column).name()))
+                    .formatted(
+                        it.since(), constant(column, it.vector()), stored, type(column).name()))
         .orElse(stored);
   }
 
@@ -150,9 +156,11 @@ record ViewQuery(TableView view, Namespace namespace, boolean isCurrent) {
           case DECIMAL -> Sql.literal(isZero ? "0" : Decimals.get(type, value, 0).toPlainString());
           case DOUBLE ->
               "reinterpretAsFloat64(unhex('%s'))"
-                  .formatted(HexFormat.of().toHexDigits(Long.reverseBytes(((LongVector) value).get(0))));
+                  .formatted(
+                      HexFormat.of().toHexDigits(Long.reverseBytes(((LongVector) value).get(0))));
           case UUID ->
-              "UUIDNumToString(toFixedString(%s, 16))".formatted(Sql.literal(((BytesVector) value).get(0)));
+              "UUIDNumToString(toFixedString(%s, 16))"
+                  .formatted(Sql.literal(((BytesVector) value).get(0)));
           case VARCHAR, TEXT, BYTEA -> Sql.literal(((BytesVector) value).get(0));
           default -> Long.toString(((LongVector) value).get(0));
         };

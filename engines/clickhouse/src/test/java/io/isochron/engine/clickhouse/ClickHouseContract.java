@@ -1,7 +1,5 @@
 package io.isochron.engine.clickhouse;
 
-import java.util.stream.Collectors;
-import io.isochron.testkit.engine.Showcase;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,12 +16,14 @@ import io.isochron.engine.server.ServerProvider;
 import io.isochron.engine.server.ServerUrl;
 import io.isochron.testkit.engine.NumberedRows;
 import io.isochron.testkit.engine.ServerContract;
+import io.isochron.testkit.engine.Showcase;
 import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.tools.ClickHouseServer;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -35,7 +35,9 @@ abstract class ClickHouseContract extends ServerContract {
 
   abstract ClickHouseServer server();
 
-  /** The types of the columns of {@link Showcase}, and then its values, as this build prints them. */
+  /**
+   * The types of the columns of {@link Showcase}, and then its values, as this build prints them.
+   */
   abstract List<String> showcase();
 
   @Override
@@ -229,8 +231,7 @@ abstract class ClickHouseContract extends ServerContract {
               .map(column -> "toTypeName(" + column + ")")
               .collect(Collectors.joining(", "));
       assertThat(server().read(name, 2, types)).containsOnly(showcase().getFirst());
-      table.checkRefusals(
-          delta -> server().read(name, delta, "n"), () -> backUp("isochron_shown"));
+      table.checkRefusals(delta -> server().read(name, delta, "n"), () -> backUp("isochron_shown"));
     }
   }
 

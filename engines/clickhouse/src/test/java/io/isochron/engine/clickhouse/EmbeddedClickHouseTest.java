@@ -1,8 +1,8 @@
 package io.isochron.engine.clickhouse;
 
-import java.util.List;
 import io.isochron.testkit.tools.ClickHouseServer;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 

@@ -103,13 +103,22 @@ record Functions(Sessions sessions, String schema, Runnable prepare) implements 
     branches.add("SELECT * FROM unnest('{}'::" + rowType(view.stamp()) + "[])");
     for (TableView.Part part : view.parts()) {
       Tables tables = Tables.of(schema, part.generation());
-      String values = view.columns().stream().map(it -> value(view, part, it)).collect(joining(", "));
+      String values =
+          view.columns().stream().map(it -> value(view, part, it)).collect(joining(", "));
       String valid = " WHERE sys_key <> '' AND sys_from <= $1";
-      String current = "(SELECT sys_from FROM " + tables.current() + " WHERE " + Tables.IS_MARK + ")";
+      String current =
+          "(SELECT sys_from FROM " + tables.current() + " WHERE " + Tables.IS_MARK + ")";
       String ofHistory = " FROM " + tables.history() + " WHERE " + Tables.IS_MARK;
       branches.add("SELECT " + values + " FROM " + tables.current() + valid);
       branches.add(
-          "SELECT " + values + " FROM " + tables.history() + valid + " AND sys_to > $1 AND " + current + " > $1");
+          "SELECT "
+              + values
+              + " FROM "
+              + tables.history()
+              + valid
+              + " AND sys_to > $1 AND "
+              + current
+              + " > $1");
       applied.add("(SELECT sys_from" + ofHistory + " AND sys_from = " + current + ")");
       floors.add("(SELECT sys_to" + ofHistory + ")");
     }
@@ -131,7 +140,8 @@ record Functions(Sessions sessions, String schema, Runnable prepare) implements 
   }
 
   private static String value(TableView view, TableView.Part part, Column column) {
-    String stored = part.field(column.id()).map(it -> Columns.quoted(it.name())).orElse(nothing(column));
+    String stored =
+        part.field(column.id()).map(it -> Columns.quoted(it.name())).orElse(nothing(column));
     return view.backfill(column)
         .map(
             it ->
@@ -190,7 +200,9 @@ record Functions(Sessions sessions, String schema, Runnable prepare) implements 
                     "INSERT INTO " + schema + ".progress VALUES ",
                     " ON CONFLICT (id) DO UPDATE SET (shape, deltas, needed)"
                         + " = (excluded.shape, excluded.deltas, excluded.needed)"));
-    if (sessions.read(session -> session.query("SELECT to_regclass(?)", schema + ".progress")).isEmpty()) {
+    if (sessions
+        .read(session -> session.query("SELECT to_regclass(?)", schema + ".progress"))
+        .isEmpty()) {
       prepareProgress();
     }
     sessions.write(

@@ -1,6 +1,5 @@
 package io.isochron.engine.postgres;
 
-import io.isochron.engine.server.Views;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.error.SqlState;
@@ -9,6 +8,7 @@ import io.isochron.core.schema.Schema;
 import io.isochron.engine.server.Generation;
 import io.isochron.engine.server.Server;
 import io.isochron.engine.server.Store;
+import io.isochron.engine.server.Views;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;

@@ -1,7 +1,5 @@
 package io.isochron.engine.postgres;
 
-import java.util.ArrayList;
-import io.isochron.testkit.engine.Showcase;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +24,7 @@ import io.isochron.engine.server.ServerProvider;
 import io.isochron.engine.server.ServerUrl;
 import io.isochron.testkit.engine.NumberedRows;
 import io.isochron.testkit.engine.ServerContract;
+import io.isochron.testkit.engine.Showcase;
 import io.isochron.testkit.postgres.PostgresServer;
 import io.isochron.testkit.sim.SimDisk;
 import java.io.IOException;
@@ -34,6 +33,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -251,7 +251,12 @@ class PostgresContractTest extends ServerContract {
       table.replaceColumnsByDefaults();
       assertThat(shown("shown::text", 2))
           .containsExactlyInAnyOrder("(full,-7," + values, "(\"\",-7," + values);
-      assertThat(shown("concat_ws(' ', pg_typeof(wide), pg_typeof(day), " + Columns.quoted(Showcase.NAME) + ")", 2))
+      assertThat(
+              shown(
+                  "concat_ws(' ', pg_typeof(wide), pg_typeof(day), "
+                      + Columns.quoted(Showcase.NAME)
+                      + ")",
+                  2))
           .containsOnly("numeric date é'");
       table.checkRefusals(
           delta -> shown("n", delta),
@@ -259,12 +264,19 @@ class PostgresContractTest extends ServerContract {
             String saved = "saved_" + UUID.randomUUID().toString().replace('-', '_');
             String stores = "(current|history)";
             execute("CREATE SCHEMA " + saved);
-            forTables(schema, stores, "CREATE TABLE " + saved + ".%1$I AS TABLE " + schema + ".%1$I");
+            forTables(
+                schema, stores, "CREATE TABLE " + saved + ".%1$I AS TABLE " + schema + ".%1$I");
             return () ->
                 forTables(
                     schema,
                     stores,
-                    "DROP TABLE " + schema + ".%1$I; CREATE TABLE " + schema + ".%1$I AS TABLE " + saved + ".%1$I");
+                    "DROP TABLE "
+                        + schema
+                        + ".%1$I; CREATE TABLE "
+                        + schema
+                        + ".%1$I AS TABLE "
+                        + saved
+                        + ".%1$I");
           });
     }
   }
@@ -274,7 +286,8 @@ class PostgresContractTest extends ServerContract {
     try (Connection connection = server.connect();
         Statement statement = connection.createStatement();
         ResultSet rows =
-            statement.executeQuery("SELECT " + value + " FROM " + function + "(" + delta + ") shown")) {
+            statement.executeQuery(
+                "SELECT " + value + " FROM " + function + "(" + delta + ") shown")) {
       List<String> lines = new ArrayList<>();
       while (rows.next()) {
         lines.add(rows.getString(1));

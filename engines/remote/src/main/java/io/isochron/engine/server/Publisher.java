@@ -56,7 +56,8 @@ final class Publisher {
     List<TableView.Stamp> defined = views.defined();
     List<Integer> stuck = new ArrayList<>();
     for (TableView.Stamp old : defined) {
-      if (newStamps.stream().noneMatch(it -> it.id() == old.id() && it.signature() == old.signature())
+      if (newStamps.stream()
+              .noneMatch(it -> it.id() == old.id() && it.signature() == old.signature())
           && !attempt(old.id(), () -> views.withdraw(old))) {
         stuck.add(old.id());
       }

@@ -1,6 +1,5 @@
 package io.isochron.engine.server;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.batch.Batch;
@@ -16,6 +15,7 @@ import io.isochron.engine.Scan;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

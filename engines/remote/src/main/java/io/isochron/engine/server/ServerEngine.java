@@ -1,7 +1,5 @@
 package io.isochron.engine.server;
 
-import java.util.Optional;
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.batch.BatchCursor;
@@ -13,8 +11,10 @@ import io.isochron.engine.CopyId;
 import io.isochron.engine.Engine;
 import io.isochron.engine.Snapshot;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;

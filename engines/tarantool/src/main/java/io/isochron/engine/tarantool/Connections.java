@@ -1,6 +1,5 @@
 package io.isochron.engine.tarantool;
 
-import io.tarantool.driver.handlers.TarantoolRequestHandler;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.core.error.IsochronException;
@@ -22,6 +21,7 @@ import io.tarantool.driver.core.RequestFutureManager;
 import io.tarantool.driver.core.TarantoolChannelInitializer;
 import io.tarantool.driver.core.connection.TarantoolConnectionImpl;
 import io.tarantool.driver.exceptions.TarantoolClientException;
+import io.tarantool.driver.handlers.TarantoolRequestHandler;
 import io.tarantool.driver.mappers.DefaultMessagePackMapper;
 import io.tarantool.driver.mappers.MessagePackMapper;
 import io.tarantool.driver.protocol.TarantoolProtocolException;
@@ -184,7 +184,8 @@ final class Connections implements AutoCloseable {
     }
 
     private <T> T await(CompletableFuture<T> reply) {
-      Runnable breakOff = () -> reply.completeExceptionally(new IOException("the connection is closed"));
+      Runnable breakOff =
+          () -> reply.completeExceptionally(new IOException("the connection is closed"));
       onClose.add(breakOff);
       try {
         if (!channel.isOpen()) {

@@ -1,7 +1,5 @@
 package io.isochron.engine.tarantool;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.RowCodec;
 import io.isochron.core.batch.Vector;
@@ -36,7 +34,10 @@ record Functions(Requests requests, String prefix) implements Views {
     List<?> values =
         view.columns().stream()
             .filter(it -> !view.schema().isKey(it))
-            .map(it -> List.of(describe(it), view.backfill(it).map(Functions::describe).orElse(List.of())))
+            .map(
+                it ->
+                    List.of(
+                        describe(it), view.backfill(it).map(Functions::describe).orElse(List.of())))
             .toList();
     List<String> spaces = view.parts().stream().map(it -> prefix + it.generation()).toList();
     List<?> definition = List.of(progress(), view.id(), view.stamp().shape(), spaces, keys, values);
@@ -69,6 +70,8 @@ record Functions(Requests requests, String prefix) implements Views {
     requests.write(
         "advance",
         progress(),
-        views.stream().map(it -> List.of(it.id(), it.stamp().shape(), it.deltas(), it.needed())).toList());
+        views.stream()
+            .map(it -> List.of(it.id(), it.stamp().shape(), it.deltas(), it.needed()))
+            .toList());
   }
 }

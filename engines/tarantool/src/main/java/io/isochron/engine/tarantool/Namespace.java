@@ -1,13 +1,13 @@
 package io.isochron.engine.tarantool;
 
-import io.isochron.engine.server.Views;
-import java.security.SecureRandom;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Schema;
 import io.isochron.engine.server.Generation;
 import io.isochron.engine.server.Server;
 import io.isochron.engine.server.Store;
+import io.isochron.engine.server.Views;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.isochron.engine.tarantool;
 
-import java.security.SecureRandom;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
@@ -8,6 +7,7 @@ import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.RowCodec;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.Bytes;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import org.msgpack.value.Value;
@@ -72,7 +72,8 @@ final class Steps {
 
   private void send(long thenApplied, String next) {
     Value changes = ValueFactory.newArray(unsent);
-    List<Value> unfinished = requests.write("add", space, applied, last, thenApplied, next, changes);
+    List<Value> unfinished =
+        requests.write("add", space, applied, last, thenApplied, next, changes);
     if (!unfinished.isEmpty()) {
       undo(Requests.text(unfinished.getFirst()));
       send(thenApplied, next);
@@ -92,7 +93,8 @@ final class Steps {
     List<Value> from = List.of(Requests.value(Bytes.EMPTY));
     while (!from.isEmpty()) {
       String next = nextStep();
-      from = requests.write("undo", space, applied, last, next, from.getFirst(), Requests.MOST_ROWS);
+      from =
+          requests.write("undo", space, applied, last, next, from.getFirst(), Requests.MOST_ROWS);
       last = next;
     }
   }

@@ -1,8 +1,6 @@
 package io.isochron.engine.tarantool;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.HexFormat;
-import io.isochron.testkit.engine.Showcase;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,10 +16,12 @@ import io.isochron.engine.server.ServerProvider;
 import io.isochron.engine.server.ServerUrl;
 import io.isochron.testkit.engine.NumberedRows;
 import io.isochron.testkit.engine.ServerContract;
+import io.isochron.testkit.engine.Showcase;
 import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.tools.TarantoolServer;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;

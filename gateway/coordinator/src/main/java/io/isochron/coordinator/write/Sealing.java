@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Finds, for each shard that a write changes, two machines or zones that have it all on disk. */
@@ -27,6 +28,8 @@ final class Sealing extends Quorum {
 
   /** The whole write, if it is small enough to travel with the request to seal it. */
   private final Map<CopyId, StagedChunk> unsent = new HashMap<>();
+
+  private Set<String> silent = Set.of();
 
   /** Seals a write of one chunk for each shard, which no node has yet. */
   static Sealing carrying(Peers peers, long write, List<StagedChunk> chunks) {
@@ -42,6 +45,12 @@ final class Sealing extends Quorum {
   Sealing(Peers peers, long write, List<Staged> staged) {
     super(peers, write, staged.stream().map(Sealing::shard).toList());
     staged.forEach(it -> this.staged.put(shard(it), it));
+  }
+
+  /** Has the next holders seal a large write at once, in place of these nodes. */
+  Sealing passingOver(Set<String> silentNodes) {
+    silent = silentNodes;
+    return this;
   }
 
   List<Staged> staged() {
@@ -76,7 +85,9 @@ final class Sealing extends Quorum {
     }
     StageCalls.Seal seal =
         new StageCalls.Seal(
-            write, shards.stream().map(shard -> requireNonNull(staged.get(shard))).toList());
+            write,
+            shards.stream().map(shard -> requireNonNull(staged.get(shard))).toList(),
+            silent);
     expect(node, shards, peers.call(node, StageCalls.SEAL, seal, TIMEOUT));
   }
 

@@ -13,6 +13,8 @@ import io.isochron.nodeapi.StageCalls;
 import io.isochron.nodeapi.StagedChunk;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -43,6 +45,11 @@ final class SendBudget {
   private final Map<String, Long> unacknowledgedBytes = new ConcurrentHashMap<>();
   private final AtomicLong allUnacknowledgedBytes = new AtomicLong();
   private final Map<String, Deadline> answeringUntil = new ConcurrentHashMap<>();
+
+  /**
+   * For each node with chunks outstanding, a second after it was sent the first or last answered.
+   */
+  private final Map<String, Deadline> silentFrom = new ConcurrentHashMap<>();
 
   SendBudget(Peers peers, WirePace pace, long bufferBytes) {
     this.peers = peers;
@@ -102,6 +109,20 @@ final class SendBudget {
     return unacknowledgedBytes.getOrDefault(node.name(), 0L) > bufferBytes / Math.max(3, shares);
   }
 
+  /** Those that have had chunks outstanding for a second, and have answered for none. */
+  Set<String> silentNodes() {
+    Set<String> silent = new TreeSet<>();
+    silentFrom.forEach(
+        (node, from) -> {
+          if (from.hasPassed()
+              && unacknowledgedBytes.getOrDefault(node, 0L) > 0
+              && !wire.isHoldingBack(node)) {
+            silent.add(node);
+          }
+        });
+    return silent;
+  }
+
   boolean isAnswering(String node) {
     Deadline until = answeringUntil.get(node);
     return until != null && !until.hasPassed() || wire.isHoldingBack(node);
@@ -110,7 +131,9 @@ final class SendBudget {
   /** Sends chunks that follow {@code ahead} bytes of their flush to that node. */
   CompletableFuture<Done> send(Node node, long write, List<StagedChunk> chunks, long ahead) {
     long bytes = chunks.stream().mapToLong(chunk -> chunk.packed().length).sum();
-    unacknowledgedBytes.merge(node.name(), bytes, Long::sum);
+    if (unacknowledgedBytes.merge(node.name(), bytes, Long::sum) == bytes) {
+      silentFrom.put(node.name(), peers.scheduler().deadline(StageCalls.SEAL_PATIENCE));
+    }
     allUnacknowledgedBytes.addAndGet(bytes);
     return wire.send(node, new StageCalls.Chunks(write, chunks), bytes, ahead)
         .whenComplete(
@@ -118,6 +141,7 @@ final class SendBudget {
               unacknowledgedBytes.merge(node.name(), -bytes, Long::sum);
               allUnacknowledgedBytes.addAndGet(-bytes);
               if (failure == null) {
+                silentFrom.put(node.name(), peers.scheduler().deadline(StageCalls.SEAL_PATIENCE));
                 answeringUntil.put(node.name(), peers.scheduler().deadline(Quorum.PATIENCE));
               }
             });

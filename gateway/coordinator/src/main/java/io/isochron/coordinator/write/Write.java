@@ -433,7 +433,8 @@ public final class Write {
     List<Staged> mine = sum(unshared, corrections);
     return commit(
         mine,
-        new Sealing(writes.peers(), id, Staged.withChunks(sum(mine, open.staged()))),
+        new Sealing(writes.peers(), id, Staged.withChunks(sum(mine, open.staged())))
+            .passingOver(writes.couriers().silentNodes()),
         fingerprint);
   }
 

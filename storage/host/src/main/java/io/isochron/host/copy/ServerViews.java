@@ -1,8 +1,8 @@
 package io.isochron.host.copy;
 
-import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Change;
+import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.run.RetryingTask;
@@ -33,7 +33,8 @@ public final class ServerViews {
 
   public static void start(HostServices context, ServerEngine engine, Copies copies) {
     ServerViews views = new ServerViews(context, engine, copies);
-    RetryingTask.repeat(context.scheduler(), "publishing the server's views", PAUSE, views::publish);
+    RetryingTask.repeat(
+        context.scheduler(), "publishing the server's views", PAUSE, views::publish);
   }
 
   private void publish() {

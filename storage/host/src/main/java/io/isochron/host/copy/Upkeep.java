@@ -1,7 +1,6 @@
 package io.isochron.host.copy;
 
 import io.isochron.catalog.state.CatalogState;
-import java.time.Duration;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.Locks;
@@ -11,6 +10,7 @@ import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.host.follow.Deletions;
 import io.isochron.nodeapi.HealthCalls;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;

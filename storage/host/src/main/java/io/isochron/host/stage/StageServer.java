@@ -84,7 +84,7 @@ public final class StageServer {
     List<StagedChunk> toWrite = new ArrayList<>();
     boolean willSeal = false;
     for (StagedChunk chunk : request.chunks()) {
-      boolean isSealer = isLikelySealer(chunk.shard());
+      boolean isSealer = isLikelySealer(chunk.shard(), Set.of());
       willSeal |= isSealer;
       if (isSealer || !stage.hold(chunk)) {
         toWrite.add(chunk);
@@ -99,7 +99,7 @@ public final class StageServer {
   }
 
   /** Whether this node is a shard's first live holder in one of its first two failure domains. */
-  private boolean isLikelySealer(CopyId shard) {
+  private boolean isLikelySealer(CopyId shard, Set<String> silent) {
     CatalogState state = catalog.state();
     FailureDomains domains = FailureDomains.of(state);
     Set<String> earlier = new HashSet<>();
@@ -107,7 +107,7 @@ public final class StageServer {
       if (holder.name().equals(catalog.boot().node())) {
         return earlier.size() < FailureDomains.NEEDED && !earlier.contains(domains.of(holder));
       }
-      if (holder.up() && holder.durable()) {
+      if (holder.up() && holder.durable() && !silent.contains(holder.name())) {
         earlier.add(domains.of(holder));
       }
     }
@@ -159,7 +159,8 @@ public final class StageServer {
     if (asked.stream().allMatch(it -> it.manifest().bytes() < stages.bulkBytes())) {
       return asked;
     }
-    List<Staged> likely = asked.stream().filter(it -> isLikelySealer(shard(it))).toList();
+    List<Staged> likely =
+        asked.stream().filter(it -> isLikelySealer(shard(it), request.silent())).toList();
     if (!likely.isEmpty() || !stages.obtain(request.write()).takeHeadStart()) {
       return likely.isEmpty() ? asked : likely;
     }

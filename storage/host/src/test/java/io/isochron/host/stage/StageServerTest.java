@@ -119,7 +119,7 @@ class StageServerTest {
               .serve(here.network);
           Futures.join(send(here.network, 0));
           Staged staged = new Staged(SHARD.table(), SHARD.shard(), chunk(0).manifest());
-          StageCalls.Seal seal = new StageCalls.Seal(WRITE, List.of(staged));
+          StageCalls.Seal seal = new StageCalls.Seal(WRITE, List.of(staged), Set.of());
           assertThat(
                   Futures.join(here.network.call("here", StageCalls.SEAL, seal, ANY_TIME)).shards())
               .containsExactly(SHARD);

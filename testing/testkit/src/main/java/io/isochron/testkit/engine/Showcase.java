@@ -115,7 +115,8 @@ public final class Showcase implements AutoCloseable {
     assertThat(read.apply(3)).hasSize(1);
 
     // A planner must not find that there can be no row, and so skip the check.
-    engine.publish(List.of(new TableView(1, NAME, schema(), backfills, List.of(1L, 2L), List.of())));
+    engine.publish(
+        List.of(new TableView(1, NAME, schema(), backfills, List.of(1L, 2L), List.of())));
     assertThat(read.apply(1)).isEmpty();
     assertRefused(read, 3);
 

@@ -14,19 +14,24 @@ public final class TarantoolServer extends RealServer {
   /** Starts a server that syncs its log on this port, or on any free one if it is 0. */
   public TarantoolServer(int port) throws IOException {
     super(port);
-    Files.writeString(folder.resolve("client.lua"), """
+    Files.writeString(
+        folder.resolve("client.lua"),
+        """
       local server = require('net.box').connect('admin:%s@127.0.0.1:%s')
       local answer = server:eval(io.open(arg[1]):read('*a'))
       for _, line in ipairs(type(answer) == 'table' and answer or {answer}) do print(line) end
       os.exit(0)
-      """.formatted(password, this.port));
+      """
+            .formatted(password, this.port));
     restartWith("fsync");
   }
 
   /** Kills it, and starts it with another {@code wal_mode}. */
   public void restartWith(String walMode) throws IOException {
     kill();
-    Files.writeString(folder.resolve("start.lua"), """
+    Files.writeString(
+        folder.resolve("start.lua"),
+        """
       box.cfg{memtx_dir = 'data', wal_dir = 'data', wal_mode = '%s', memtx_memory = 2^32, feedback_enabled = false}
       box.once('users', function()
         box.schema.user.passwd('admin', '%2$s')
@@ -35,7 +40,8 @@ public final class TarantoolServer extends RealServer {
       end)
       box.cfg{listen = '127.0.0.1:%3$s'}
       require('log').info('takes clients')
-      """.formatted(walMode, password, port));
+      """
+            .formatted(walMode, password, port));
     start();
   }
 

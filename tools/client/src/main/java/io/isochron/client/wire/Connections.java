@@ -1,12 +1,12 @@
 package io.isochron.client.wire;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.isochron.client.Gateways;
 import io.isochron.rpc.Address;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -42,7 +42,9 @@ public final class Connections implements AutoCloseable {
     connection.whenUnavailable(blame);
     synchronized (this) {
       // The first hash of a record takes a new JVM some 20 ms.
-      open.computeIfAbsent(gateway.toString(), _ -> Pulse.start(gateway, alternativesTo(gateway), probes, blame)).add(connection);
+      open.computeIfAbsent(
+              gateway.toString(), _ -> Pulse.start(gateway, alternativesTo(gateway), probes, blame))
+          .add(connection);
       if (closed) {
         close();
       }

@@ -8,7 +8,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Asks gateways for a sign of life, for one job, and learns how long that may take. Thread-safe. */
+/**
+ * Asks gateways for a sign of life, for one job, and learns how long that may take. Thread-safe.
+ */
 final class Probes {
   /**
    * Asks for GSS encryption, which a gateway declines at once and without asking any other node.

@@ -1,7 +1,7 @@
 package io.isochron.client.wire;
 
-import io.isochron.rpc.Address;
 import io.isochron.client.wire.Probes.Answer;
+import io.isochron.rpc.Address;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -12,7 +12,8 @@ import java.util.concurrent.locks.LockSupport;
  * long, as when a write is pushed back, so the gateway must also ignore a new connection.
  *
  * <p>A job that has somewhere else to go waits only for half as long as it has run, since starting
- * over then costs little more than waiting on would. Where answers are slow anyway, it waits longer.
+ * over then costs little more than waiting on would. Where answers are slow anyway, it waits
+ * longer.
  */
 final class Pulse {
   private static final Duration SILENCE = Duration.ofSeconds(10);
@@ -74,7 +75,8 @@ final class Pulse {
       }
       Duration waited = patience();
       Answer answer = probes.ask(gateway, waited);
-      // Bytes that only filled a socket's buffer are no sign of life, so silence alone will do here.
+      // Bytes that only filled a socket's buffer are no sign of life, so silence alone will do
+      // here.
       if (answer == Answer.NONE && isSilentAlone(aliveAt) && isWaiting()) {
         cut();
       } else if (answer == Answer.GIVEN || !standsAt(seen)) {
@@ -104,7 +106,8 @@ final class Pulse {
     Duration usual = LAST_CALL.plusNanos(probes.slowestNanos());
     return alternatives.stream().anyMatch(other -> probes.ask(other, usual) == Answer.GIVEN)
         && probes.ask(gateway, LAST_CALL) == Answer.NONE
-        && System.nanoTime() - since >= Math.min(GIVEN_UP.toNanos(), SLOWDOWN * probes.slowestNanos());
+        && System.nanoTime() - since
+            >= Math.min(GIVEN_UP.toNanos(), SLOWDOWN * probes.slowestNanos());
   }
 
   private long steps() {

@@ -78,7 +78,12 @@ final class Attempt implements AutoCloseable {
    * @param abandoned the write of the attempt before, which a silent gateway may still hold
    * @param beforeCommit may throw, and nothing is saved then
    */
-  long run(boolean tidy, @Nullable String twin, @Nullable String abandoned, Consumer<String> notes, Runnable beforeCommit)
+  long run(
+      boolean tidy,
+      @Nullable String twin,
+      @Nullable String abandoned,
+      Consumer<String> notes,
+      Runnable beforeCommit)
       throws SQLException {
     WireConnection owner = connections.open(turn, PATIENCE);
     connected = true;

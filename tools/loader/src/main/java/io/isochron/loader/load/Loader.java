@@ -232,7 +232,13 @@ public final class Loader {
   }
 
   private long tryOnce() throws SQLException {
-    Attempt attempt = new Attempt(wasCutShort ? gateways.another() : gateways.anotherImpatient(), turn, load, inputs, streams);
+    Attempt attempt =
+        new Attempt(
+            wasCutShort ? gateways.another() : gateways.anotherImpatient(),
+            turn,
+            load,
+            inputs,
+            streams);
     try (attempt) {
       return attempt.run(tidy, twin, abandoned, notes, beforeCommit);
     } catch (SQLException e) {
