@@ -46,6 +46,26 @@ public interface Catalog {
   CompletableFuture<CatalogState> freshForReads(Duration limit);
 
   /**
+   * A state with every change that a client has been told of, but perhaps for small commits.
+   *
+   * @param isLatest whether it is also {@link #fresh}
+   */
+  record Proven(CatalogState state, boolean isLatest) {}
+
+  /**
+   * For a gateway's read of a delta that it names. It is {@link #fresh} if the catalog answers soon,
+   * and otherwise needs every other gateway. Does not block.
+   */
+  default CompletableFuture<Proven> provenForPast(Duration limit) {
+    return fresh(limit).thenApply(state -> new Proven(state, true));
+  }
+
+  /** As {@link #freshForReads}, but fails as soon as {@link #provenForPast} may do better. */
+  default CompletableFuture<CatalogState> freshIfQuick(Duration limit) {
+    return freshForReads(limit);
+  }
+
+  /**
    * Runs a command at most once, retrying across members, and waits until {@link #state} shows it.
    * Only a {@link Command.WriteRows} that commits is not waited for: it leaves its sender nothing
    * to look up, and whoever reads next asks for a {@link #fresh} state.

@@ -74,7 +74,7 @@ final class Dispatch {
       case Statement.Query query ->
           blocking(
               () -> {
-                CompiledPlan plan = planning.plan(query, snapshot);
+                CompiledPlan plan = planning.plan(query, snapshot.forQuery());
                 return last || endsQuery ? queries.selectLast(plan) : queries.select(plan);
               });
       case Statement.Explain explain ->
@@ -85,7 +85,7 @@ final class Dispatch {
           blocking(
               () ->
                   queries.copyOut(
-                      planning.plan(copy.query(), snapshot), CopyOptions.of(copy.options())));
+                      planning.plan(copy.query(), snapshot.forQuery()), CopyOptions.of(copy.options())));
       case Statement.CheckTable check -> blocking(() -> queries.check(check));
       case Statement.Change change when !inBlock -> {
         LoneChange lone =

@@ -126,7 +126,7 @@ final class PreparedSql implements Prepared {
       return completedFuture(prepared.apply(null));
     }
 
-    Snapshot snapshot = new Snapshot(session, null);
+    Snapshot snapshot = snapshotFor(plannable, session, null);
     ZoneId zone = session.settings().zone();
     Supplier<Prepared> planning =
         () ->
@@ -153,12 +153,18 @@ final class PreparedSql implements Prepared {
     // waits.
     return session
         .cancellation()
-        .race(session.cluster().fresh(session.settings()))
+        .race(session.cluster().freshIfQuick(session.settings()))
         .thenCompose(
             state ->
-                cached.holdsFor(snapshot.knowing(state))
+                state.isPresent() && cached.holdsFor(snapshot.knowing(state.get()))
                     ? completedFuture(prepared.apply(cached))
                     : planAnew.get());
+  }
+
+  private static Snapshot snapshotFor(
+      Statement.Plannable plannable, SessionState session, @Nullable Parameters parameters) {
+    Snapshot snapshot = new Snapshot(session, parameters);
+    return plannable instanceof Statement.Query ? snapshot.forQuery() : snapshot;
   }
 
   @Override
@@ -218,7 +224,7 @@ final class PreparedSql implements Prepared {
                     plannable,
                     declared,
                     zone,
-                    new Snapshot(session, parameters),
+                    snapshotFor(plannable, session, parameters),
                     session.memory(),
                     session.cancellation()::check)));
   }

@@ -47,7 +47,7 @@ record TemplatedQuery(
   private CompletableFuture<Result> general() {
     return dispatch.blocking(
         () -> {
-          Snapshot snapshot = new Snapshot(session, Parameters.NONE);
+          Snapshot snapshot = new Snapshot(session, Parameters.NONE).forQuery();
           Optional<CompiledPlan> shared =
               attempt(
                   () ->

@@ -41,6 +41,11 @@ final class SqlClient implements Client {
     return sessions.on(gateway -> run(open(gateway), sql, () -> {}));
   }
 
+  /** The same on one gateway. */
+  List<String> runOn(SimNode node, String sql) {
+    return Futures.join(node.process.spawn(() -> run(open(node.gateway), sql, () -> {})));
+  }
+
   /** Runs a query, whose rows the client takes only after it has done something else. */
   List<String> runSlowly(String query, Runnable meanwhile) {
     return sessions.on(gateway -> run(open(gateway), query, meanwhile));

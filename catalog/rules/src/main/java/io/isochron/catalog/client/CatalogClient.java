@@ -61,6 +61,7 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   private final Poller poller;
   private final UUID clusterId;
   private final FreshReads freshReads;
+  private final PastReads pastReads;
   private final Boot boot;
   private final NavigableSet<Long> unsettled = new TreeSet<>();
   private long nextSequence;
@@ -144,10 +145,12 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     clusterId = found;
     Freshness probe = new MajorityProbe(network, scheduler, found, seeds, feed, link);
     freshReads = new FreshReads(probe, feed, network, scheduler);
+    pastReads = new PastReads(network, scheduler, feed, freshReads, nodeName);
     poller = new Poller(network, scheduler, feed, link, found, nodeName);
     poller.start();
     boot = start(nodeName, address, heapBytes);
     follower.guard(boot);
+    network.serve(CatalogMethods.KNOWN, _ -> CompletableFuture.completedFuture(feed.known(found)));
     network.serve(
         CatalogMethods.LAST_SEEN, _ -> CompletableFuture.completedFuture(follower.seen()));
   }
@@ -244,6 +247,18 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   @Override
   public CompletableFuture<CatalogState> freshForReads(Duration limit) {
     return freshReads.freshForReads(limit);
+  }
+
+  @Override
+  public CompletableFuture<Proven> provenForPast(Duration limit) {
+    return pastReads.prove(limit);
+  }
+
+  @Override
+  public CompletableFuture<CatalogState> freshIfQuick(Duration limit) {
+    return pastReads.isCatalogSilent()
+        ? CompletableFuture.failedFuture(SqlState.UNAVAILABLE.error("the catalog is silent"))
+        : freshReads.freshForReads(PastReads.PATIENCE);
   }
 
   @Override

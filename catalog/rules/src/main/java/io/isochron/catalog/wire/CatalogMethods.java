@@ -71,6 +71,10 @@ public final class CatalogMethods {
   public static final Method<Done, Seen> LAST_SEEN =
       Method.of("catalog.last-seen", Lane.CONTROL, Done.class, Seen.class);
 
+  /** The same nodes say which state they have. */
+  public static final Method<Done, Known> KNOWN =
+      Method.of("catalog.known", Lane.CONTROL, Done.class, Known.class);
+
   /** Answered by every engine node from its disk, even while it waits for the catalog. */
   public static final Method<Done, Followed> FOLLOWED =
       Method.of("catalog.followed", Lane.CONTROL, Done.class, Followed.class);

@@ -59,16 +59,14 @@ abstract class EarlyRead<T> {
     if (guessed == null) {
       return completedFuture(Optional.empty());
     }
-    CompletableFuture<CatalogState> fresh =
-        session.settings().write() == null && !session.transaction().holdsWrite()
-            ? session.cluster().freshForReads(session.settings())
-            : session.cluster().fresh(session.settings());
+    CompletableFuture<Optional<CatalogState>> fresh = fresh();
     long guessedDelta = tableDelta(known);
     CompletableFuture<T> guess = lookUp(guessed, guessedDelta);
     return fresh.thenCompose(
-        state -> {
-          Table table = tableIn(state);
-          if (table == null) {
+        proven -> {
+          CatalogState state = proven.orElse(null);
+          Table table = state == null ? null : tableIn(state);
+          if (state == null || table == null) {
             return completedFuture(Optional.empty());
           }
           long delta = tableDelta(state);
@@ -91,6 +89,16 @@ abstract class EarlyRead<T> {
                               ? lookUp(table, delta)
                               : guess));
         });
+  }
+
+  /** The general path can read a delta that is named without a majority of the catalog. */
+  private CompletableFuture<Optional<CatalogState>> fresh() {
+    if (session.settings().write() != null || session.transaction().holdsWrite()) {
+      return session.cluster().fresh(session.settings()).thenApply(Optional::of);
+    }
+    return namedDelta.isPresent() || fixedDelta != null
+        ? session.cluster().freshIfQuick(session.settings())
+        : session.cluster().freshForReads(session.settings()).thenApply(Optional::of);
   }
 
   private CompletableFuture<Optional<Found<T>>> found(

@@ -3,6 +3,7 @@ package io.isochron.gateway.read;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Right;
@@ -61,6 +62,13 @@ public final class Snapshot implements Tables {
   private @Nullable Long delta;
   private @Nullable CatalogView catalog;
   private boolean checksRights = true;
+
+  /** Whether the statement only reads, and has needed nothing but deltas that are named. */
+  private boolean mayDoWithoutLatest;
+
+  /** Whether {@link #catalog} is only proven for those. */
+  private boolean lacksLatest;
+
   private final Guesses guesses = new Guesses();
 
   /** The parameters are null while a statement is only being prepared. */
@@ -75,6 +83,46 @@ public final class Snapshot implements Tables {
   public Snapshot knowing(CatalogState fresh) {
     catalog = CatalogView.of(fresh);
     return this;
+  }
+
+  /** For a query, which goes on without a majority of the catalog if it names all its deltas. */
+  public Snapshot forQuery() {
+    mayDoWithoutLatest = settings.write() == null && !session.transaction().holdsWrite();
+    return this;
+  }
+
+  /** Before a reference is resolved. Another may yet need the latest state. */
+  private void fetchFor(Reference reference) {
+    boolean namesDelta =
+        reference.isLatest() ? delta != null : reference.period() != TableRef.Period.AS_OF_TIME;
+    if (namesDelta) {
+      fetchForPast();
+    } else {
+      requireLatest();
+    }
+  }
+
+  private void fetchForPast() {
+    if (catalog == null && mayDoWithoutLatest) {
+      Catalog.Proven proven = session.cancellation().await(session.cluster().provenForPast(settings));
+      var _ = session.rights(proven.state());
+      catalog = CatalogView.of(proven.state());
+      lacksLatest = !proven.isLatest();
+    }
+  }
+
+  private void requireLatest() {
+    mayDoWithoutLatest = false;
+    if (lacksLatest) {
+      catalog = null;
+      lacksLatest = false;
+    }
+  }
+
+  /** Only the latest state can show that a delta does not exist. */
+  private void requireCommitted(long named) {
+    (named > catalog().committed().lastDelta() ? committed() : catalog().committed())
+        .requireCommitted(named);
   }
 
   /** For a plan that will neither run nor be shown. */
@@ -95,13 +143,15 @@ public final class Snapshot implements Tables {
     return catalog().state();
   }
 
-  /** Without them. */
+  /** The latest state, without them. */
   public CatalogState committed() {
+    requireLatest();
     return catalog().committed();
   }
 
   /** A tag's delta. That of the transaction itself is known only once it has committed. */
   public long taggedDelta(String tag) {
+    fetchForPast();
     return catalog().taggedDelta(tag);
   }
 
@@ -148,7 +198,9 @@ public final class Snapshot implements Tables {
 
   /** A statement reads at its delta. */
   void noteRead() {
-    session.noteRead(delta(), settings);
+    if (delta != null || !lacksLatest) {
+      session.noteRead(delta(), settings);
+    }
   }
 
   /** For a cursor or a portal, whose transaction may have fixed its delta since it began. */
@@ -168,7 +220,7 @@ public final class Snapshot implements Tables {
     if (delta == null) {
       delta = committed().lastDelta();
     }
-    committed().requireCommitted(delta);
+    requireCommitted(delta);
     return delta;
   }
 
@@ -216,8 +268,10 @@ public final class Snapshot implements Tables {
   public Relation resolve(Reference reference) {
     Relation builtIn = BuiltIns.find(reference.name());
     if (builtIn != null) {
+      requireLatest();
       return builtIn;
     }
+    fetchFor(reference);
     String name = ReadRules.storedName(reference.name());
     var view = state().views().get(name);
     if (view != null && meansView(reference, name)) {
@@ -335,8 +389,8 @@ public final class Snapshot implements Tables {
    */
   private void note(Read read) {
     if (!catalog().hasDefinitions()
-        || committed().rights(readerIn(committed(), read)).has(Right.SELECT, read.thing)) {
-      reads.computeIfAbsent(read, _ -> committed().findName(read.thing));
+        || catalog().committed().rights(readerIn(catalog().committed(), read)).has(Right.SELECT, read.thing)) {
+      reads.computeIfAbsent(read, _ -> catalog().committed().findName(read.thing));
     }
   }
 
@@ -430,7 +484,7 @@ public final class Snapshot implements Tables {
           case AS_OF_TIME -> deltaAt(Instant.EPOCH.plus(arguments[0], ChronoUnit.MICROS));
           case CHANGES -> arguments[1];
         };
-    committed().requireCommitted(last);
+    requireCommitted(last);
     boolean latest = period == TableRef.Period.CURRENT || period == TableRef.Period.HISTORY;
     Table table =
         truncated(latest && readsAltered(name) ? altered(name, last) : stored(name, last));
@@ -445,7 +499,7 @@ public final class Snapshot implements Tables {
           "changes() needs a first delta from 0 to its second, " + last + ", but got " + first);
     }
     if (period == TableRef.Period.CHANGES) {
-      committed().requireCommitted(first);
+      requireCommitted(first);
     }
     table.requireRetained(first);
     if (first < table.createdAt() && state().table(name, first).isPresent()) {

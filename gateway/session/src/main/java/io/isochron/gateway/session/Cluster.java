@@ -16,6 +16,7 @@ import io.isochron.gateway.settings.Settings;
 import io.isochron.gateway.traffic.Traffic;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,16 @@ public record Cluster(
   /** As {@link #fresh}, for a read that no open write concerns. */
   public CompletableFuture<CatalogState> freshForReads(Settings settings) {
     return catalog.freshForReads(catalogWait(settings));
+  }
+
+  /** For a read of a delta that is named. */
+  public CompletableFuture<Catalog.Proven> provenForPast(Settings settings) {
+    return catalog.provenForPast(catalogWait(settings));
+  }
+
+  /** As {@link #freshForReads}, or else nothing as soon as {@link #provenForPast} may do better. */
+  public CompletableFuture<Optional<CatalogState>> freshIfQuick(Settings settings) {
+    return catalog.freshIfQuick(catalogWait(settings)).handle((state, _) -> Optional.ofNullable(state));
   }
 
   /** When to give up on a question to the catalog. */

@@ -32,7 +32,7 @@ public final class Logins {
   public CompletableFuture<ScramVerifier> verifier(String user) {
     return user.equals(User.ADMIN)
         ? completedFuture(admin)
-        : catalog.fresh(CATALOG_WAIT).thenApply(state -> verifier(state, user));
+        : catalog.provenForPast(CATALOG_WAIT).thenApply(it -> verifier(it.state(), user));
   }
 
   /** The user, unless the verifier that a client has met is no longer theirs. */

@@ -1,0 +1,111 @@
+package io.isochron.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isochron.catalog.state.Node;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.RetryingTask;
+import io.isochron.testkit.sim.SimDisk;
+import io.isochron.testkit.sim.SimWorld;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a gateway still reads when it cannot reach a majority of the catalog. */
+class NoMajorityTest {
+  private static final String AT_2 = "SELECT v FROM t FOR SYSTEM_TIME AS OF DELTA 2";
+
+  private final SimWorld world = new SimWorld(1);
+  private final SimCluster cluster = new SimCluster(world, Plant.NONE);
+  private final List<SimNode> members = cluster.withRole(it -> it.role().equals(Node.CATALOG));
+  private final List<SimNode> gateways = cluster.withRole(it -> it.role().equals(Node.GATEWAY));
+  private final SimNode reader = gateways.getFirst();
+  private final SimNode other = gateways.getLast();
+  private SqlClient sql;
+
+  /** The row's value is 20 at delta 2, and 30 at delta 3. */
+  private void play(Runnable test) {
+    world.run(
+        Duration.ofMinutes(10),
+        clock -> {
+          cluster.nodes.forEach(cluster::start);
+          RetryingTask.repeat(clock, "heartbeats", Duration.ofMillis(200), cluster.log::tick);
+          sql = new SqlClient(new Sessions(cluster, clock, new Ledger()));
+          sql.run("SET max_wait = '1min'; CREATE TABLE t (k INTEGER PRIMARY KEY, v INTEGER)");
+          sql.run("SET max_wait = '1min'; UPSERT INTO t VALUES (1, 20)");
+          sql.run("SET max_wait = '1min'; UPSERT INTO t VALUES (1, 30)");
+          clock.sleep(Duration.ofSeconds(5));
+          test.run();
+        });
+  }
+
+  private void cut(SimNode node, List<SimNode> others) {
+    for (SimNode peer : others) {
+      cluster.network.cut(node.name(), peer.name());
+      cluster.network.cut(peer.name(), node.name());
+    }
+  }
+
+  private void requireRefused(String query, SqlState state) {
+    assertThatThrownBy(() -> sql.runOn(reader, query))
+        .as(query)
+        .isInstanceOfSatisfying(
+            IsochronException.class, e -> assertThat(e.state()).as(query).isEqualTo(state));
+  }
+
+  @Test
+  void deltasThatAreNamedAreReadAndTheLatestIsNot() {
+    play(
+        () -> {
+          sql.run("CREATE TAG closed AS OF DELTA 2");
+          members.subList(0, 2).forEach(member -> member.crash(SimDisk.Crash.PROCESS));
+          assertThat(sql.runOn(reader, "SET delta = 'closed'; SELECT v FROM t")).containsExactly("20");
+          for (int twice = 0; twice < 2; twice++) {
+            assertThat(sql.runOn(reader, AT_2)).containsExactly("20");
+            assertThat(sql.runOn(reader, AT_2 + " WHERE k = 1")).containsExactly("20");
+            assertThat(sql.runOn(reader, "SET delta = 3; SELECT v FROM t WHERE k = 1"))
+                .containsExactly("30");
+            assertThat(sql.runOn(reader, "SELECT count(*) FROM changes('t', 1, 3)")).hasSize(1);
+          }
+          for (String needsLatest :
+              List.of(
+                  "SELECT v FROM t",
+                  "SELECT v FROM t WHERE k = 1",
+                  "SELECT v FROM t FOR SYSTEM_TIME AS OF DELTA 9",
+                  AT_2 + " UNION ALL SELECT v FROM t",
+                  "SELECT v FROM t UNION ALL " + AT_2,
+                  "SELECT read_delta() FROM t FOR SYSTEM_TIME AS OF DELTA 2",
+                  AT_2 + " UNION ALL SELECT last_delta FROM sys.tables")) {
+            requireRefused(needsLatest, SqlState.UNAVAILABLE);
+          }
+        });
+  }
+
+  @Test
+  void aGatewayThatIsCutOffLearnsFromTheOtherWhatItMayNoLongerRead() {
+    play(
+        () -> {
+          sql.runOn(other, "CREATE VIEW old AS " + AT_2);
+          assertThat(sql.runOn(reader, "SELECT v FROM old")).containsExactly("20");
+          cut(reader, members);
+          sql.runOn(other, "DROP VIEW old");
+          requireRefused("SET delta = 2; SELECT v FROM old", SqlState.UNDEFINED_TABLE);
+          sql.runOn(other, "UPSERT INTO t VALUES (1, 40)");
+          assertThat(sql.runOn(reader, "SELECT v FROM t FOR SYSTEM_TIME AS OF DELTA 4"))
+              .containsExactly("40");
+        });
+  }
+
+  @Test
+  void nothingIsReadWhileAnotherGatewayMayHaveChangedWhatCanBe() {
+    play(
+        () -> {
+          cut(reader, members);
+          cut(reader, List.of(other));
+          requireRefused(AT_2, SqlState.UNAVAILABLE);
+          requireRefused(AT_2 + " WHERE k = 1", SqlState.UNAVAILABLE);
+        });
+  }
+}
