@@ -53,8 +53,8 @@ public interface Catalog {
   record Proven(CatalogState state, boolean isLatest) {}
 
   /**
-   * For a gateway's read of a delta that it names. It is {@link #fresh} if the catalog answers soon,
-   * and otherwise needs every other gateway. Does not block.
+   * For a gateway's read of a delta that it names. It is {@link #fresh} if the catalog answers
+   * soon, and otherwise needs every other gateway. Does not block.
    */
   default CompletableFuture<Proven> provenForPast(Duration limit) {
     return fresh(limit).thenApply(state -> new Proven(state, true));

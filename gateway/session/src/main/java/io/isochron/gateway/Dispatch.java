@@ -85,7 +85,8 @@ final class Dispatch {
           blocking(
               () ->
                   queries.copyOut(
-                      planning.plan(copy.query(), snapshot.forQuery()), CopyOptions.of(copy.options())));
+                      planning.plan(copy.query(), snapshot.forQuery()),
+                      CopyOptions.of(copy.options())));
       case Statement.CheckTable check -> blocking(() -> queries.check(check));
       case Statement.Change change when !inBlock -> {
         LoneChange lone =

@@ -136,7 +136,8 @@ record SessionControl(SessionState session) {
 
   Result setToTag(Statement.SetSetting set, boolean inBlock) {
     // The tag may have just been made, here or through another gateway.
-    var _ = new Snapshot(session, Parameters.NONE).forQuery().taggedDelta(requireNonNull(set.value()));
+    var _ =
+        new Snapshot(session, Parameters.NONE).forQuery().taggedDelta(requireNonNull(set.value()));
     return set(set, inBlock);
   }
 

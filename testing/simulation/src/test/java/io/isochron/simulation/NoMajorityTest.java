@@ -61,7 +61,8 @@ class NoMajorityTest {
         () -> {
           sql.run("CREATE TAG closed AS OF DELTA 2");
           members.subList(0, 2).forEach(member -> member.crash(SimDisk.Crash.PROCESS));
-          assertThat(sql.runOn(reader, "SET delta = 'closed'; SELECT v FROM t")).containsExactly("20");
+          assertThat(sql.runOn(reader, "SET delta = 'closed'; SELECT v FROM t"))
+              .containsExactly("20");
           for (int twice = 0; twice < 2; twice++) {
             assertThat(sql.runOn(reader, AT_2)).containsExactly("20");
             assertThat(sql.runOn(reader, AT_2 + " WHERE k = 1")).containsExactly("20");

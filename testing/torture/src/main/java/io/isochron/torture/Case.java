@@ -18,6 +18,7 @@ enum Case {
   MOVES(500_000, Moves::play),
   BURSTS(750_000, run -> new Bursts(run).play()),
   OVERLOAD(0, Endurance::overload),
+  POWER_CUTS(0, PowerCuts::play),
   CUT_LINK(0, Endurance::cutLink),
   ZONE_LOST(0, ZoneLoss::play),
   MIGRATIONS(0, RandomFaults::migrations),

@@ -58,6 +58,15 @@ final class Run implements AutoCloseable {
   /** The same, with a change to each node's configuration. */
   Rig start(Map<String, Integer> nodes, boolean proxies, UnaryOperator<NodeConfig> change)
       throws IOException {
+    Rig started = layOut(nodes, proxies, change);
+    started.up();
+    note(started.nodes().size() + " nodes serve");
+    return started;
+  }
+
+  /** The same, but starts nothing. */
+  Rig layOut(Map<String, Integer> nodes, boolean proxies, UnaryOperator<NodeConfig> change)
+      throws IOException {
     Map<String, Integer> shape =
         new HashMap<>(Map.of("row", 1, "column", 1, "memory", 1, "analytic", 1));
     shape.putAll(nodes);
@@ -65,11 +74,8 @@ final class Run implements AutoCloseable {
     for (NodeConfig node : config.nodes()) {
       config = config.with(change.apply(node.withMemoryMb(options.memoryMb())));
     }
-    Rig started = new Rig(folder.resolve("cluster"), config, proxies, this::note);
-    rig = started;
-    started.up();
-    note(config.nodes().size() + " nodes serve");
-    return started;
+    rig = new Rig(folder.resolve("cluster"), config, proxies, this::note);
+    return rig;
   }
 
   /** Plays a script, waits for the cluster to heal, and checks the history. */

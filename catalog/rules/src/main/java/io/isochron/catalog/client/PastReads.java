@@ -19,12 +19,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds a state by which a gateway may read a delta that it knows, with or without a majority of the
- * catalog. Thread-safe.
+ * Finds a state by which a gateway may read a delta that it knows, with or without a majority of
+ * the catalog. Thread-safe.
  *
- * <p>The rows cannot have changed, but rights, views, tags and retained history can. A gateway tells
- * a client of such a change only once its own state has it. So a state that no gateway is ahead of
- * has every such change that any client knows of.
+ * <p>The rows cannot have changed, but rights, views, tags and retained history can. A gateway
+ * tells a client of such a change only once its own state has it. So a state that no gateway is
+ * ahead of has every such change that any client knows of.
  */
 final class PastReads {
   /** The other gateways are asked only once the catalog has been silent for this long. */

@@ -2,8 +2,8 @@ package io.isochron.gateway.read;
 
 import static java.util.Objects.requireNonNull;
 
-import io.isochron.catalog.Command;
 import io.isochron.catalog.Catalog;
+import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Right;
@@ -104,7 +104,8 @@ public final class Snapshot implements Tables {
 
   private void fetchForPast() {
     if (catalog == null && mayDoWithoutLatest) {
-      Catalog.Proven proven = session.cancellation().await(session.cluster().provenForPast(settings));
+      Catalog.Proven proven =
+          session.cancellation().await(session.cluster().provenForPast(settings));
       var _ = session.rights(proven.state());
       catalog = CatalogView.of(proven.state());
       lacksLatest = !proven.isLatest();
@@ -389,7 +390,10 @@ public final class Snapshot implements Tables {
    */
   private void note(Read read) {
     if (!catalog().hasDefinitions()
-        || catalog().committed().rights(readerIn(catalog().committed(), read)).has(Right.SELECT, read.thing)) {
+        || catalog()
+            .committed()
+            .rights(readerIn(catalog().committed(), read))
+            .has(Right.SELECT, read.thing)) {
       reads.computeIfAbsent(read, _ -> catalog().committed().findName(read.thing));
     }
   }

@@ -62,7 +62,9 @@ public record Cluster(
 
   /** As {@link #freshForReads}, or else nothing as soon as {@link #provenForPast} may do better. */
   public CompletableFuture<Optional<CatalogState>> freshIfQuick(Settings settings) {
-    return catalog.freshIfQuick(catalogWait(settings)).handle((state, _) -> Optional.ofNullable(state));
+    return catalog
+        .freshIfQuick(catalogWait(settings))
+        .handle((state, _) -> Optional.ofNullable(state));
   }
 
   /** When to give up on a question to the catalog. */

@@ -309,7 +309,7 @@ public final class Rig implements AutoCloseable {
     return requireNonNull(cluster.pids().get(node));
   }
 
-  private static String shell(String command) {
+  static String shell(String command) {
     try {
       Process process = new ProcessBuilder("sh", "-c", command).redirectErrorStream(true).start();
       String output = new String(process.getInputStream().readAllBytes(), UTF_8);
@@ -326,6 +326,10 @@ public final class Rig implements AutoCloseable {
     long bytes = Folders.delete(cluster.dataFolder(node));
     Broken.unless(bytes > 0, node + " had nothing to lose");
     note("wiped %,d bytes of %s".formatted(bytes, node));
+  }
+
+  Path dataFolder(String node) {
+    return cluster.dataFolder(node);
   }
 
   private Path savedDisk(String node) {
