@@ -39,3 +39,15 @@ With savepoints, "load, then fix up a few rows" became ordinary, and the 32 MB r
 
 A cursor must not see later statements. From the nodes it reads the streams below a number. In memory it keeps the map, and the next change copies it, which
 costs nothing for a query that has been read to its end.
+
+## A large INSERT
+
+An `INSERT` of 3 million integers took 16 to 20 times as long as an `UPSERT`. Its keys were in a `HashSet` of `ByteBuffer`s, whose hash suits
+dense integers badly, and each batch of 4,096 waited for a lookup of whole rows. Single runs on four cores of a busy machine, so only the ratios mean much:
+
+| Step | `INSERT` | `UPSERT` | 1 million over 3 million staged |
+| --- | --: | --: | --: |
+| Keys in the executor's `KeyTable`, at a fifth of the memory | 2.0 s | 0.21 s | 4.0 s |
+| And looked for in bulk while the rows go ahead (`AbsenceCheck`) | 1.2 s | 0.36 s | 1.1 s |
+
+In the same runs a count over 3 million committed and 3 million staged rows took 0.9 to 1.6 s, and a one-row `INSERT` after them 12 to 25 ms.

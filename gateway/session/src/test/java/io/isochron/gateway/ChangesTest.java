@@ -195,4 +195,18 @@ class ChangesTest extends GatewayTest {
     one.run("ROLLBACK TO s; COMMIT");
     assertThat(one.rows()).isEqualTo("1,sys_from,1;2,sys_from,1");
   }
+
+  @Test
+  void aLargeInsertNamesItsFirstKeyThatHasARow() throws SQLException {
+    String insert = "INSERT INTO # SELECT 100000 - g, 'new' FROM generate_series(0, 99999) g";
+    assertThat(one.refuses(SqlState.UNIQUE_VIOLATION, insert).getDetail()).contains("=(2)");
+    one.run("BEGIN; DELETE FROM #; INSERT INTO # VALUES (7000, 'staged'); SAVEPOINT s");
+    assertThat(
+            one.refuses(SqlState.UNIQUE_VIOLATION, insert + " UNION ALL SELECT 9000, 'again'")
+                .getDetail())
+        .contains("=(7000)");
+    assertThat(one.run("ROLLBACK TO s; DELETE FROM #; " + insert)).isEqualTo("100000");
+    one.run("COMMIT");
+    assertThat(two.run("SELECT count(*), sum(n) FROM #")).isEqualTo("100000,700000");
+  }
 }

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.write.ChangeStream;
-import io.isochron.coordinator.write.Fills;
 import io.isochron.coordinator.write.PatchStream;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.ByShard;
@@ -13,7 +12,6 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.KeySort;
 import io.isochron.core.batch.Sharding;
 import io.isochron.core.batch.Shards;
-import io.isochron.core.batch.StoredRow;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
@@ -25,7 +23,6 @@ import io.isochron.gateway.session.Cancellation;
 import io.isochron.gateway.session.Overlay;
 import io.isochron.gateway.session.SessionState;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -45,9 +42,6 @@ final class PatchWriter {
   private static final long MOST_BYTES = 64 << 20;
 
   private static final int SHARDS_AT_ONCE = 16;
-
-  /** The keys of one lookup through the stage, which gives whole rows. */
-  private static final int SLOW_KEYS = 256;
 
   /** Some changes, put in order of shard while they are still in the cache. */
   private record Part(Batch changes, ByShard byShard, ChangeLayout.Locator locator) {
@@ -98,7 +92,7 @@ final class PatchWriter {
   private final TableAccess committed;
   private final ChangeLayout layout;
   private final PatchStream stream;
-  private final Fills fills;
+  private final CommittedRows stored;
   private final Overlay.Layer layer;
   private final Hold memory;
 
@@ -122,7 +116,7 @@ final class PatchWriter {
     this.layout = layout;
     Table table = committed.table();
     cancellation = session.cancellation();
-    fills = session.cluster().writes().fills();
+    stored = new CommittedRows(committed);
     isFirst = !session.transaction().overlay().mayHaveChanged(table.id());
     stream =
         statement.patch(new Patch(table.id(), IntStream.of(layout.omittedIds()).boxed().toList()));
@@ -200,7 +194,10 @@ final class PatchWriter {
     for (int done = 0, answered = 0, asked = upserts.length; done < changes.rows(); ) {
       cancellation.check();
       Batch replaced =
-          rowsOf(shard, keys.select(upserts, answered, Math.min(upserts.length, answered + asked)));
+          stored.read(
+              shard,
+              keys.select(upserts, answered, Math.min(upserts.length, answered + asked)),
+              layout.omittedIds());
       answered += replaced.rows();
       asked = 2 * replaced.rows();
       int from = done;
@@ -214,17 +211,5 @@ final class PatchWriter {
       stream.add(whole);
       layer.addPatch(whole, layout::over);
     }
-  }
-
-  private Batch rowsOf(int shard, Batch keys) {
-    int[] columns = layout.omittedIds();
-    if (keys.rows() == 0 || committed.isPending()) {
-      return StoredRow.toBatch(Collections.nCopies(keys.rows(), StoredRow.ABSENT), columns);
-    }
-    Batch rows = fills.read(committed.table(), shard, committed.last(), keys, columns);
-    return rows != null
-        ? rows
-        : StoredRow.toBatch(
-            committed.lookup(keys.slice(0, Math.min(SLOW_KEYS, keys.rows())).keys()), columns);
   }
 }

@@ -23,6 +23,7 @@ import io.isochron.gateway.session.Overlay;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.sql.statement.TableName;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -31,7 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One statement's changes to one table, which it holds from its start. One thread at a time. */
 final class TableWriter {
-  /** So many changes of only some columns are made whole by plain lookups, in one round trip. */
+  /**
+   * So many inserts, or changes of only some columns, need only plain lookups, in one round trip.
+   */
   private static final int FEW_ROWS = Batch.ROWS;
 
   private final SessionState session;
@@ -48,6 +51,7 @@ final class TableWriter {
 
   private @Nullable PatchWriter patches;
   private @Nullable StagedRows staged;
+  private @Nullable AbsenceCheck absence;
   private long rows;
 
   /** Takes the table. The caller must end with {@link #finish} or {@link #fail}. */
@@ -170,15 +174,28 @@ final class TableWriter {
   }
 
   private void insertPiece(Batch changes, ChangeLayout layout) {
-    List<StoredRow> before = lookUp(visible(), changes.keys());
-    Batch whole = layout.complete(changes, before, ChangeLayout.Locator.NOWHERE);
-    int[] numbers = keys.number(changes.keys());
+    ZoneId zone = session.settings().zone();
+    BytesVector offered = changes.keys();
+    rows += changes.rows();
+    if (rows > FEW_ROWS && absence == null) {
+      session.transaction().takeLock();
+      absence = new AbsenceCheck(committed, visible().staged(), key -> layout.duplicate(key, zone));
+    }
+    List<StoredRow> before = absence == null ? lookUp(visible(), offered) : List.of();
+    Batch whole = layout.asNewRows(changes);
+    int[] numbers = keys.number(offered);
     for (int row = 0; row < changes.rows(); row++) {
-      if (before.get(row).exists() || !keys.add(numbers[row])) {
-        throw layout.duplicate(changes.keys().get(row), session.settings().zone());
+      if (!before.isEmpty() && before.get(row).exists() || !keys.add(numbers[row])) {
+        if (absence != null) {
+          absence.add(offered, row);
+          absence.finish(); // An earlier row's error comes first.
+        }
+        throw layout.duplicate(offered.get(row), zone);
       }
     }
-    rows += changes.rows();
+    if (absence != null) {
+      absence.add(offered, offered.size());
+    }
     send(whole);
   }
 
@@ -258,7 +275,7 @@ final class TableWriter {
     send(deletes);
   }
 
-  private OpenTable visible() {
+  private OverlaidTable visible() {
     overlay.requireUnshared(table());
     return new OverlaidTable(committed, staged());
   }
@@ -277,6 +294,9 @@ final class TableWriter {
   private void letGo() {
     keyMemory.close();
     rowMemory.close();
+    if (absence != null) {
+      absence.close();
+    }
     if (staged != null) {
       staged.close();
     }
@@ -291,6 +311,9 @@ final class TableWriter {
 
   /** Ends the statement, and returns how many rows it changed. */
   long finish() {
+    if (absence != null) {
+      absence.finish();
+    }
     letGo();
     if (patches != null) {
       patches.finish();
