@@ -154,7 +154,15 @@ public final class Evaluators {
   }
 
   Evaluator of(Expr expr) {
-    return isConstant(expr) ? constant(expr.type(), () -> value(expr)) : compile(expr);
+    if (isConstant(expr)) {
+      return constant(expr.type(), () -> value(expr));
+    }
+    Expr.Input time = ByDistinctTime.onlyInput(expr);
+    if (time == null) {
+      return compile(expr);
+    }
+    Expr alone = ExprTrees.mapInputs(expr, _ -> new Expr.Input(0, time.type()));
+    return counted(new ByDistinctTime(time.index(), bare(alone), allowance));
   }
 
   Evaluator constant(DataType type, Supplier<Vector> value) {
@@ -169,12 +177,17 @@ public final class Evaluators {
     return branches;
   }
 
-  /** Once an expression is computed, its own values are alive and those of its operands are not. */
+  
   private Evaluator compile(Expr expr) {
     Evaluator bare = bare(expr);
     if (expr instanceof Expr.Input || expr instanceof Expr.Literal || bare instanceof Constant) {
       return bare;
     }
+    return counted(bare);
+  }
+
+  /** Once an expression is computed, its own values are alive and those of its operands are not. */
+  private Evaluator counted(Evaluator bare) {
     return rows -> {
       long before = allowance.alive();
       Vector values = bare.evaluate(rows);

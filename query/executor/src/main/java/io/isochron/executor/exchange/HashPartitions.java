@@ -101,7 +101,8 @@ public final class HashPartitions {
       return Cursors.lazy(() -> operator.open(inputs, task))
           .onClose(() -> inputs.forEach(Spool::release));
     }
-    int bits = Math.min(BITS, Long.SIZE - Long.numberOfLeadingZeros(2 * load / leaf));
+    // A split costs the same for many partitions as for two, and small ones stay in the cache.
+    int bits = Math.min(BITS, Long.SIZE - Long.numberOfLeadingZeros(8 * load / leaf));
     List<Parts> rows = inputs.stream().map(it -> it.drainParts(task)).toList();
     return parts(scatter(task, rows, usedBits, bits), usedBits + bits, load).gather(task);
   }

@@ -1,6 +1,8 @@
 package io.isochron.executor.rows;
 
+import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.Vector;
+import io.isochron.core.bytes.Bytes;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.value.ValueOrder;
 import java.util.List;
@@ -21,7 +23,7 @@ public final class RowHashes {
     long[] hashes = null;
     for (int i = 0; i < types.size(); i++) {
       Vector values = rows.column(i);
-      long[] own = KeyBits.hashes(canonical(values, types.get(i)));
+      long[] own = of(canonical(values, types.get(i)));
       for (int row = 0; values.mayHaveNulls() && row < own.length; row++) {
         own[row] = values.isNull(row) ? OF_NULL : own[row];
       }
@@ -32,6 +34,41 @@ public final class RowHashes {
       hashes = own;
     }
     return hashes == null ? new long[rows.count()] : hashes;
+  }
+
+  private static long[] of(Vector values) {
+    if (!(values instanceof BytesVector strings)) {
+      return KeyBits.hashes(values);
+    }
+    long[] hashes = new long[strings.size()];
+    for (int row = 0; row < hashes.length; row++) {
+      hashes[row] = of(strings, row);
+    }
+    return hashes;
+  }
+
+  /** Keys are mostly of three words or fewer, for which a general hash spends most on branches. */
+  static long of(BytesVector strings, int row) {
+    byte[] data = strings.data();
+    int start = strings.start(row);
+    int length = strings.end(row) - start;
+    if (length > 3 * Long.BYTES) {
+      return strings.hash(row);
+    }
+    long hash = length;
+    if (length < Long.BYTES) {
+      hash = mix(hash, Bytes.prefix(data, start, start + length));
+    } else {
+      hash = mix(hash, Bytes.getLong(data, start));
+      hash = mix(hash, Bytes.getLong(data, start + (length - Long.BYTES) / 2));
+      hash = mix(hash, Bytes.getLong(data, start + length - Long.BYTES));
+    }
+    return mix(hash, OF_NULL);
+  }
+
+  private static long mix(long hash, long word) {
+    long mixed = (hash ^ word) * GOLDEN;
+    return mixed ^ mixed >>> Integer.SIZE;
   }
 
   /** The row numbers in the order of their hashes as unsigned numbers, and then of the keys. */
