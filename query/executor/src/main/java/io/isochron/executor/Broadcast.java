@@ -45,6 +45,7 @@ final class Broadcast {
   static boolean suits(Plan plan) {
     return switch (plan) {
       case Plan.Filter filter -> suits(filter.input());
+      case Plan.Reorderable joins -> suits(joins.input());
       case Plan.Project project -> suits(project.input());
       case Plan.Join join -> {
         JoinCondition condition = JoinCondition.of(join);
@@ -83,6 +84,7 @@ final class Broadcast {
     Plan input =
         switch (plan) {
           case Plan.Filter filter -> flatten(filter.input(), run);
+          case Plan.Reorderable joins -> flatten(joins.input(), run);
           case Plan.Project project -> flatten(project.input(), run);
           case Plan.Join join -> flatten(join.left(), run);
           default -> plan;

@@ -1,15 +1,19 @@
 package io.isochron.executor;
 
 import io.isochron.core.batch.Shards;
+import io.isochron.core.error.IsochronException;
 import io.isochron.executor.exchange.Lookahead;
 import io.isochron.executor.exchange.Parts;
 import io.isochron.executor.exchange.Sizes;
 import io.isochron.executor.exchange.Task;
 import io.isochron.executor.operator.JoinCondition;
 import io.isochron.executor.operator.Joiner;
+import io.isochron.executor.order.JoinGraph;
+import io.isochron.executor.order.Statistics;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Plan;
 import io.isochron.executor.rows.RowCursor;
+import io.isochron.executor.rows.RowErrors;
 import io.isochron.executor.scan.KeyFilter;
 import io.isochron.executor.scan.Pipeline;
 import io.isochron.executor.scan.TableRead;
@@ -93,6 +97,34 @@ final class JoinSteps {
             + (steps.byShard ? ", by shard)" : ")"),
         steps.sides.stream().map(Side::step).toList(),
         steps::start);
+  }
+
+  /** A row that fails in a sample might never be reached, so it only leaves the order as it is. */
+  static Step of(Plan.Reorderable joins) {
+    Step planned = Steps.of(joins.input());
+    return new Step(
+        "Order joins by statistics",
+        List.of(planned),
+        run ->
+            Parts.lazy(
+                () -> {
+                  Plan better;
+                  try {
+                    better =
+                        JoinGraph.reorder(joins.input(), new Statistics(it -> sample(it, run)));
+                  } catch (IsochronException e) {
+                    if (!RowErrors.mayQuoteValue(e)) {
+                      throw e;
+                    }
+                    better = null;
+                  }
+                  return run.parts(better == null ? planned : Steps.of(better));
+                }));
+  }
+
+  private static RowCursor sample(Plan plan, Run run) {
+    Step rows = Steps.of(plan);
+    return run.open(new Step("Sample", List.of(rows), it -> it.parts(rows)));
   }
 
   private Side side(Plan plan, List<Expr> keys, boolean mayLoseRows) {

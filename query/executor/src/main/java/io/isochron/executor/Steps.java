@@ -75,6 +75,7 @@ final class Steps {
       case Plan.Sort sort -> OrderedSteps.of(sort, null);
       case Plan.Limit limit -> OrderedSteps.of(limit);
       case Plan.Join join -> JoinSteps.of(join);
+      case Plan.Reorderable joins -> JoinSteps.of(joins);
       case Plan.Lateral lateral -> {
         Step left = of(lateral.left());
         Step right = of(lateral.right());

@@ -9,6 +9,7 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.Query;
 import io.isochron.executor.plan.Plan;
 import io.isochron.sql.statement.Source;
 import io.isochron.sql.statement.Statement;
@@ -196,6 +197,24 @@ final class PlannerTest {
     assertThat(rows("select k in (select v from many), count(*) from many group by 1"))
         .containsExactly("f|150", "t|150");
     assertThat(database.table("many").scans).isLessThan(10 * Shards.COUNT);
+  }
+
+  /** In the order of the text, the first join has 12.5 million rows. */
+  @Test
+  void joinsThatNoKeyBoundsAreOrderedByStatistics() {
+    for (String table : List.of("x", "y", "z")) {
+      database.run("create table " + table + " (k int primary key, few int, many int)");
+    }
+    database.run("insert into x select i, i % 4, i from generate_series(1, 25000) g (i)");
+    database.run("insert into y select i, i % 4, i from generate_series(1, 2000) g (i)");
+    database.run("insert into z select i, 0, i * 1000 from generate_series(1, 100) g (i)");
+    String sql =
+        "select count(*), sum(y.k) from x, y, z where x.few = y.few and x.many = z.many + 1";
+    assertThat(rows(sql)).containsExactly("12000|11988000");
+    assertThat(Query.prepare(database.plan(sql).plan()).analyze(database, () -> 0))
+        .filteredOn(line -> line.contains("Hash join"))
+        .map(line -> line.replaceAll(".*rows=(\\d+).*", "$1"))
+        .containsExactly("12000", "24");
   }
 
   @Test

@@ -177,7 +177,6 @@ public final class Evaluators {
     return branches;
   }
 
-  
   private Evaluator compile(Expr expr) {
     Evaluator bare = bare(expr);
     if (expr instanceof Expr.Input || expr instanceof Expr.Literal || bare instanceof Constant) {

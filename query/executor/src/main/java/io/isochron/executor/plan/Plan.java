@@ -107,6 +107,12 @@ public sealed interface Plan {
     }
   }
 
+  /**
+   * Inner joins, some of which may multiply rows. The executor may join their tables in another
+   * order, if statistics show that to be much better.
+   */
+  record Reorderable(Plan input) implements SameColumns {}
+
   /** SEMI keeps the left rows for which the condition is ever true, and ANTI the others. */
   enum JoinKind {
     INNER,

@@ -15,7 +15,8 @@ final class StringTable {
     int mask = slots.length - 1;
     int slot = hash & mask;
     for (long entry = slots[slot]; entry != 0; entry = slots[slot]) {
-      if ((int) (entry >>> Integer.SIZE) == hash && strings.compare((int) entry - 1, values, row) == 0) {
+      if ((int) (entry >>> Integer.SIZE) == hash
+          && strings.compare((int) entry - 1, values, row) == 0) {
         return (int) entry - 1;
       }
       slot = slot + 1 & mask;

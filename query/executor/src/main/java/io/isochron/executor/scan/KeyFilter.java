@@ -54,6 +54,8 @@ public final class KeyFilter {
           wrap(
               push(window.input(), key, condition),
               it -> new Plan.Window(it, window.partition(), window.order(), window.calls()));
+      case Plan.Reorderable joins ->
+          wrap(push(joins.input(), key, condition), Plan.Reorderable::new);
       case Plan.Join join -> push(join, index, key, condition);
       default -> null;
     };

@@ -1,8 +1,10 @@
 package io.isochron.executor.scan;
 
 import io.isochron.core.schema.Column;
+import io.isochron.core.schema.DataType;
 import io.isochron.executor.eval.Evaluators;
 import io.isochron.executor.function.Casts;
+import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
@@ -93,6 +95,24 @@ public record Pipeline(Plan.TableScan scan, List<Expr> conditions, List<Expr> co
   public Pipeline withIdentity() {
     return new Pipeline(
         scanAlso(ScanColumn.Hidden.KEY, ScanColumn.Hidden.SYS_FROM), conditions, columns);
+  }
+
+  /** This pipeline with only the rows of one shard. */
+  public Pipeline inShard(int shard) {
+    DataType type = ScanColumn.Hidden.SYS_SHARD.type();
+    Expr isThere =
+        Exprs.compare(
+            Comparison.EQUAL,
+            new Expr.Input(scan.columns().size(), type),
+            Expr.Literal.of(type, shard));
+    return new Pipeline(
+        scanAlso(ScanColumn.Hidden.SYS_SHARD),
+        Stream.concat(conditions.stream(), Stream.of(isThere)).toList(),
+        columns);
+  }
+
+  public Plan toPlan() {
+    return new Plan.Project(new Plan.Filter(scan, Exprs.and(conditions)), columns);
   }
 
   private Plan.TableScan scanAlso(ScanColumn... more) {

@@ -12,7 +12,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders the inputs of inner joins by their keys, since there are no statistics.
+ * Orders the inputs of inner joins by their keys. A plan outlives any delta, so statistics are left
+ * to the executor, for the joins that no key bounds.
  *
  * <p>The first input streams past hash tables of the others, so it should be the largest. That is
  * taken to be the one from which most others can be reached by their primary keys, as a fact table
@@ -39,9 +40,12 @@ final class JoinOrder {
   private static final int BY_KEY = 4;
   private static final int CONNECTED = 2;
 
+  /** An order, and whether each input after the first is joined by its key. */
+  record Choice(List<Node> nodes, boolean isAllByKey) {}
+
   private JoinOrder() {}
 
-  static List<Node> choose(List<Node> nodes, List<Expr> conditions) {
+  static Choice choose(List<Node> nodes, List<Expr> conditions) {
     List<Input> inputs =
         IntStream.range(0, nodes.size())
             .mapToObj(i -> describe(i, nodes.get(i), conditions))
@@ -56,7 +60,7 @@ final class JoinOrder {
         bestScore = score;
       }
     }
-    return best.stream().map(Input::node).toList();
+    return new Choice(best.stream().map(Input::node).toList(), bestScore / 2 == nodes.size() - 1);
   }
 
   /** Adds the other inputs to an order, and returns how many of them are joined by key. */

@@ -128,6 +128,10 @@ final class Lowering {
         yield new Lowered(plan, input.columns);
       }
       case Node.Combine combine -> combine(combine, needed);
+      case Node.Reorderable joins -> {
+        Lowered input = lower(joins.input(), below).narrow(below);
+        yield new Lowered(new Plan.Reorderable(input.plan), input.columns);
+      }
       case Node.Lateral it -> {
         Lowered input = lower(it.input(), below).narrow(below);
         yield new Lowered(

@@ -27,6 +27,9 @@ public sealed interface Node {
 
   record Join(JoinKind kind, Node left, Node right, List<Expr> conditions) implements Node {}
 
+  /** See {@link Plan.Reorderable}. */
+  record Reorderable(Node input) implements Node {}
+
   /** A key that is a plain column may keep its id. */
   record Group(Node input, List<Definition<Expr>> keys, List<Definition<AggregateCall>> calls)
       implements Node {}

@@ -42,6 +42,7 @@ public final class Nodes {
               n.first().withNode(f.apply(n.first().node())),
               n.next().withNode(f.apply(n.next().node())),
               n.columns());
+      case Node.Reorderable n -> new Node.Reorderable(f.apply(n.input()));
       case Node.Sort n -> new Node.Sort(f.apply(n.input()), n.keys());
       case Node.Limit n -> new Node.Limit(f.apply(n.input()), n.offset(), n.count());
       case Node.Combine n ->
@@ -74,7 +75,7 @@ public final class Nodes {
           case Node.Leaf(Plan.Series series, _) ->
               Stream.of(series.start(), series.stop(), series.step());
           case Node.Leaf(Plan.TableScan scan, _) -> scan.table().arguments().stream();
-          case Node.Leaf _ -> Stream.of();
+          case Node.Leaf _, Node.Reorderable _ -> Stream.of();
           case Node.Filter n -> n.conditions().stream();
           case Node.Extend n -> n.definitions().stream().map(Definition::value);
           case Node.Join n -> n.conditions().stream();
@@ -146,7 +147,7 @@ public final class Nodes {
       }
       case Node.Join n when n.kind() == JoinKind.SEMI || n.kind() == JoinKind.ANTI ->
           addColumns(n.left(), ids);
-      case Node.Join _, Node.Filter _, Node.Sort _, Node.Limit _ ->
+      case Node.Join _, Node.Reorderable _, Node.Filter _, Node.Sort _, Node.Limit _ ->
           inputs(node).forEach(input -> addColumns(input, ids));
     }
   }

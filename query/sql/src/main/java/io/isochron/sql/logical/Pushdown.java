@@ -162,14 +162,16 @@ final class Pushdown {
       List<Expr> own = concat(gates, take(conditions, others));
       filtered.add(push(input, concat(own, Conditions.weaken(conditions, others))));
     }
-    List<Node> ordered = JoinOrder.choose(filtered, conditions);
+    JoinOrder.Choice choice = JoinOrder.choose(filtered, conditions);
+    List<Node> ordered = choice.nodes();
     Node joined = ordered.getFirst();
     all.andNot(Nodes.columns(joined));
     for (Node next : ordered.subList(1, ordered.size())) {
       all.andNot(Nodes.columns(next));
       joined = new Node.Join(JoinKind.INNER, joined, next, take(conditions, all));
     }
-    return Node.filter(joined, conditions);
+    boolean isInDoubt = ordered.size() > 2 && !choice.isAllByKey();
+    return Node.filter(isInDoubt ? new Node.Reorderable(joined) : joined, conditions);
   }
 
   private static void flatten(Node node, List<Node> inputs, List<Expr> conditions) {
