@@ -81,9 +81,25 @@ final class RandomTransactions {
               "SHOW lock_timeout",
               "SHOW lock_timeout"));
     }
+    if (roll >= 85) {
+      return query(table, pick(columns), pick(List.copyOf(tables.keySet())));
+    }
     return roll < 44 && mayCopy
         ? copy(table, columns)
         : change(table, pick(columns), pick(List.copyOf(tables.keySet())));
+  }
+
+  private String query(String table, String column, String other) {
+    return switch (random.nextInt(7)) {
+      case 0 -> "TABLE " + table;
+      case 1 -> "SELECT * FROM %s WHERE id IN (%d, %d)".formatted(table, key(), key());
+      case 2 -> "SELECT * FROM %s WHERE %s = %d".formatted(table, column, key());
+      case 3 -> "SELECT count(%s), sum(%1$s), max(id) FROM %s".formatted(column, table);
+      case 4 -> "SELECT * FROM %s WHERE id > %d ORDER BY id LIMIT 5".formatted(table, key());
+      case 5 ->
+          "SELECT count(*) FROM %s a JOIN %s b ON a.%s = b.id".formatted(table, other, column);
+      default -> "TABLE #_v";
+    };
   }
 
   private String create(Map<String, List<String>> tables) {

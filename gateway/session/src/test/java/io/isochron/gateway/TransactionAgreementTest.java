@@ -158,6 +158,7 @@ class TransactionAgreementTest {
         Connection reader = SmallCluster.connect(1, "")) {
       Sql ours = new Sql(writer, prefix);
       Sql outside = new Sql(reader, prefix);
+      ours.run("SET own_changes = 'visible'");
       try {
         return difference(script, ours, outside, theirs);
       } finally {
