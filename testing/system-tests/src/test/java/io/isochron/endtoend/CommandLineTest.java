@@ -195,7 +195,7 @@ class CommandLineTest {
         .startsWith("add_node,column-3", "retire_node,column-1", "remove_node,column-1")
         .contains("remove_node,catalog-1");
     assertThat(sql("SELECT detail FROM sys.events WHERE kind = 'recover'"))
-        .containsPattern("deltas after [0-9]+ are this cluster's own");
+        .containsPattern("the numbers between deltas [0-9]+ and [0-9]+ are skipped");
   }
 
   @Test
