@@ -123,6 +123,7 @@ public final class Branches {
       Rules.run(scratch, sender, new Command.As(write.user(), command, part.knownAt()));
       Step step = scratch.finish();
       locks.addAll(NameLocks.between(seen, step.state()));
+      locks.addAll(NameLocks.ofSettings(command, seen));
       step.events().forEach(event -> events.add(event.deed()));
       for (int id : Diffs.removed(step.state().tables(), seen.tables())) {
         created = created.plus(id, scratch.table(id));

@@ -1,5 +1,6 @@
 package io.isochron.catalog.machine;
 
+import io.isochron.catalog.Command;
 import static io.isochron.catalog.state.NameLock.Kind.RELATION;
 import static io.isochron.catalog.state.NameLock.Kind.TAG;
 import static io.isochron.catalog.state.NameLock.Kind.USER;
@@ -55,6 +56,26 @@ public final class NameLocks {
     return needed.locks;
   }
 
+  /**
+   * The locks on what a definition sets, though that has the wanted value already. Another write
+   * could otherwise commit a different value first, which would then outlast this one's commit.
+   */
+  static Set<NameLock> ofSettings(Command.Definition command, CatalogState state) {
+    NameLocks needed = new NameLocks(state, state);
+    switch (command) {
+      case Command.SetEngines it -> needed.alter(Securable.table(it.table()));
+      case Command.SetPolicies it -> needed.alter(Securable.table(it.table()));
+      case Command.SetOwner it -> needed.alter(it.thing());
+      case Command.Grant it -> {
+        it.things().forEach(needed::alter);
+        it.users().forEach(user -> needed.add(USER, user, USE));
+      }
+      case Command.AlterUser it -> needed.add(USER, it.name(), ALTER);
+      default -> {}
+    }
+    return needed.locks;
+  }
+
   /** Refuses with {@code TABLE_BUSY} if any write but {@code own} has a conflicting lock. */
   static void requireFree(CatalogState state, long own, Collection<NameLock> wanted) {
     Map<String, List<NameLock>> byName =
@@ -80,6 +101,10 @@ public final class NameLocks {
 
   private void add(NameLock.Kind kind, String name, NameLock.Mode mode) {
     locks.add(new NameLock(kind, name, mode));
+  }
+
+  private void alter(Securable thing) {
+    add(RELATION, after.nameOf(thing), ALTER);
   }
 
   private void addTables() {
@@ -144,7 +169,7 @@ public final class NameLocks {
   }
 
   private void addGrants(Securable thing, Grants grants) {
-    add(RELATION, after.nameOf(thing), ALTER);
+    alter(thing);
     add(USER, grants.owner(), USE);
     Diffs.changed(before.access().on(thing).given(), grants.given())
         .keySet()
