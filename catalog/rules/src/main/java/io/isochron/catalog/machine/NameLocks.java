@@ -1,6 +1,5 @@
 package io.isochron.catalog.machine;
 
-import io.isochron.catalog.Command;
 import static io.isochron.catalog.state.NameLock.Kind.RELATION;
 import static io.isochron.catalog.state.NameLock.Kind.TAG;
 import static io.isochron.catalog.state.NameLock.Kind.USER;
@@ -9,6 +8,7 @@ import static io.isochron.catalog.state.NameLock.Mode.EXCLUSIVE;
 import static io.isochron.catalog.state.NameLock.Mode.USE;
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Grants;
 import io.isochron.catalog.state.Index;

@@ -118,10 +118,13 @@ class InterleavedBranchesTest {
           _ -> new Command.CreateTable(name, Script.SCHEMA, Script.ENGINES, User.ADMIN, null);
       case 2 -> it -> new Command.DropTable(table(it, name).id(), flag, true, User.ADMIN, null);
       case 3 ->
-          it -> change(it, name, new ColumnChange.Add(column, DataType.TEXT, false, null, null, null));
+          it ->
+              change(
+                  it, name, new ColumnChange.Add(column, DataType.TEXT, false, null, null, null));
       case 4 -> it -> change(it, name, new ColumnChange.Drop(column, true));
       case 5 -> it -> change(it, name, new ColumnChange.Rename(column, flag ? "c0" : "c1"));
-      case 6 -> it -> new Command.CreateIndex(table(it, name).id(), index, List.of(flag ? column : "id"));
+      case 6 ->
+          it -> new Command.CreateIndex(table(it, name).id(), index, List.of(flag ? column : "id"));
       case 7 -> _ -> new Command.DropIndexes(List.of(index));
       case 8, 9 -> it -> new Command.CreateView(view(it, name, other), flag);
       case 10 -> it -> new Command.DropViews(List.of(it.nameOf(view(it, name))), flag);
@@ -137,7 +140,8 @@ class InterleavedBranchesTest {
                   flag, List.of(Right.SELECT), List.of(thing(it, name)), List.of(user), Map.of());
       case 15 -> it -> new Command.SetOwner(thing(it, name), flag ? user : User.ADMIN, Map.of());
       default ->
-          it -> new Command.SetPolicies(table(it, name).id(), flag ? Age.parse("1 day") : null, null);
+          it ->
+              new Command.SetPolicies(table(it, name).id(), flag ? Age.parse("1 day") : null, null);
     };
   }
 
@@ -203,14 +207,19 @@ class InterleavedBranchesTest {
             .map(
                 it ->
                     "view %s %s %s"
-                        .formatted(it.name(), it.query(), state.access().on(Securable.view(it.id()))));
+                        .formatted(
+                            it.name(), it.query(), state.access().on(Securable.view(it.id()))));
     Stream<String> users =
         state.access().users().values().stream().map(it -> it.name() + " " + it.superuser());
-    state.access().grants().forEach((thing, grants) -> {
-      assertThat(state.findName(thing)).isPresent();
-      assertThat(state.access().users()).containsKey(grants.owner());
-      assertThat(state.access().users().keySet()).containsAll(grants.given().keySet());
-    });
+    state
+        .access()
+        .grants()
+        .forEach(
+            (thing, grants) -> {
+              assertThat(state.findName(thing)).isPresent();
+              assertThat(state.access().users()).containsKey(grants.owner());
+              assertThat(state.access().users().keySet()).containsAll(grants.given().keySet());
+            });
     return Stream.of(tables, views, users).flatMap(it -> it).sorted().toList();
   }
 }

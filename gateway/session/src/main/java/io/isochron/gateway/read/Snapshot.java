@@ -11,6 +11,7 @@ import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
+import io.isochron.coordinator.write.Write;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
@@ -273,6 +274,10 @@ public final class Snapshot implements Tables {
       return builtIn;
     }
     fetchFor(reference);
+    Long joined = settings.write();
+    if (joined != null && reference.written()) {
+      var _ = Write.requireOpen(committed(), joined); // The table may have gone with it.
+    }
     String name = ReadRules.storedName(reference.name());
     var view = state().views().get(name);
     if (view != null && meansView(reference, name)) {
