@@ -15,5 +15,8 @@ the choices are about meaning.
 **Placement needed a step of its own.** The first version only forbade the supervisor to drop the last copy in a second zone. If that copy's node was leaving and its engine had
 no other node there, the shard was stuck: it was not settled, so balancing never moved another engine's copy over. `Placement` now adds a holder for the second zone as it does for the third machine.
 
+**A lost zone of two could not be removed,** at first: whichever node came last for some table was refused, as its copies had nowhere to go. That check is now waived while only one zone is up. Letting releases and moves go by
+machines meanwhile was tried, so that nodes could leave one at a time, and dropped: a brief outage during an ordinary removal looks the same, and would have left deltas in one zone.
+
 **The wait for the log's second zone comes after the commit,** so it cannot end in a refusal. The rule refuses beforehand once that member is marked down, which takes 2 to 4 s.
 A commit in between ends with an unknown outcome, and readers may see it meanwhile.

@@ -4,6 +4,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /**
@@ -13,14 +14,26 @@ import java.util.function.Predicate;
  * @param members those that have started; one that has not is still catching up
  */
 public record LogZones(List<Node> members) {
+  private record Memo(Map<String, Node> nodes, LogZones zones) {}
+
+  /** Every node asks for every commit, and a cluster may have a thousand nodes. */
+  private static volatile Memo last = new Memo(Map.of(), new LogZones(List.of()));
+
+  @SuppressWarnings("ReferenceEquality") // States share their nodes until one changes.
   public static LogZones of(CatalogState state) {
+    Memo known = last;
+    if (known.nodes == state.nodes()) {
+      return known.zones;
+    }
     List<Node> members = new ArrayList<>();
     for (Node node : state.nodes().values()) {
       if (node.role().equals(Node.CATALOG) && node.boot() > 0 && !node.spare()) {
         members.add(node);
       }
     }
-    return new LogZones(members);
+    LogZones zones = new LogZones(members);
+    last = new Memo(state.nodes(), zones);
+    return zones;
   }
 
   /** Whether a commit may carry its rows, which then have no disks but the members'. */
@@ -33,7 +46,7 @@ public record LogZones(List<Node> members) {
   }
 
   /** Whether a majority may be on disks in one zone, though there are members elsewhere. */
-  public boolean isLopsided() {
+  private boolean isLopsided() {
     for (Node member : members) {
       int together = 0;
       for (Node other : members) {
@@ -46,14 +59,18 @@ public record LogZones(List<Node> members) {
     return false;
   }
 
-  /** Whether an entry is in as many zones as it must be, once a majority and these hold it. */
+  /**
+   * Whether an entry that these members hold is in as many zones as it must be. That is not left to
+   * arithmetic, since the voters differ from the members while they change.
+   */
   public boolean areEnough(Predicate<Node> holders) {
-    return !isLopsided()
+    return members.stream().allMatch(member -> member.zone().isEmpty())
+        || !FailureDomains.ZONES.areSpread(members)
         || FailureDomains.ZONES.areSpread(members.stream().filter(holders).toList());
   }
 
   /** Whether a commit could be acknowledged now, as far as the catalog knows. */
   public boolean canCommit() {
-    return areEnough(Node::up);
+    return !isLopsided() || areEnough(Node::up);
   }
 }

@@ -3,6 +3,7 @@ package io.isochron.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Shard;
 import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.sim.SimWorld;
@@ -94,6 +95,30 @@ class ZoneLossTest {
           assertThat(shard(scene).pending()).hasSize(1);
 
           scene.await(() -> shard(scene).pending().isEmpty());
+        });
+  }
+
+  @Test
+  void theNodesOfALostZoneCanAllBeRemovedAndWritesThenResume() {
+    Scene.play(
+        SimCluster.ENGINES,
+        node -> node.endsWith("-2") ? "b" : "a",
+        scene -> {
+          scene.create("u", List.of("row", "column"));
+          scene.create("v", List.of("memory", "analytic"));
+          scene.upsert(Scene.keys(400), 1000);
+          List<String> lost = scene.engineNodes().stream().filter(it -> it.endsWith("-2")).toList();
+          lost.forEach(scene::kill);
+          scene.clock.sleep(Duration.ofSeconds(5));
+          for (String node : lost) {
+            assertThatThrownBy(() -> scene.upsert(Scene.keys(400), 1000))
+                .hasMessageContaining("two zones");
+            scene.catalog.submit(new Command.RetireNode(node), scene.clock.deadline(Scene.WAIT));
+          }
+          scene.await(() -> lost.stream().noneMatch(scene.catalog.state().nodes()::containsKey));
+
+          scene.upsert(Scene.keys(400), 1000);
+          assertThat(scene.versions("analytic", true)).hasSize(800);
         });
   }
 

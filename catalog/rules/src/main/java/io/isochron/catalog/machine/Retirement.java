@@ -1,6 +1,7 @@
 package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.Loads;
 import io.isochron.catalog.Placement;
 import io.isochron.catalog.state.Node;
@@ -8,6 +9,7 @@ import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.SqlState;
 import java.util.Collections;
+import java.util.List;
 
 /**
  * Lets a node begin to leave only if the cluster can do without it, and without all those that are
@@ -22,8 +24,8 @@ final class Retirement {
       return;
     }
     Node node = draft.node(retire.name());
-    Placement before = new Placement(draft.before.nodes(), draft.domains());
-    Placement after = new Placement(draft.nodes, draft.domains());
+    Placement before = new Placement(draft.before.nodes(), domains(draft, node.name()));
+    Placement after = new Placement(draft.nodes, domains(draft, node.name()));
     int staying = after.usable(node.role()).size();
     if (node.role().equals(Node.GATEWAY) && staying == 0) {
       throw SqlState.INVALID_PARAMETER.error(
@@ -37,6 +39,19 @@ final class Retirement {
         throw Tables.nowhereToGo(table, node.name());
       }
     }
+  }
+
+  /**
+   * What the shards must be able to stay spread over, now that a node is leaving. While just one
+   * zone is up, the nodes of the others may all begin to leave, though none can go before the rest.
+   */
+  static FailureDomains domains(Draft draft, String leaving) {
+    List<Node> up = draft.nodes.values().stream().filter(it -> it.isEngine() && it.up()).toList();
+    boolean isOfLostZone =
+        !up.isEmpty()
+            && up.stream().allMatch(it -> FailureDomains.ZONES.areApart(it, draft.node(leaving)))
+            && !FailureDomains.ZONES.areSpread(up);
+    return isOfLostZone ? FailureDomains.MACHINES : draft.domains();
   }
 
   /** Whether a shard would have to stay on a node that is leaving. */

@@ -125,7 +125,7 @@ final class Tables {
 
   /** Refuses if a leaving node has a copy that could go nowhere else. */
   static void requireOtherHolders(Draft draft, String leaving) {
-    Placement placement = new Placement(draft.nodes, draft.domains());
+    Placement placement = new Placement(draft.nodes, Retirement.domains(draft, leaving));
     Loads loads = new Loads(Loads.Weights.EQUAL);
     for (Table table : draft.tables.values()) {
       for (Shard shard : table.shards()) {

@@ -2,6 +2,7 @@ package io.isochron.coordinator.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
@@ -146,6 +147,14 @@ final class NodeSurvey {
   }
 
   private String leaving(Node node) {
+    FailureDomains domains = FailureDomains.of(state);
+    List<Node> up = state.nodes().values().stream().filter(it -> it.isEngine() && it.up()).toList();
+    if (node.isEngine()
+        && !node.zone().isEmpty()
+        && domains == FailureDomains.ZONES
+        && !domains.areSpread(up)) {
+      return "it is leaving, but only one zone is up: start the others' engine nodes, or remove them all";
+    }
     long copies = state.copiesOn(node.name());
     return copies == 0
         ? "it is leaving, once no write depends on it"

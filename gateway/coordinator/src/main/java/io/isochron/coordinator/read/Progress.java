@@ -7,6 +7,7 @@ import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.capacity.Resilience;
+import io.isochron.coordinator.capacity.SizeSurvey;
 import io.isochron.coordinator.capacity.Sizes;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.error.IsochronException;
@@ -34,8 +35,15 @@ import org.jspecify.annotations.Nullable;
 /** How far the copies have got, asked of the engine nodes themselves. Its calls block. */
 public final class Progress {
   static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration SIZES_SHELF_LIFE = Duration.ofSeconds(5);
   private static final Duration AWAIT_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Consoles ask twice a second. An outlook is kept this long, and so many times what it took. */
+  private static final Duration OUTLOOK_KEPT = Duration.ofSeconds(3);
+
+  private static final int OUTLOOK_DUTY = 20;
+
+  /** How often a wait for a node's answer looks whether its copies have been replaced. */
+  private static final Duration GLANCE = Duration.ofMillis(200);
 
   /** The {@code state} of {@code sys.shards}. */
   public enum CopyState {
@@ -70,17 +78,29 @@ public final class Progress {
   public record NodeStatus(
       Node node, NodeState state, boolean votes, List<String> troubles, @Nullable String cause) {}
 
+  private record Outlook(
+      Map<String, Node> nodes, List<Resilience.Verdict> verdicts, Deadline stale) {}
+
   private final Peers peers;
-  private final Sizes sizes;
+  private volatile @Nullable Outlook outlook;
 
   public Progress(Catalog catalog, Network network, Scheduler scheduler) {
     peers = new Peers(catalog, network, scheduler);
-    sizes = new Sizes(peers, SIZES_SHELF_LIFE);
   }
 
-  /** What losing each zone and each machine would do. */
+  /** What losing each zone and each machine would do, as of a moment ago. */
   public List<Resilience.Verdict> resilience(CatalogState state) {
-    return new Resilience(state, sizes.refresh(state.nodes())).verdicts();
+    Outlook known = outlook;
+    if (known == null || known.stale.hasPassed() || !known.nodes.equals(state.nodes())) {
+      // The survey must be younger than the state, or copies that have been built seem missing.
+      SizeSurvey sizes = new Sizes(peers, Duration.ZERO).refresh(state.nodes());
+      long began = peers.scheduler().nanoTime();
+      List<Resilience.Verdict> verdicts = new Resilience(state, sizes).verdicts();
+      Duration kept = OUTLOOK_KEPT.plusNanos(OUTLOOK_DUTY * (peers.scheduler().nanoTime() - began));
+      known = new Outlook(state.nodes(), verdicts, peers.scheduler().deadline(kept));
+      outlook = known;
+    }
+    return known.verdicts;
   }
 
   /** Waits until every copy has applied a delta that {@code state} has. Skips none. */
@@ -101,6 +121,11 @@ public final class Progress {
       List<String> behind = new ArrayList<>();
       asked.forEach(
           (name, reply) -> {
+            while (!peers.scheduler().awaitDone(reply, GLANCE)) {
+              if (peers.catalog().state().copiesOn(name) == 0) {
+                return;
+              }
+            }
             try {
               Futures.join(reply);
               done.add(name);
