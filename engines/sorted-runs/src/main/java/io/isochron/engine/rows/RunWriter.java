@@ -47,6 +47,7 @@ public final class RunWriter {
   private long minFrom = Long.MAX_VALUE;
   private long maxFrom;
   private double sumOfTos;
+  private long minTo = Long.MAX_VALUE;
   private long maxTo;
 
   public RunWriter(Sink sink, Paging paging) {
@@ -113,6 +114,7 @@ public final class RunWriter {
       long to = rows.frame().sysTo(rows.data(), rows.starts()[row]);
       minFrom = Math.min(minFrom, from);
       maxFrom = Math.max(maxFrom, from);
+      minTo = Math.min(minTo, to);
       maxTo = Math.max(maxTo, to);
       tos += (double) to;
     }
@@ -135,7 +137,8 @@ public final class RunWriter {
     if (!frames.isEmpty()) {
       endSection();
     }
-    double meanTo = sumOfTos / Math.max(1, entries);
+    // Large deltas round. A mean below the least would have the run merged for ever, to no effect.
+    double meanTo = entries == 0 ? 0 : Math.max(sumOfTos / entries, (double) minTo);
     return new Footer(
         entries,
         bytes,

@@ -4,6 +4,7 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.Tag;
 import io.isochron.core.error.IsochronException;
@@ -144,8 +145,12 @@ public final class Policies {
 
   private void archive(Table table) {
     long horizon = Math.min(deltaAgo(table.history().hotFor()), table.lastDelta());
-    long overdue = horizon - Math.max(table.history().oldestHot(), table.createdAt());
-    if (overdue > 0 && overdue >= (table.lastDelta() - horizon) / LEAST_SHARE) {
+    DeltaGaps gaps = catalog.state().gaps();
+    long hot = gaps.countUpTo(table.lastDelta()) - gaps.countUpTo(horizon);
+    long overdue =
+        gaps.countUpTo(horizon)
+            - gaps.countUpTo(Math.max(table.history().oldestHot(), table.createdAt()));
+    if (overdue > 0 && overdue >= hot / LEAST_SHARE) {
       archiver.archive(table.id(), horizon, pace());
     }
   }
