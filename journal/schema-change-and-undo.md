@@ -38,7 +38,7 @@ folded one after another; folding several at once is untried.
 A definition among other statements committed at once. Making it atomic needs a schema that only its own
 write sees, and shards placed before their table exists. Refusing it would break the common
 `CREATE TABLE ...; INSERT ...`. So a later error came with a warning that named what stayed. [A later fix](bugs/07-refused-drop-purges.md)
-replaced that.
+replaced that, and [a branch of the catalog](definitions-in-a-branch.md) has replaced the fix.
 
 ## The property test runs in the simulation
 
