@@ -56,7 +56,11 @@ Nine nodes on four cores of a machine with a load of over 100, so only the ratio
 
 | | Before | Now |
 | --- | --: | --: |
-TABLE
+| `ADD COLUMN` on its own, median of 100, two rounds | 42 and 39 ms | 90 and 87 ms |
+| `CREATE TABLE` on its own, median of 10, two rounds | 274 and 166 ms | 344 and 189 ms |
+| 1,000 `ADD COLUMN`s in one query | 55 s | 58 s |
+| The other connection's longest wait meanwhile | 8.6 s | 0.4 s |
+| 50 `CREATE TABLE`s in one query, and that wait | 8.1 s and 2.0 s | 6.5 s and 0.3 s |
 
 A definition on its own is two or three entries where it was one. Folding them into one would bring back a second path, for a statement that is rare.
 The rule itself takes 0.6 ms for each of 1,000 columns.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.core.error.SqlState;
 import java.io.StringReader;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -100,6 +101,38 @@ class MigrationsTest extends GatewayTest {
     assertThat(one.run("UPDATE # SET n = n + x RETURNING n")).contains("15", "24");
     one.run("ALTER TABLE # ADD y TEXT DEFAULT 'y'; COMMIT");
     assertEverywhere("TABLE # ORDER BY id", "1,a,15,4,y;2,b,24,4,y");
+  }
+
+  @Test
+  void aChangeSeesANewDefaultInRowsThatTheGatewayNoLongerKeeps() throws SQLException {
+    one.run("BEGIN; " + CREATE + "; " + upsert(1, 300_000));
+    one.run("ALTER TABLE #_new ADD d INT DEFAULT 5; SAVEPOINT s");
+    one.refuses(SqlState.NOT_NULL_VIOLATION, "ALTER TABLE #_new ADD x INT NOT NULL");
+    one.run("ROLLBACK TO s; UPDATE #_new SET v = d * 2 WHERE id % 1000 = 1 AND d = 5; COMMIT");
+    assertEverywhere("SELECT count(*) FROM #_new WHERE v = 10 AND d = 5", "301");
+  }
+
+  @Test
+  void aPreparedStatementFollowsItsTransactionsDefinitions() throws SQLException {
+    two.connection().setAutoCommit(false);
+    try (PreparedStatement insert =
+        two.connection().prepareStatement("INSERT INTO " + table + " (id) VALUES (?)")) {
+      int id = 10;
+      for (String definition :
+          List.of(
+              "ALTER TABLE # ADD x INT DEFAULT 1",
+              "DROP TABLE #; CREATE TABLE # (v TEXT DEFAULT 'v', id BIGINT PRIMARY KEY)",
+              "ALTER TABLE # DROP v; ALTER TABLE # ADD v INT DEFAULT 3")) {
+        two.run(definition);
+        // The driver gives a statement a name at its fifth use.
+        for (int row = 0; row < 6; row++) {
+          insert.setLong(1, id++);
+          insert.executeUpdate();
+        }
+      }
+    }
+    two.connection().commit();
+    assertThat(one.run("SELECT count(*), min(id), sum(v) FROM #")).isEqualTo("12,16,36");
   }
 
   @Test
