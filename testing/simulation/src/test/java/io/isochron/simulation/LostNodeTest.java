@@ -13,10 +13,10 @@ import io.isochron.rpc.Network;
 import io.isochron.supervisor.SupervisorSettings;
 import io.isochron.testkit.sim.SimProcess;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -194,7 +194,13 @@ class LostNodeTest {
         scene -> {
           String wiped = scene.holder("column");
           Node kin = scene.catalog.state().nodes().get(scene.holder("analytic"));
-          AtomicInteger refusals = new AtomicInteger();
+          List<String> asked = new ArrayList<>();
+          scene.network.tap(
+              (from, to, _, request) -> {
+                if (from.equals(wiped) && request instanceof ReadCalls.OpenScan) {
+                  asked.add(to);
+                }
+              });
           Network impostor = scene.network.attach((SimProcess) scene.clock, kin.address());
           HealthCalls.Report alive =
               new HealthCalls.Report(kin.currentBoot(), 0, false, Map.of(), null, null);
@@ -202,7 +208,6 @@ class LostNodeTest {
           impostor.serve(
               ReadCalls.OPEN_SCAN,
               _ -> {
-                refusals.incrementAndGet();
                 throw SqlState.OUT_OF_MEMORY.error("merging a shard's versions needs more");
               });
           scene.kill(wiped);
@@ -210,7 +215,7 @@ class LostNodeTest {
           scene.restart(wiped, Scene.Setup.USUAL);
 
           assertThat(scene.versions(wiped, true)).hasSize(KEYS.size());
-          assertThat(refusals).hasPositiveValue();
+          assertThat(asked).containsExactly(kin.name(), scene.holder("row"));
         });
   }
 
