@@ -2,7 +2,9 @@ package io.isochron.torture;
 
 import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.testkit.postgres.PostgresServer;
+import io.isochron.testkit.tools.ClickHouseServer;
 import io.isochron.testkit.tools.RealServer;
+import io.isochron.testkit.tools.TarantoolServer;
 import io.isochron.testkit.tools.ValkeyServer;
 import io.isochron.torture.clients.Auditor;
 import io.isochron.torture.clients.Patience;
@@ -20,11 +22,12 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Tables in the built-in engines, PostgreSQL and Valkey together, while the two servers are killed,
- * paused, emptied and set back behind their nodes.
+ * Tables in the built-in engines and in every kind of real server together, while the servers are
+ * killed, paused, emptied and set back behind their nodes.
  */
 final class RealEngines {
-  private static final List<String> ADDED = List.of("postgres", "valkey");
+  private static final List<String> ADDED =
+      List.of("postgres", "valkey", "clickhouse", "tarantool");
 
   /** What is done to a server. */
   private enum Blow {
@@ -49,10 +52,15 @@ final class RealEngines {
     LocalCluster cluster = LocalCluster.open(run.folder.resolve("cluster"));
     int port = cluster.config().withRole(Rig.GATEWAY).getFirst().sqlPort().listen().port();
     try (RealServer postgres = new PostgresServer(port + 97, List.of());
-        RealServer valkey = new ValkeyServer(port + 98)) {
+        RealServer valkey = new ValkeyServer(port + 98);
+        RealServer clickHouse = new ClickHouseServer(port + 96, ClickHouseServer.Build.DEBIAN);
+        RealServer tarantool = new TarantoolServer(port + 95)) {
+      List<RealServer> started = List.of(postgres, valkey, clickHouse, tarantool);
+      Map<String, Integer> least = new TreeMap<>(Map.of("writes committed", 50));
       Map<String, RealServer> servers = new TreeMap<>();
       for (String role : ADDED) {
-        RealServer server = role.equals("postgres") ? postgres : valkey;
+        RealServer server = started.get(ADDED.indexOf(role));
+        least.put("reads on " + role, 20);
         servers.put(
             cluster.add(role, server.url(), node -> node.withMemoryMb(run.options.memoryMb())),
             server);
@@ -60,12 +68,12 @@ final class RealEngines {
       run.check(
           rig.settings(),
           rig.patience(),
-          Map.of("writes committed", 50, "reads on postgres", 20, "reads on valkey", 20),
+          least,
           (trial, auditor) -> new RealEngines(run, rig).play(trial, auditor, servers));
     }
   }
 
-  /** Each round deals every blow to both servers, and the first is played however long it takes. */
+  /** Each round deals every blow to every server, and the first is played however long it takes. */
   private void play(Trial trial, Auditor auditor, Map<String, RealServer> servers) {
     auditor.addEngines(ADDED);
     auditor.awaitHealed();

@@ -42,7 +42,7 @@ final class Http implements AutoCloseable {
   private static final int USUAL_PORT = 8123;
   private static final int USUAL_TLS_PORT = 8443;
   private static final int MOST_AT_ONCE = 16;
-  private static final int SMALL_APPLIES_AT_ONCE = 3;
+  private static final int SMALL_APPLIES_AT_ONCE = 8;
 
   /**
    * The server keeps its reply until the statement has ended, so that an error shows in the status.
@@ -71,6 +71,7 @@ final class Http implements AutoCloseable {
   private final HttpClient client =
       HttpClient.newBuilder()
           .version(HttpClient.Version.HTTP_1_1)
+          .executor(Runnable::run) // Each hop to another thread waits for a core.
           .proxy(HttpClient.Builder.NO_PROXY)
           .connectTimeout(CONNECT_PATIENCE)
           .build();

@@ -49,7 +49,7 @@ final class Namespace implements Server {
   /** Only a trial shows what a user may do, so this makes a table and drops it again. */
   @Override
   public void check() {
-    http.texts("SELECT version()");
+    http.texts("SELECT version()"); // A server that is away, or a wrong login, is not "unfit".
     String trial = qualified("trial_" + Long.toHexString(new SecureRandom().nextLong()));
     try {
       createDatabaseIfMissing();

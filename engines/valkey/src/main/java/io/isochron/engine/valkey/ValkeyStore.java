@@ -8,11 +8,12 @@ import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.schema.Schema;
+import io.isochron.engine.Copy;
 import io.isochron.engine.Scan;
 import io.isochron.engine.Snapshot;
+import io.isochron.engine.server.ChangeLog;
 import io.isochron.engine.server.Mark;
 import io.isochron.engine.server.Store;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -36,19 +37,21 @@ record ValkeyStore(Script script) implements Store {
 
   @Override
   public void apply(long previous, long delta, Schema schema, BatchCursor changes) {
+    add(previous, delta, changes.map(batch -> ChangeLog.at(delta, batch)));
+  }
+
+  @Override
+  public void applyAll(long previous, Schema schema, List<Copy.Delta> deltas) {
+    add(previous, deltas.getLast().delta(), BatchCursor.of(List.of(ChangeLog.of(deltas))));
+  }
+
+  private void add(long previous, long delta, BatchCursor changes) {
     String step = script.last(0, NO_KEYS).step();
     Steps steps = new Steps(script, previous, step);
     if (!step.equals(Script.AT_REST)) {
       undoAfter(previous, steps);
     }
-    changes.forEach(
-        batch -> {
-          LongVector ops = batch.longs(ColumnIds.OP);
-          steps.add(
-              IntStream.range(0, batch.rows())
-                  .mapToObj(row -> Members.of(batch, row, delta, ops.get(row) == ColumnIds.UPSERT))
-                  .toList());
-        });
+    changes.forEach(batch -> steps.add(members(batch)));
     steps.finish(delta);
   }
 
@@ -64,29 +67,17 @@ record ValkeyStore(Script script) implements Store {
 
   @Override
   public void fill(Snapshot snapshot, BatchCursor versions) {
-    Steps steps = new Steps(script, 0, Script.AT_REST);
-    versions.forEach(batch -> steps.add(members(batch)));
-    steps.finish(snapshot.delta());
+    add(0, snapshot.delta(), ChangeLog.leaving(versions));
     script.purge(snapshot.historyFloor(), List.of());
   }
 
-  /** At the end of a batch, a version gets an ending member that the next may make needless. */
-  private static List<byte[]> members(Batch versions) {
-    BytesVector keys = versions.keys();
-    LongVector from = versions.longs(ColumnIds.SYS_FROM);
-    LongVector to = versions.longs(ColumnIds.SYS_TO);
-    List<byte[]> members = new ArrayList<>();
-    for (int row = 0; row < versions.rows(); row++) {
-      members.add(Members.of(versions, row, from.get(row), true));
-      boolean replaced =
-          row + 1 < versions.rows()
-              && from.get(row + 1) == to.get(row)
-              && keys.compare(row, keys, row + 1) == 0;
-      if (!replaced && to.get(row) != ColumnIds.CURRENT) {
-        members.add(Members.of(versions, row, to.get(row), false));
-      }
-    }
-    return members;
+  private static List<byte[]> members(Batch changes) {
+    LongVector deltas = changes.longs(ColumnIds.SYS_FROM);
+    LongVector ops = changes.longs(ColumnIds.OP);
+    return IntStream.range(0, changes.rows())
+        .mapToObj(
+            row -> Members.of(changes, row, deltas.get(row), ops.get(row) == ColumnIds.UPSERT))
+        .toList();
   }
 
   @Override

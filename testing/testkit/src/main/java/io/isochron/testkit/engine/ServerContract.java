@@ -9,6 +9,7 @@ import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.disk.Disk;
+import io.isochron.core.disk.LocalDisk;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Schema;
@@ -23,6 +24,9 @@ import io.isochron.engine.server.ServerProvider;
 import io.isochron.engine.server.ServerUrl;
 import io.isochron.engine.server.Store;
 import io.isochron.testkit.sim.SimDisk;
+import io.isochron.testkit.tools.Tools;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -40,6 +44,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * {@link EngineContract} for a plug-in whose copies lie in a real server, which may also lose them
@@ -280,6 +285,40 @@ public abstract class ServerContract extends EngineContract {
       }
       try (Copy reopened = recovered.open(Trial.ID)) {
         assertThat(NumberedRows.count(reopened, Scan.at(2))).isEqualTo(40);
+      }
+    }
+  }
+
+  /** Nothing tells a snapshot of whole disks from them, so it has the node's claims and tokens. */
+  @Test
+  void ofANodeAndItsSnapshotOnlyTheFirstToWriteKeepsTheCopy(@TempDir Path folder)
+      throws IOException {
+    UUID cluster = UUID.randomUUID();
+    Function<String, ServerEngine> start =
+        name ->
+            ServerEngine.ofNode(
+                namespace -> plugin().client(ServerUrl.parse(url()), namespace),
+                new LocalDisk(folder.resolve(name), cluster),
+                "node",
+                1);
+    try (ServerEngine original = start.apply("original");
+        Copy overtaken = original.open(Trial.ID)) {
+      NumberedRows.apply(overtaken, NumberedRows.upserts(LongStream.range(0, 10)));
+      Tools.run(folder, List.of("cp", "-a", "original", "snapshot"));
+      try (ServerEngine snapshot = start.apply("snapshot");
+          Copy kept = snapshot.open(Trial.ID)) {
+        NumberedRows.apply(kept, NumberedRows.upserts(LongStream.range(0, 20)));
+
+        assertRefused(() -> NumberedRows.count(overtaken, Scan.at(1)));
+        assertRefused(() -> NumberedRows.apply(overtaken, NumberedRows.upserts(LongStream.of(99))));
+        original.drop(Trial.ID);
+        try (Copy rebuilt = original.open(Trial.ID)) {
+          NumberedRows.apply(rebuilt, NumberedRows.upserts(LongStream.range(0, 5)));
+          original.sweep();
+          snapshot.sweep();
+          assertThat(NumberedRows.count(rebuilt, Scan.at(1))).isEqualTo(5);
+        }
+        assertThat(NumberedRows.count(kept, Scan.at(2))).isEqualTo(20);
       }
     }
   }
