@@ -209,6 +209,7 @@ final class Run extends Worker {
     @Override
     public void checkCancelled() {
       check.run();
+      resources().checkIfHelping();
     }
 
     @Override

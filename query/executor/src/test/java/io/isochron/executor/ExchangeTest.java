@@ -13,6 +13,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.disk.LocalDisk;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Scheduler;
 import io.isochron.core.schema.DataType;
 import io.isochron.engine.Scan;
 import io.isochron.executor.exchange.ReportPool;
@@ -38,6 +40,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -163,14 +166,15 @@ class ExchangeTest {
     }
   }
 
-  private static ReportPool poolOn(Disk disk, int reports) {
-    return new ReportPool(Pools.SCHEDULER, new Scratch(disk), SMALL, 2, reports);
+  /** One report at a time, on one thread, so that no file changes between two reads of its rows. */
+  private static ReportPool poolOn(Disk disk) {
+    return new ReportPool(Pools.SCHEDULER, new Scratch(disk), SMALL, 1, 1);
   }
 
   @Test
   void aDamagedScratchFileFailsTheQuery(@TempDir Path folder) throws IOException {
     Disk disk = new LocalDisk(folder, UUID.randomUUID());
-    try (RowCursor rows = Query.prepare(sorted).run(spilling(0, poolOn(disk, 1)))) {
+    try (RowCursor rows = Query.prepare(sorted).run(spilling(0, poolOn(disk)))) {
       assertThat(rows.next()).isNotNull();
       for (String name : disk.list()) {
         byte[] bytes = Files.readAllBytes(folder.resolve(name));
@@ -187,7 +191,7 @@ class ExchangeTest {
   @Test
   void whatACrashLeftIsDeletedAtTheNextStart(@TempDir Path folder) {
     Disk disk = new LocalDisk(folder, UUID.randomUUID());
-    assertThat(Query.prepare(sorted).run(spilling(0, poolOn(disk, 1))).next()).isNotNull();
+    assertThat(Query.prepare(sorted).run(spilling(0, poolOn(disk))).next()).isNotNull();
     assertThat(disk.list()).isNotEmpty();
     var _ = new Scratch(disk);
     assertThat(disk.list()).isEmpty();
@@ -205,7 +209,7 @@ class ExchangeTest {
                     method.getName().equals("freeBytes")
                         ? (Object) (400_000 - real.usedBytes(""))
                         : method.invoke(real, arguments));
-    ReportPool pool = poolOn(small, 1);
+    ReportPool pool = poolOn(small);
     Plan many = new Plan.Series(integer(1), integer(200_000), integer(1));
     assertThat(spilling(0, pool).failure(Plan.Aggregate.distinct(many))).isEqualTo("53100");
     assertThat(real.list()).isEmpty();
@@ -214,7 +218,7 @@ class ExchangeTest {
 
   @Test
   void aReportWaitsInLineAndCanBeCancelledThere(@TempDir Path folder) {
-    ReportPool pool = poolOn(new LocalDisk(folder, UUID.randomUUID()), 1);
+    ReportPool pool = poolOn(new LocalDisk(folder, UUID.randomUUID()));
     CompletableFuture<List<String>> second;
     try (Resources first = pool.lease()) {
       first.admit(() -> {});
@@ -230,8 +234,26 @@ class ExchangeTest {
   }
 
   @Test
+  @Timeout(60)
+  void aQueryRunsAndCanBeCancelledWhileOthersKeepEveryThread() {
+    CompletableFuture<Done> release = new CompletableFuture<>();
+    for (int i = 0; i < Pools.SCHEDULER.threads(Scheduler.Pool.REPORT); i++) {
+      var _ = Pools.SCHEDULER.compute(Scheduler.Pool.REPORT, release::join);
+    }
+    try {
+      ReportPool pool = Pools.of(SMALL, 3);
+      assertThat(spilling(0, pool).run(sorted)).hasSize(1500);
+      FakeCluster cancelled = spilling(0, pool);
+      cancelled.checksUntilCancelled = 400;
+      assertThat(cancelled.failure(sorted)).isEqualTo("57014");
+    } finally {
+      release.complete(Done.DONE);
+    }
+  }
+
+  @Test
   void aReportWhoseClientIsNotReadingLetsTheNextOneRun(@TempDir Path folder) {
-    ReportPool pool = poolOn(new LocalDisk(folder, UUID.randomUUID()), 1);
+    ReportPool pool = poolOn(new LocalDisk(folder, UUID.randomUUID()));
     try (RowCursor suspended = Query.prepare(sorted).run(spilling(0, pool))) {
       int[] count = {suspended.next().count()};
       assertThat(spilling(1, pool).run(sorted)).hasSize(1500);

@@ -1,6 +1,5 @@
 package io.isochron.executor.exchange;
 
-import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.executor.rows.Cursors;
 import io.isochron.executor.rows.Memory;
@@ -10,7 +9,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +43,7 @@ final class Gather implements RowCursor {
     final Memory.Share ahead;
     final RowCursor rows;
     final List<Rows> batches = new ArrayList<>();
-    CompletableFuture<Done> filling = CompletableFuture.completedFuture(Done.DONE);
+    Job filling;
     boolean ended;
     volatile boolean isAwaited;
 
@@ -54,11 +52,12 @@ final class Gather implements RowCursor {
       task = leader.fork(Gather.this::checkOpen, isPaid);
       ahead = task.memory().share("reading ahead");
       rows = Cursors.lazy(() -> parts.open(part, task));
+      filling = startFilling();
     }
 
-    void startFilling() {
+    Job startFilling() {
       isAwaited = !readsAhead;
-      filling = leader.resources().start(this::fill);
+      return leader.resources().start(this::fill);
     }
 
     private void fill() {
@@ -77,7 +76,7 @@ final class Gather implements RowCursor {
     }
 
     void close() {
-      leader.resources().await(filling, () -> {});
+      filling.finish();
       rows.close();
       task.close();
       spare.add(isPaid ? -task.sizes().taskBytes() : 0);
@@ -100,19 +99,19 @@ final class Gather implements RowCursor {
         return null;
       }
       head.isAwaited = true;
-      leader.resources().await(head.filling, leader::checkCancelled);
+      leader.resources().awaitAny(List.of(head.filling), leader::checkCancelled);
       readsAhead = true;
       ready.addAll(head.batches);
       head.batches.clear();
       head.ahead.set(Math.min(head.ahead.bytes(), ready.stream().mapToLong(Rows::byteSize).sum()));
-      if (head.filling.isCompletedExceptionally()) {
+      if (head.filling.outcome().isCompletedExceptionally()) {
         if (ready.isEmpty()) {
-          Futures.join(head.filling);
+          Futures.join(head.filling.outcome());
         }
       } else if (head.ended) {
         open.remove().close();
       } else {
-        head.startFilling();
+        head.filling = head.startFilling();
       }
     }
     return ready.remove();
@@ -125,7 +124,6 @@ final class Gather implements RowCursor {
         return;
       }
       open.add(new Slot(nextPart++, isPaid));
-      open.getLast().startFilling();
     }
   }
 

@@ -2,16 +2,17 @@ package io.isochron.executor.exchange;
 
 import io.isochron.core.disk.Disk;
 import io.isochron.core.run.Done;
-import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.run.Turns;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The threads and the scratch space that a gateway's queries share. Each thread comes with the
@@ -26,6 +27,9 @@ public final class ReportPool {
   /** What a report may need outside the pool's threads: a join's table, and one task put aside. */
   private static final long BYTES_A_REPORT = 48 << 20;
 
+  /** When no thread has come free for this long, a query does its jobs on its own. */
+  private static final Duration LONGEST_STANDSTILL = Duration.ofMillis(500);
+
   private static final int MOST_REPORTS = 64;
   private static final long BUSY = Long.MIN_VALUE;
 
@@ -34,6 +38,9 @@ public final class ReportPool {
   private final Sizes sizes;
   private final int threads;
   private final Turns turns;
+
+  /** When a thread last took a job. */
+  private volatile long lastMove;
 
   /** The queries that have a turn. Guarded by this. */
   private final Set<Lease> admitted = new LinkedHashSet<>();
@@ -49,6 +56,7 @@ public final class ReportPool {
     this.sizes = sizes;
     this.threads = threads;
     turns = new Turns(reports);
+    lastMove = scheduler.nanoTime();
   }
 
   /** The pool of a gateway that has this disk, and lets a query hold so many bytes. */
@@ -90,6 +98,9 @@ public final class ReportPool {
     private final Queue<Scratch.File> files = new ConcurrentLinkedQueue<>();
     private volatile boolean isReport;
     private volatile long idleSince = BUSY;
+    private volatile @Nullable Thread helper;
+    private Runnable helperCheck = () -> {};
+    private boolean hasHelped;
 
     @Override
     public Sizes sizes() {
@@ -102,14 +113,54 @@ public final class ReportPool {
     }
 
     @Override
-    public CompletableFuture<Done> start(Runnable work) {
-      return scheduler.compute(Scheduler.Pool.REPORT, Futures.asSupplier(work));
+    public Job start(Runnable work) {
+      Job job = new Job(scheduler, work);
+      var _ =
+          scheduler.compute(
+              Scheduler.Pool.REPORT,
+              () -> {
+                lastMove = scheduler.nanoTime();
+                job.run();
+                return Done.DONE;
+              });
+      return job;
     }
 
     @Override
-    public void await(CompletableFuture<?> work, Runnable check) {
-      while (!scheduler.awaitDone(work, CHECK_EVERY)) {
+    public void awaitAny(List<Job> jobs, Runnable check) {
+      CompletableFuture<?> any =
+          CompletableFuture.anyOf(
+              jobs.stream().map(Job::outcome).toArray(CompletableFuture<?>[]::new));
+      while (!scheduler.awaitDone(any, isStuck(jobs) && hasHelped ? Duration.ZERO : CHECK_EVERY)) {
         check.run();
+        if (isStuck(jobs)) {
+          help(jobs.getFirst(), check);
+        }
+      }
+    }
+
+    private boolean isStuck(List<Job> jobs) {
+      return scheduler.nanoTime() - lastMove > LONGEST_STANDSTILL.toNanos()
+          && jobs.stream().allMatch(Job::isQueued);
+    }
+
+    /** The job's memory then comes with the query's turn, and not with a thread. */
+    private void help(Job job, Runnable check) {
+      admit(check);
+      hasHelped = true;
+      helperCheck = check;
+      helper = Thread.currentThread();
+      try {
+        job.run();
+      } finally {
+        helper = null;
+      }
+    }
+
+    @Override
+    public void checkIfHelping() {
+      if (Thread.currentThread().equals(helper)) {
+        helperCheck.run();
       }
     }
 

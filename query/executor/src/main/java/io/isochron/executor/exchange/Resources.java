@@ -1,7 +1,6 @@
 package io.isochron.executor.exchange;
 
-import io.isochron.core.run.Done;
-import java.util.concurrent.CompletableFuture;
+import java.util.List;
 
 /** The threads and the scratch space of one run of a query. Thread-safe. */
 public interface Resources extends AutoCloseable {
@@ -17,14 +16,20 @@ public interface Resources extends AutoCloseable {
   }
 
   /** Runs work on another thread. It may wait for an engine node, but not for other such work. */
-  default CompletableFuture<Done> start(Runnable work) {
+  default Job start(Runnable work) {
     throw new IllegalStateException("a query with one thread starts no other");
   }
 
-  /** Waits for work to end in any way, and calls {@code check} now and then. */
-  default void await(CompletableFuture<?> work, Runnable check) {
+  /**
+   * Waits for one of some jobs to end in any way, and calls {@code check} now and then. If other
+   * queries keep every thread for long, it does a job itself.
+   */
+  default void awaitAny(List<Job> jobs, Runnable check) {
     throw new IllegalStateException("a query with one thread waits for no other");
   }
+
+  /** In a job that {@link #awaitAny} is doing itself, calls its {@code check}. */
+  default void checkIfHelping() {}
 
   /** Waits until the query may run as a report, and calls {@code check} now and then. */
   default void admit(Runnable check) {}

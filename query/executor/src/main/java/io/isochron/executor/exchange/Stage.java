@@ -2,11 +2,9 @@ package io.isochron.executor.exchange;
 
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
-import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Runs a task for each part of some work, and ends only when all have. */
@@ -18,8 +16,8 @@ public final class Stage {
   }
 
   private final Task leader;
-  private final List<CompletableFuture<Done>> started = new ArrayList<>();
-  private final List<CompletableFuture<Done>> running = new ArrayList<>();
+  private final List<Job> started = new ArrayList<>();
+  private final List<Job> running = new ArrayList<>();
 
   /** The parts from this one on are no longer wanted. */
   private final AtomicInteger wanted;
@@ -52,16 +50,16 @@ public final class Stage {
   private void run(int threads, Body body) {
     try {
       while (started.size() < wanted.get()) {
-        awaitAtMost(threads - 1, leader::checkCancelled);
+        awaitAtMost(threads - 1);
         leader.checkCancelled();
         start(started.size(), body);
       }
-      awaitAtMost(0, leader::checkCancelled);
+      awaitAtMost(0);
     } finally {
       wanted.set(0);
-      awaitAtMost(0, () -> {});
+      running.forEach(Job::finish);
     }
-    started.forEach(Futures::join);
+    started.forEach(job -> Futures.join(job.outcome()));
   }
 
   private void start(int part, Body body) {
@@ -87,13 +85,11 @@ public final class Stage {
     running.add(started.getLast());
   }
 
-  private void awaitAtMost(int count, Runnable check) {
-    running.removeIf(CompletableFuture::isDone);
+  private void awaitAtMost(int count) {
+    running.removeIf(Job::isDone);
     while (running.size() > count) {
-      leader
-          .resources()
-          .await(CompletableFuture.anyOf(running.toArray(CompletableFuture<?>[]::new)), check);
-      running.removeIf(CompletableFuture::isDone);
+      leader.resources().awaitAny(running, leader::checkCancelled);
+      running.removeIf(Job::isDone);
     }
   }
 }
