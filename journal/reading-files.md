@@ -65,3 +65,20 @@ hash partitions on disk that are split again when they outgrow their budget. It 
 
 The cold store's code writes and reads only its own plain pages. Hardwood reads the other encodings and needs
 no Hadoop classes. Only its 1.1 beta has a writer.
+
+## The speed of the other formats
+
+A delta of a million rows was timed in each form, with loader and cluster on four cores of a busy machine. The figures are the loader's CPU seconds,
+which varied less than the wall time. Plain CSV took 0.45, gzip 1.0, Parquet 7, and a German file (semicolons, decimal commas, `25.01.2027`) 51.
+
+| Change | Gain by itself |
+| --- | --- |
+| `UsualValues` writes Parquet's usual values straight into COPY's text | 8 to 12 s became 6 to 8. The profile then showed little Java at all |
+| Parquet runs under the quick compiler alone | 4.9 to 7.4 s became 3.2. The optimizing compiler had cost more than the whole job, and still lost at three million rows: 9 to 24 s against 6.3 |
+| Digits are written without dividing longs, which the quick compiler does by a call | 3.2 became 2.7 |
+| ISO times and numbers with one mark pass no regular expression | A file with semicolons and ISO dates, from 30 s to 10 |
+| `KnownDays` remembers how a day was read | The German file's survey alone had taken 9 s; the whole load then took 13 |
+| A first line with a semicolon turns the optimizing compiler on | 13 s became 7 |
+
+Binary COPY was not tried, since the gateway's text parser is the tuned one. About 0.5 s of what is left for Parquet is loading the library's classes,
+which the ahead-of-time cache lacks; `--watch` pays that once. One gzip file is bound by its one inflating thread, as is one row group by its reader.

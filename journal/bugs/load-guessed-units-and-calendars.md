@@ -14,6 +14,7 @@ root: a class of input was accepted whole (any currency sign, any word before a 
 | `10:30 CET` in July was an hour off | People write the winter name all year | Refused where `--time-zone` shows it |
 | Spark's `0001-01-01` became `0001-12-30 BC` | The footer's legacy calendar was ignored | `ParquetOrigin` refuses the days on which the calendars differ |
 | An INT96 of Hive or Impala was off by a zone | All were taken for instants | Read by their writer, or refused where the readings differ |
+| An hour from pandas became 3600000000 | Only Arrow's schema in the footer says that it is a duration | `ArrowTypes` refuses it |
 | A double became `1.23456789E7` in text; a number became its digits in a BYTEA | Java's `toString` went to COPY | Text is written by the cast's own code, and unlike types are refused |
 
 **Not chosen.** Rebasing legacy days would be exact for dates, but instants need the zone tables of the writer's JVM,

@@ -9,7 +9,6 @@ import io.isochron.loader.input.Dialect.DateOrder;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -80,7 +79,7 @@ final class Dates {
   /**
    * How a date that begins with its day or month is written. A program writes all its dates alike.
    *
-   * @param form its separator, and whether it has a weekday, a time, seconds, and AM or PM
+   * @param form its separator, and whether it has a weekday, a time, seconds, AM or PM, and a zone
    * @param padding two bits for each of the first two numbers: it has a leading zero, or lacks one
    */
   record Spelling(String form, int padding) {
@@ -99,11 +98,18 @@ final class Dates {
     if (date == null || !date.matches() || !isNumber(date.group(3))) {
       return new Spelling("", 0);
     }
-    String time = Objects.toString(afterDate(withoutDash(date.group(5))).group("time"), "");
+    String rest = withoutDash(date.group(5));
+    Matcher after = afterDate(rest);
+    String time = after.group("time");
     String form =
         (date.start(1) > 0 ? "weekday " : "")
             + date.group().substring(date.end(1), date.start(3))
-            + (time.isEmpty() ? "" : "time" + time.replaceAll("(?i)[^:m]", ""));
+            + (time == null
+                ? ""
+                : rest.substring(0, after.start("time")).strip()
+                    + "time"
+                    + time.replaceAll("(?i)[^:m]", ""))
+            + (after.group("zone").isEmpty() ? "" : " zone");
     return new Spelling(form, padding(date.group(1)) | padding(date.group(3)) << 2);
   }
 

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Some row groups of a Parquet file. Its columns are matched with the table's by name. */
@@ -81,8 +82,14 @@ final class ParquetRows implements Rows {
     try (ParquetFileReader file = open(source)) {
       fields = fields(source, file, table, dialect);
       groups = file.getFileMetaData().rowGroups();
-    } catch (IOException e) {
-      throw source.unreadable(e);
+      if (!dialect.asWritten()) {
+        ArrowTypes.requireNoDuration(
+            source,
+            file.getFileMetaData(),
+            IntStream.range(0, fields.size()).filter(i -> fields.get(i) != null).boxed().toList());
+      }
+    } catch (IOException | RuntimeException e) {
+      throw failure(source, e);
     }
     requireCodecs(source, groups);
     List<Piece> pieces = new ArrayList<>();
@@ -145,7 +152,7 @@ final class ParquetRows implements Rows {
       }
       return row == null ? null : values;
     } catch (IOException | RuntimeException e) {
-      throw failure(e);
+      throw failure(source, e);
     }
   }
 
@@ -163,11 +170,11 @@ final class ParquetRows implements Rows {
       }
       return row != null;
     } catch (IOException | RuntimeException e) {
-      throw failure(e);
+      throw failure(source, e);
     }
   }
 
-  private IsochronException failure(Exception cause) {
+  private static IsochronException failure(Source source, Exception cause) {
     return cause instanceof IsochronException own ? own : source.unreadable(cause);
   }
 

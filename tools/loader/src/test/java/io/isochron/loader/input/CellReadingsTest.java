@@ -184,6 +184,8 @@ class CellReadingsTest {
       id,seen   !     ! 1^04/03/2027~2^11/28/2027 10:05 ! --date-order
       id,seen   !     ! 1^04/03/2027 17:05~2^11/28/2027 5:05 PM ! --date-order
       id,day    !     ! 1^25.01.2027 00:00~2^25.01.2027 10:30 ! a DATE would drop
+      id,seen   !     ! 1^04/03/2027 17:05~2^11/28/2027, 17:05 ! --date-order
+      id,sent   !     ! 1^04/03/2027 17:05~2^11/28/2027 17:05 EST ! --date-order
       id,day    ! DMY ! 1^03.04.65                      ! 1965 or 2065
       id,day    ! YMD ! 1^500403                        ! 1950 or 2050
       id,day    ! MDY ! 1^Apr 3, 69                     ! 1969 or 2069

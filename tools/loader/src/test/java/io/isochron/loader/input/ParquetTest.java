@@ -90,6 +90,19 @@ class ParquetTest {
   }
 
   @Test
+  void aDurationIsNotTakenForANumberOfSomeUnit() {
+    // Arrow's schema for one column of durations in microseconds.
+    footer =
+        Map.of(
+            "ARROW:schema",
+            "/////3AAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAEAAAAUAAAAEAAUAAgABgAHAAwAAAAQABAAAAAAAAESEAAAABgAAAAEAAAAAAAAAAEAAABjAAYACAAGAAYAAAAAAAIA");
+    assertThatThrownBy(() -> read(null, 3_600_000_000L, DataType.BIGINT))
+        .hasMessageContainingAll("column c", "microseconds");
+    footer = Map.of("ARROW:schema", "////");
+    assertThatThrownBy(() -> read(null, 1L, DataType.BIGINT)).hasMessageContaining("cannot read");
+  }
+
+  @Test
   void aStandInForInfinityIsNoDate() {
     assertThatThrownBy(() -> read(LogicalType.date(), Integer.MAX_VALUE, DataType.TEXT))
         .hasMessageContaining("infinity");
