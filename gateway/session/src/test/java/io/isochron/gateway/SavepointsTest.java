@@ -171,11 +171,12 @@ class SavepointsTest extends GatewayTest {
     assertThat(one.rows()).isEqualTo("1,a,10;2,b,20");
   }
 
-  /** By asyncpg before it looks up a type, and by its pool and Npgsql's to reset a connection. */
+  /** By asyncpg as it connects and before it looks up a type, and by its pool and Npgsql's to reset a connection. */
   @ParameterizedTest
   @ValueSource(
       strings = {
         "SELECT current_setting('jit') AS cur, set_config('jit', 'off', false) AS new",
+        "SET client_encoding = '''utf-8'''",
         "SET SESSION AUTHORIZATION DEFAULT; RESET ALL; CLOSE ALL; UNLISTEN *",
         "SELECT pg_advisory_unlock_all(); DISCARD SEQUENCES; DISCARD TEMP; DEALLOCATE ALL"
       })

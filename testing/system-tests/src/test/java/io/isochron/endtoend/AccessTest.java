@@ -54,6 +54,7 @@ class AccessTest extends OnCluster {
       anyone SHOW delta
       anyone DEALLOCATE ALL
       anyone DISCARD TEMP
+      anyone UNLISTEN *
       anyone BEGIN; SAVEPOINT s; ROLLBACK TO s; RELEASE s; COMMIT
       reader SELECT * FROM t
       reader SELECT n FROM t WHERE id = 1
@@ -81,6 +82,7 @@ class AccessTest extends OnCluster {
       writer EXPLAIN DELETE FROM t
       writer COPY t FROM STDIN
       writer BEGIN; LOCK TABLE t; COMMIT
+      writer BEGIN; SELECT * FROM t FOR UPDATE; COMMIT
       writer TRUNCATE t
       writer RESTORE TABLE t TO DELTA #
       writer REVERT DELTA #

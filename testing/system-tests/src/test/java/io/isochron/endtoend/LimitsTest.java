@@ -192,9 +192,8 @@ class LimitsTest extends OnCluster {
   }
 
   @Test
-  void openWritesForgetTheirChangesRatherThanFillTheHeap() throws Exception {
+  void openWritesLeaveTheirChangesToTheNodesRatherThanFillTheHeap() throws Exception {
     String rows = list(20_000, "\n", i -> i + "," + "x".repeat(1000));
-    List<String> outcomes = new ArrayList<>();
     for (int i = 0; i < 6; i++) {
       Client client = connectTo(0);
       crowd.add(client);
@@ -204,12 +203,9 @@ class LimitsTest extends OnCluster {
       client.copyIn("w" + i, rows);
     }
     for (int i = 0; i < crowd.size(); i++) {
-      Client client = crowd.get(i);
-      String update = "UPDATE w" + i + " SET note = 'y' WHERE id = 1";
-      SQLException error = catchThrowableOfType(SQLException.class, () -> client.run(update));
-      outcomes.add(error == null ? "done" : error.getSQLState());
+      String update = "UPDATE w%d SET note = note || 'y' WHERE id = 1 RETURNING length(note)";
+      assertThat(crowd.get(i).rows(update.formatted(i))).containsExactly("1001");
     }
-    assertThat(outcomes).containsOnly("done", "0A000");
   }
 
   @Test

@@ -32,7 +32,7 @@ public enum Setting {
 
   // Drivers and tools set these. They take only the values that describe what we do anyway.
   CLIENT_ENCODING(
-      "client_encoding", "UTF8", SettingValues.only("utf-?8|unicode|sql_ascii", "UTF8")),
+      "client_encoding", "UTF8", SettingValues.only("utf-?8|'utf-?8'|unicode|sql_ascii", "UTF8")),
   DATE_STYLE("DateStyle", "ISO, MDY", SettingValues.only("iso(, *mdy)?|mdy", "ISO, MDY")),
   INTERVAL_STYLE("IntervalStyle", "postgres", SettingValues.only("postgres", "postgres")),
   FLOAT_DIGITS("extra_float_digits", "1", SettingValues.only("[123]", "1")),
