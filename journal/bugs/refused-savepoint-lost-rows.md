@@ -10,4 +10,7 @@ savepoint of the same name. `COMMIT` then answered with the tag `ROLLBACK`, whic
 
 **Fix.** [Savepoints work anywhere](../savepoints.md), and a `COMMIT` fails if the write was lost to an error that PostgreSQL might not have given.
 
+**A sibling,** found with psqlODBC's `UseDeclareFetch` after that fix: the driver sends `RELEASE s; SAVEPOINT s; DECLARE ... WITH HOLD` as one query. The
+unsupported statement was refused while the query was parsed, so the first two never ran, and `ROLLBACK TO s` undid the statement before too. Now only a syntax error keeps a query's earlier statements from running.
+
 **Test.** `SavepointsTest`, and `ClientsTest` with psqlODBC and SQLAlchemy.

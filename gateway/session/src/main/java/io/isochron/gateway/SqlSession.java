@@ -23,10 +23,11 @@ import io.isochron.sql.Template;
 import io.isochron.sql.statement.Footprint;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.Statements;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One client's session, as the protocol drives it. Nothing here blocks. */
@@ -58,18 +59,21 @@ public final class SqlSession implements Session {
       return completedFuture(
           List.of(() -> new TemplatedQuery(session, plans, dispatch, sql, template).run()));
     }
-    return parse(sql)
-        .thenApply(
-            statements ->
-                IntStream.range(0, statements.size())
-                    .<Step>mapToObj(
-                        i ->
-                            () ->
-                                run(
-                                    statements.get(i),
-                                    statements.size() > 1,
-                                    i == statements.size() - 1))
-                    .toList());
+    return parse(sql, Statements::script).thenApply(this::steps);
+  }
+
+  private List<Step> steps(Statements.Script script) {
+    IsochronException refusal = script.refusal();
+    int count = script.statements().size() + (refusal == null ? 0 : 1);
+    List<Step> steps = new ArrayList<>();
+    for (Statement statement : script.statements()) {
+      boolean endsQuery = steps.size() == count - 1;
+      steps.add(() -> run(statement, count > 1, endsQuery));
+    }
+    if (refusal != null) {
+      steps.add(() -> CompletableFuture.failedFuture(refusal));
+    }
+    return steps;
   }
 
   private CompletableFuture<Result> run(
@@ -98,7 +102,7 @@ public final class SqlSession implements Session {
   @Override
   public CompletableFuture<Prepared> prepare(String sql, List<@Nullable DataType> declared) {
     session.startStatement();
-    return parse(sql)
+    return parse(sql, Statements::parse)
         .thenCompose(
             statements -> {
               if (statements.size() > 1) {
@@ -110,10 +114,10 @@ public final class SqlSession implements Session {
             });
   }
 
-  private CompletableFuture<List<Statement>> parse(String sql) {
+  private <T> CompletableFuture<T> parse(String sql, Function<String, T> parser) {
     return sql.length() <= INLINE_CHARACTERS
-        ? completedFuture(Statements.parse(sql))
-        : session.cluster().scheduler().spawn(() -> Statements.parse(sql));
+        ? completedFuture(parser.apply(sql))
+        : session.cluster().scheduler().spawn(() -> parser.apply(sql));
   }
 
   @Override

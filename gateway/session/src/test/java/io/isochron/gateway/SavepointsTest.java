@@ -171,7 +171,19 @@ class SavepointsTest extends GatewayTest {
     assertThat(one.rows()).isEqualTo("1,a,10;2,b,20");
   }
 
-  /** By asyncpg as it connects and before it looks up a type, and by its pool and Npgsql's to reset a connection. */
+  /** As psqlODBC sends each statement. */
+  @Test
+  void aSavepointIsSetThoughALaterStatementOfItsQueryIsUnsupported() throws SQLException {
+    one.run("BEGIN; SAVEPOINT driver; DELETE FROM # WHERE id = 1");
+    one.refuses(SqlState.NOT_SUPPORTED, "RELEASE driver; SAVEPOINT driver; LISTEN news");
+    one.run("ROLLBACK TO driver; COMMIT");
+    assertThat(one.rows()).isEqualTo("2,b,20");
+  }
+
+  /**
+   * By asyncpg as it connects and before it looks up a type, and by its pool and Npgsql's to reset
+   * a connection.
+   */
   @ParameterizedTest
   @ValueSource(
       strings = {

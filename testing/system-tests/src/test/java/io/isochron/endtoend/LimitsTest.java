@@ -203,8 +203,9 @@ class LimitsTest extends OnCluster {
       client.copyIn("w" + i, rows);
     }
     for (int i = 0; i < crowd.size(); i++) {
-      String update = "UPDATE w%d SET note = note || 'y' WHERE id = 1 RETURNING length(note)";
-      assertThat(crowd.get(i).rows(update.formatted(i))).containsExactly("1001");
+      String update =
+          "UPDATE w%d SET note = note || 'y' WHERE id = 1 RETURNING length(note)".formatted(i);
+      assertThat(crowd.get(i).rows(update)).containsExactly("1001");
     }
   }
 

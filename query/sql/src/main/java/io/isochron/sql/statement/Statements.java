@@ -44,11 +44,37 @@ public final class Statements {
 
   /** The statements of a text, less the empty ones. Throws if any is bad or unsupported. */
   public static List<Statement> parse(String sql) {
+    Script script = script(sql);
+    if (script.refusal != null) {
+      throw script.refusal;
+    }
+    return script.statements;
+  }
+
+  /**
+   * A text's statements, up to one that is refused for anything but its syntax.
+   *
+   * @param refusal is due once the statements have run, as PostgreSQL would have run them. A driver
+   *     may have put a SAVEPOINT among them, and would otherwise go back to an older one.
+   */
+  public record Script(List<Statement> statements, @Nullable IsochronException refusal) {}
+
+  /** Throws only for a syntax error, or too long a text. */
+  public static Script script(String sql) {
     if (sql.length() > MAX_CHARACTERS) {
       throw SqlState.LIMIT_EXCEEDED.error(
           "a statement can have at most " + MAX_CHARACTERS + " characters; use COPY for more rows");
     }
-    return new Statements(sql).all();
+    List<Statement> statements = new ArrayList<>();
+    try {
+      new Statements(sql).readInto(statements);
+      return new Script(statements, null);
+    } catch (IsochronException e) {
+      if (e.state() == SqlState.SYNTAX_ERROR) {
+        throw e;
+      }
+      return new Script(statements, e);
+    }
   }
 
   /** Reads the name of a table. */
@@ -72,17 +98,16 @@ public final class Statements {
     return tableName(tokens);
   }
 
-  private List<Statement> all() {
-    List<Statement> statements = new ArrayList<>();
+  private void readInto(List<Statement> statements) {
     while (tokens.peek().kind() != Token.Kind.END) {
       if (!tokens.accept(";")) {
-        statements.add(statement());
+        Statement statement = statement();
         if (!tokens.atEnd()) {
           throw tokens.syntaxError();
         }
+        statements.add(statement);
       }
     }
-    return statements;
   }
 
   private Statement statement() {
