@@ -10,6 +10,7 @@ import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Shards;
 import io.isochron.engine.CopyId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -129,6 +130,13 @@ public final class Resilience {
     return state.nodes().values().stream().filter(node -> node.role().equals(role)).toList();
   }
 
+  /** A lost holder may also stay as the only one in a second zone, though its engine is whole. */
+  private static boolean lacksCopy(
+      Table table, String engine, List<Node> holders, Predicate<Node> left) {
+    return holders.stream().filter(left).filter(it -> it.role().equals(engine)).count()
+        < Collections.frequency(table.copies(), engine);
+  }
+
   /** Places the lost copies as the supervisor would, and counts those that find no place. */
   private List<String> shortfalls(Predicate<Node> left) {
     Set<String> gone =
@@ -155,7 +163,7 @@ public final class Resilience {
                   loads,
                   it -> trial.fits(it, shard.id)));
       for (Node node : wanted) {
-        if (!left.test(node)) {
+        if (!left.test(node) && lacksCopy(shard.table, node.role(), wanted, left)) {
           homeless.merge(node.role(), 1, Integer::sum);
           if (!wanted.containsAll(placement.usable(node.role()))) {
             full.add(node.role());

@@ -5,14 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
-import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.Standing;
 import io.isochron.coordinator.read.Progress.CopyStatus;
 import io.isochron.coordinator.read.Progress.NodeState;
 import io.isochron.coordinator.read.Progress.NodeStatus;
+import io.isochron.core.batch.Shards;
 import io.isochron.core.run.Done;
+import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.HealthCalls;
 import io.isochron.nodeapi.Peers;
 import io.isochron.rpc.Method;
@@ -112,37 +113,39 @@ final class NodeSurvey {
     return new NodeStatus(node, standing, votes, troubles, cause);
   }
 
-  /** How many of an absent node's copies have been given a successor. */
+  /** What is becoming of an absent node's copies. */
   private Optional<String> healing(Node absent) {
+    FailureDomains domains = FailureDomains.of(state);
     int held = 0;
     int replaced = 0;
+    int needed = 0;
     for (Table table : state.tables().values()) {
       int wanted = Collections.frequency(table.copies(), absent.role());
-      for (Shard shard : table.shards()) {
-        if (shard.holders().contains(absent.name())) {
-          long others =
-              shard.holders().stream()
-                  .map(state.nodes()::get)
-                  .filter(
-                      it ->
-                          it != null
-                              && it.up()
-                              && it.role().equals(absent.role())
-                              && !it.equals(absent))
-                  .count();
+      for (int shard = 0; shard < Shards.COUNT; shard++) {
+        if (table.shards().get(shard).holders().contains(absent.name())) {
+          List<Node> others = Peers.holders(state, new CopyId(table.id(), shard));
+          others.removeIf(it -> !it.up() || it.equals(absent));
           held++;
-          replaced += others >= wanted ? 1 : 0;
+          if (others.stream().filter(it -> it.role().equals(absent.role())).count() >= wanted) {
+            replaced += domains.keepSafe(others) ? 1 : 0;
+            needed += domains.keepSafe(others) ? 0 : 1;
+          }
         }
       }
     }
-    if (held == 0) {
-      return Optional.empty();
+    if (replaced > 0) {
+      return Optional.of(
+          "healing: %d of the %d copies that it still has are being made again on other nodes"
+              .formatted(replaced, held));
+    } else if (needed > 0) {
+      return Optional.of(
+          "%d of its copies are kept, since their shards need two %s"
+              .formatted(needed, domains.plural(state.nodes().values())));
     }
-    return Optional.of(
-        replaced > 0
-            ? "healing: %d of the %d copies that it still has are being made again on other nodes"
-                .formatted(replaced, held)
-            : "its %d copies are made again if it stays away, as far as other %s nodes have room"
+    return held == 0
+        ? Optional.empty()
+        : Optional.of(
+            "its %d copies are made again if it stays away, as far as other %s nodes have room"
                 .formatted(held, absent.role()));
   }
 
