@@ -41,3 +41,16 @@ disks are empty. So it gives the fifth member 3 s, and a node that has seen the 
 
 A recovery used to rely on the gate's need for every member: the one with the recovered log could die, and nobody would go on without it. A member that a recovery has counted
 on now notes that on its disk, and takes no part in a fence until it has passed its gate.
+
+## On real processes
+
+`torture --case power-cuts` gives each node an ext4 image, and sets it back to what had reached the device. Shutting the file system down by its `ioctl` would be quicker, but a mistake in the path
+would shut down the machine's own. A copy of the image is safe, and is repeated if the device was written meanwhile.
+
+Two runs, of 2 and 8 minutes, broke no promise in 16 cuts. Eleven or twelve nodes and the clients shared four cores of a machine whose load was 100 to 150, so the times are upper bounds. They count from the start of the processes.
+
+| Fault | Writes were back after |
+| --- | --- |
+| All nodes cut; one member stays away, and another has an old disk | 16.6, 26.5, 28.5 and 31.0 s |
+| Two members cut beside a paused leader, one with an old disk | 13.0, 13.2, 13.6 and 24.7 s |
+| The leader cut beside a dead member | 0.3 to 0.6 s |

@@ -34,7 +34,6 @@ final class MemberLifecycle implements AutoCloseable {
   private static final Duration BETWEEN_ATTEMPTS = Duration.ofMillis(50);
 
   private static final Duration BETWEEN_STANDBY_LOOKS = Duration.ofMillis(500);
-  private static final Duration BETWEEN_VOTE_CHECKS = Duration.ofSeconds(2);
 
   private static final String FIRST_LOOK = "its first look at the other members";
 
@@ -74,6 +73,7 @@ final class MemberLifecycle implements AutoCloseable {
   private final Peers peers;
   private final RaftFolder folder;
   private final Consumer<RatisLog> onRun;
+  private final Demotion demotion;
   private final CompletableFuture<UUID> clusterId = new CompletableFuture<>();
 
   /** Held to change the phase or the disk. */
@@ -107,6 +107,7 @@ final class MemberLifecycle implements AutoCloseable {
     network = peers.network();
     scheduler = peers.scheduler();
     listed = new ConcurrentSkipListMap<>(settings.listed());
+    demotion = new Demotion(peers, settings.listed().values(), this::leave);
     phase = Waiting.with(folder.read());
   }
 
@@ -273,14 +274,14 @@ final class MemberLifecycle implements AutoCloseable {
               network,
               scheduler,
               cause -> scheduler.start(() -> backToGate(cause)),
-              this::leaveOrHalt);
+              demotion::leaveOrHalt);
     } catch (IsochronException noRoom) {
       phase = Waiting.with(folder.read()).resuming(image); // Raft has heard and said nothing.
       throw noRoom;
     }
     onRun.accept(log);
     phase = new Running(log);
-    scheduler.start(() -> leaveOnceReplaced(log));
+    demotion.watch(log);
     LOG.info(
         "{} starts Raft in term {} at entry {}, with voters {}",
         settings.name(),
@@ -304,25 +305,6 @@ final class MemberLifecycle implements AutoCloseable {
     }
   }
 
-  /** A member that was paused or cut off may never be told that a spare has taken its vote. */
-  private void leaveOnceReplaced(RatisLog log) {
-    for (scheduler.sleep(BETWEEN_VOTE_CHECKS);
-        !log.isStopped();
-        scheduler.sleep(BETWEEN_VOTE_CHECKS)) {
-      if (!log.takesPart() && isReplaced(log.voters())) {
-        leave(log);
-      }
-    }
-  }
-
-  private void leaveOrHalt(RatisLog log, Throwable dismissal) {
-    if (isReplaced(log.voters())) {
-      leave(log);
-    } else {
-      scheduler.halt(dismissal);
-    }
-  }
-
   private void leave(RatisLog log) {
     exclusively(
         () -> {
@@ -330,13 +312,6 @@ final class MemberLifecycle implements AutoCloseable {
             stopRaft(log, Duration.ZERO, false);
           }
         });
-  }
-
-  private boolean isReplaced(Voters known) {
-    Set<String> addresses = new TreeSet<>(listed.values());
-    addresses.addAll(known.all().values());
-    return peers.askAll(addresses, MemberMethods.SPARES).values().stream()
-        .anyMatch(idle -> idle.spares().contains(name()) && idle.votersIndex() >= known.index());
   }
 
   /** The gate keeps what is intact, fetches the rest, and waits for room, as at any start. */
