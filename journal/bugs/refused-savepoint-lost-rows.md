@@ -11,6 +11,6 @@ savepoint of the same name. `COMMIT` then answered with the tag `ROLLBACK`, whic
 **Fix.** [Savepoints work anywhere](../savepoints.md), and a `COMMIT` fails if the write was lost to an error that PostgreSQL might not have given.
 
 **A sibling,** found with psqlODBC's `UseDeclareFetch` after that fix: the driver sends `RELEASE s; SAVEPOINT s; DECLARE ... WITH HOLD` as one query. The
-unsupported statement was refused while the query was parsed, so the first two never ran, and `ROLLBACK TO s` undid the statement before too. Now only a syntax error keeps a query's earlier statements from running.
+unsupported statement was refused while the query was parsed, so the first two never ran, and `ROLLBACK TO s` undid the statement before too. Now they run first. For the same reason a `SAVEPOINT` that fails, as for want of memory, takes all older ones with it.
 
 **Test.** `SavepointsTest`, and `ClientsTest` with psqlODBC and SQLAlchemy.

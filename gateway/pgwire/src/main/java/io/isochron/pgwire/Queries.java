@@ -58,6 +58,9 @@ final class Queries {
 
   private boolean atRest;
 
+  /** Whether a simple query has come that the session has not been given yet. */
+  private boolean unread;
+
   /** Whether a message has come since the session last knew it to be the client's turn. */
   private boolean awaitsSync;
 
@@ -144,6 +147,10 @@ final class Queries {
   }
 
   void fail(IsochronException error) {
+    if (unread) {
+      unread = false;
+      session.queryRefusedUnread();
+    }
     describeNow();
     dropPending();
     if (executing != null) {
@@ -201,6 +208,7 @@ final class Queries {
 
   private void query(Message message) {
     mode = Mode.SCRIPT;
+    unread = true;
     Hold held = reserve("a statement", message);
     String sql = message.readString();
     message.end();
@@ -238,6 +246,7 @@ final class Queries {
   }
 
   private void runScript(String sql) {
+    unread = false;
     conversation.await(
         session.script(sql),
         steps -> {

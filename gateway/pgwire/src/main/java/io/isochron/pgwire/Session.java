@@ -69,6 +69,9 @@ public interface Session {
     return 0;
   }
 
+  /** A simple query is about to fail for its size, with any SAVEPOINT that it began with. */
+  default void queryRefusedUnread() {}
+
   /** Tells which error the client has been sent, for statistics. */
   default void sent(IsochronException error) {}
 

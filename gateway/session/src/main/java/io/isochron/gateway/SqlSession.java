@@ -163,6 +163,11 @@ public final class SqlSession implements Session {
   }
 
   @Override
+  public void queryRefusedUnread() {
+    session.transaction().savepoints().forgetAll();
+  }
+
+  @Override
   public Status status() {
     return session.status();
   }

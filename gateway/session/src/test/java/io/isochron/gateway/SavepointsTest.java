@@ -176,8 +176,10 @@ class SavepointsTest extends GatewayTest {
   void aSavepointIsSetThoughALaterStatementOfItsQueryIsUnsupported() throws SQLException {
     one.run("BEGIN; SAVEPOINT driver; DELETE FROM # WHERE id = 1");
     one.refuses(SqlState.NOT_SUPPORTED, "RELEASE driver; SAVEPOINT driver; LISTEN news");
+    one.run("ROLLBACK TO driver; UPDATE # SET n = 21");
+    one.refuses(SqlState.SYNTAX_ERROR, "RELEASE driver; SAVEPOINT driver; SHOW a b");
     one.run("ROLLBACK TO driver; COMMIT");
-    assertThat(one.rows()).isEqualTo("2,b,20");
+    assertThat(one.rows()).isEqualTo("2,b,21");
   }
 
   /**
@@ -197,6 +199,21 @@ class SavepointsTest extends GatewayTest {
     one.run(sent);
     one.run("COMMIT");
     assertThat(one.rows()).isEqualTo("2,b,20");
+  }
+
+  @Test
+  void aSavepointThatCouldNotBeSetIsNotMistakenForAnOlderOneOfItsName() throws SQLException {
+    String write = one.run("BEGIN; SAVEPOINT driver; SELECT write_id()");
+    one.run("DELETE FROM # WHERE id = 1");
+    two.run("SELECT cancel_write('" + write + "')");
+    one.refuses(SqlState.ROLLED_BACK, "SAVEPOINT driver");
+    one.refuses(SqlState.UNKNOWN_SAVEPOINT, "ROLLBACK TO driver");
+    one.refuses(SqlState.FAILED_TRANSACTION, "COMMIT");
+
+    one.run("BEGIN; SAVEPOINT driver; DELETE FROM # WHERE id = 1");
+    one.refuses(SqlState.LIMIT_EXCEEDED, "SAVEPOINT driver; SELECT 1" + " ".repeat(65 << 20));
+    one.refuses(SqlState.UNKNOWN_SAVEPOINT, "ROLLBACK TO driver");
+    one.refuses(SqlState.FAILED_TRANSACTION, "COMMIT");
   }
 
   @ParameterizedTest(name = "seed {0}")

@@ -1,5 +1,6 @@
 package io.isochron.gateway.session;
 
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget.Account;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
@@ -31,14 +32,27 @@ public final class Savepoints {
   /** Blocks if the transaction's write is shared. */
   public void set(String name) {
     requireBlock();
-    memory.set((long) BYTES * (oldestFirst.size() + 1));
-    oldestFirst.add(
-        new Savepoint(
-            name,
-            ++count,
-            settings.savepoint(),
-            transaction.cursors().declared(),
-            transaction.mark()));
+    try {
+      memory.set((long) BYTES * (oldestFirst.size() + 1));
+      oldestFirst.add(
+          new Savepoint(
+              name,
+              ++count,
+              settings.savepoint(),
+              transaction.cursors().declared(),
+              transaction.mark()));
+    } catch (IsochronException e) {
+      forgetAll();
+      throw e;
+    }
+  }
+
+  /**
+   * For when one could not be set. A driver would go back to an older one of its name, and take
+   * what that undoes for saved.
+   */
+  public void forgetAll() {
+    forgetFrom(0);
   }
 
   long latest() {

@@ -52,14 +52,14 @@ public final class Statements {
   }
 
   /**
-   * A text's statements, up to one that is refused for anything but its syntax.
+   * A text's statements, up to one that is refused.
    *
    * @param refusal is due once the statements have run, as PostgreSQL would have run them. A driver
    *     may have put a SAVEPOINT among them, and would otherwise go back to an older one.
    */
   public record Script(List<Statement> statements, @Nullable IsochronException refusal) {}
 
-  /** Throws only for a syntax error, or too long a text. */
+  /** Throws for too long a text, and for a syntax error, which keeps all from running. */
   public static Script script(String sql) {
     if (sql.length() > MAX_CHARACTERS) {
       throw SqlState.LIMIT_EXCEEDED.error(
@@ -70,7 +70,11 @@ public final class Statements {
       new Statements(sql).readInto(statements);
       return new Script(statements, null);
     } catch (IsochronException e) {
-      if (e.state() == SqlState.SYNTAX_ERROR) {
+      // PostgreSQL knows syntax that is an error here, so a driver's savepoint is set even then.
+      boolean onlySavepoints =
+          statements.stream()
+              .allMatch(it -> it instanceof Statement.Savepoint || it instanceof Statement.Release);
+      if (e.state() == SqlState.SYNTAX_ERROR && !onlySavepoints) {
         throw e;
       }
       return new Script(statements, e);
