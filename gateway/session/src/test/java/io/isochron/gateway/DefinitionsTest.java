@@ -777,7 +777,7 @@ class DefinitionsTest extends GatewayTest {
   }
 
   @Test
-  void definitionsThatMakeNoDeltaStayPendingWhenADeltaIsAskedFor() throws SQLException {
+  void definitionsThatMakeNoDeltaLetTheLastOneBeAskedFor() throws SQLException {
     String events = one.run("SELECT count(*) FROM sys.events");
     one.refuses(
         SqlState.DIVISION_BY_ZERO,

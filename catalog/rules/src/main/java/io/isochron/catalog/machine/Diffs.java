@@ -20,7 +20,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePVector;
 
-/** Takes the difference between the definitions of two states, and lays it over a third. */
+/**
+ * Takes the difference between the definitions of two states, and lays it over a third. Whatever a
+ * definition's rule changes in a state must be carried here, or the commit will lack it.
+ */
 @SuppressWarnings("ReferenceEquality") // States share the parts that did not change.
 final class Diffs {
   private Diffs() {}

@@ -75,10 +75,10 @@ final class Draft {
   @Nullable ColdClaims coldClaims;
   Backlog backlog;
 
-  /** The open write that commits with this entry's definitions, or 0. */
+  /** For {@link Format2Definitions}, the write that commits with this entry's definitions, or 0. */
   long committing;
 
-  /** The sizes that the parts of one entry have measured, which may be thousands. */
+  /** The sizes of schemas that the parts of one entry have measured. */
   IdentityHashMap<Table.Columns, Integer> schemaBytes = new IdentityHashMap<>(0);
 
   private final boolean audited;

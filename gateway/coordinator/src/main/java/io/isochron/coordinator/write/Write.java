@@ -450,10 +450,6 @@ public final class Write {
     guard = condition;
   }
 
-  public boolean hasEnded() {
-    return ended;
-  }
-
   /** Ends the write unless it has ended. If the catalog is away, the locks go when it is back. */
   public void rollBack() {
     if (!ended) {
