@@ -87,13 +87,15 @@ class PostgresOracleTest extends OnCluster {
     Findings findings = new Findings();
     try (Connection theirs = postgres.connect()) {
       Round round = new Round(0, first.connection(), theirs, findings);
+      round.ask("select length(string_agg(repeat('x', 1000), '')) from generate_series(1, 100000)");
+      assertThat(findings.share(Outcome.REFUSED)).isEqualTo(1);
       round.ask(
           """
           select max(place) from (
             select rank() over (order by n || repeat('x', 1000)) as place
             from generate_series(1, 100000) n) ranked
           """);
-      assertThat(findings.share(Outcome.REFUSED)).isEqualTo(1);
+      assertThat(findings.share(Outcome.REFUSED)).as("a window spills").isEqualTo(0.5);
       round.ask("select length(repeat('x', 50000000))");
     }
     assertThat(findings.differences()).singleElement().asString().contains("state=53200");
