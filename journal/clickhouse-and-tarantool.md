@@ -58,3 +58,9 @@ Its dates stay numbers there, since its own types silently lose 1969 and microse
 
 The first views gave no rows, and no error, in the moment before a new table's first stores were published. PostgreSQL and ClickHouse 18.16 both proved that such a view is empty,
 and never ran its check. Each now has a branch that the planner cannot see through.
+
+## Aggregates in the server
+
+Translating expressions would bring each server's rounding, overflow and errors. So only a GROUP BY of plain columns with counts and exact sums goes down, and comes back as the
+states that the executor would have saved. The gateway merges those as usual, and any overflow is still its own. ClickHouse's `sum` wraps around silently, so it sums in 128 bits, and
+gets no column of over 18 digits. Filters are sent only as hints, and the hints are not exact, so a query with a WHERE is still aggregated on the node.

@@ -1,5 +1,7 @@
 package io.isochron.executor;
 
+import io.isochron.executor.fragment.Pushdowns;
+import java.util.Optional;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.engine.fragment.Fragments;
@@ -11,5 +13,10 @@ public final class ShardFragments implements Fragments {
   @Override
   public PageCursor run(byte[] program, BatchCursor rows, Hold memory, Runnable check) {
     return Program.run(program, rows, memory, check);
+  }
+
+  @Override
+  public Optional<Pushdown> pushdown(byte[] program) {
+    return Pushdowns.of(program);
   }
 }

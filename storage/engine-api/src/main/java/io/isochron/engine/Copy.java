@@ -94,6 +94,16 @@ public interface Copy extends AutoCloseable {
     return scan(scan);
   }
 
+  /** Whether {@link #aggregate} is worth asking. */
+  default boolean aggregates() {
+    return false;
+  }
+
+  /** The groups of the rows at a delta, or null if those are to be scanned instead. */
+  default Aggregation.@Nullable Totals aggregate(long delta, Aggregation wanted) {
+    return null;
+  }
+
   /**
    * Names the indexes to keep from now on, which {@link #maintain} builds. It is an upkeep call. An
    * engine may keep none.

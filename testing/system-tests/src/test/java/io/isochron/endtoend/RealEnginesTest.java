@@ -233,6 +233,40 @@ class RealEnginesTest extends OnCluster {
   }
 
   @Test
+  void plainAggregatesRunInTheServerAndGiveTheSameAnswers() throws SQLException {
+    first.run(
+        "CREATE TABLE totals (id INTEGER PRIMARY KEY, lane TEXT, n INTEGER, big BIGINT, price DECIMAL(8,2))" + IN_THEM);
+    long before =
+        first.commit(
+            "UPSERT INTO totals SELECT n, 'L' || nullif(n % 3, 0), n, 9223372036854775807, nullif(n % 7, 0) / 4.0"
+                + " FROM generate_series(1, 200) AS g (n)");
+    first.run("DELETE FROM totals WHERE id > 150", "ALTER TABLE totals ADD COLUMN fee INTEGER DEFAULT 2");
+    String measures = "count(*), count(price), sum(n), sum(big), sum(price), avg(price), avg(id)";
+    for (String query :
+        List.of(
+            "SELECT lane, " + measures + " FROM totals GROUP BY lane ORDER BY 1",
+            "SELECT " + measures + " FROM totals FOR SYSTEM_TIME AS OF DELTA " + before,
+            "SELECT count(*) FROM totals WHERE price > 1",
+            "SELECT sum(fee) FROM totals",
+            "SELECT DISTINCT lane FROM totals ORDER BY 1")) {
+      assertThat(rowsOfEach(query)).isNotEmpty();
+    }
+
+    // A scan would refuse this row, whose key and sys_key differ. The server's own sum takes it.
+    first.run("SET engine = 'postgres'");
+    try (Client dba = new Client(postgres.connect())) {
+      String table =
+          dba.rows(
+                  "SELECT table_schema || '.' || table_name FROM information_schema.columns"
+                      + " WHERE column_name = 'big' AND table_name LIKE '%current'")
+              .getFirst();
+      dba.run("INSERT INTO " + table + " (sys_key, sys_from, id, n) VALUES ('x', 1, 0, 1000000)");
+      assertThat(first.number("SELECT sum(n) FROM totals")).isEqualTo(1_011_325);
+    }
+    first.run("DROP TABLE totals");
+  }
+
+  @Test
   void aRowTooWideForPostgresSurvives() throws SQLException {
     String columns =
         IntStream.range(0, 1500).mapToObj(i -> ", c" + i + " BIGINT").collect(Collectors.joining());

@@ -1,5 +1,6 @@
 package io.isochron.engine.clickhouse;
 
+import io.isochron.engine.Aggregation;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
@@ -251,6 +252,12 @@ final class ClickHouseStore implements Store {
         return page.slice(from, given);
       }
     };
+  }
+
+  @Override
+  public Aggregation.@Nullable Totals aggregate(Mark needed, long delta, Aggregation wanted) {
+    GroupQuery query = new GroupQuery(table, head, wanted);
+    return query.isSafe() ? query.run(needed, delta) : null;
   }
 
   /**

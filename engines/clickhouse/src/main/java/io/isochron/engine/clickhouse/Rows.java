@@ -49,10 +49,11 @@ final class Rows {
 
   private void add(Batch rows, int sign, BytesVector rest, Vector[] keys) {
     List<Vector> vectors = new ArrayList<>();
-    for (int id : new int[] {ColumnIds.KEY, ColumnIds.SYS_FROM, Table.TRY, ColumnIds.OP}) {
+    for (int id : new int[] {ColumnIds.KEY, ColumnIds.SYS_FROM, Table.TRY}) {
       vectors.add(rows.column(id));
     }
     vectors.add(rest);
+    vectors.add(rows.column(ColumnIds.OP));
     vectors.add(LongVector.filled(sign, rows.rows()));
     vectors.addAll(List.of(keys));
     layout.values().forEach(field -> vectors.add(rows.column(field.id())));

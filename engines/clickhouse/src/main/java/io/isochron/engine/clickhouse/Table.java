@@ -1,5 +1,6 @@
 package io.isochron.engine.clickhouse;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.batch.Batch;
@@ -43,13 +44,16 @@ record Table(Http http, String name, Writers writers, Consumer<@Nullable String>
   static final String SETTINGS =
       "index_granularity = 1024, old_parts_lifetime = 10, max_suspicious_broken_parts = 1000000";
 
+  /** A head is read from so many columns, which are the first of these. */
+  static final int OF_HEADS = 4;
+
   private static final List<Column> SYSTEM =
       List.of(
           new Column("sys_key", WireType.STRING),
           new Column("sys_from", WireType.INT64),
           new Column("sys_try", WireType.INT32),
-          new Column("sys_op", WireType.INT8),
-          new Column("sys_rest", WireType.STRING));
+          new Column("sys_rest", WireType.STRING),
+          new Column("sys_op", WireType.INT8));
   private static final Column SIGN = new Column("sys_sign", WireType.INT8);
 
   /** The changes that one statement found, and the head that it saw beside them. */
@@ -120,8 +124,6 @@ record Table(Http http, String name, Writers writers, Consumer<@Nullable String>
     List<Column> columns = new ArrayList<>(SYSTEM);
     wanted.values().forEach(field -> columns.add(value(field)));
     String stored = columns.stream().map(Column::name).collect(Collectors.joining(", "));
-    columns.add(
-        new Column("if(%s, %s, '')".formatted(IS_HEAD, writers.expression()), WireType.STRING));
     String source =
         "FROM %s FINAL WHERE %s OR (%s) ORDER BY sys_key, sys_from"
             .formatted(name, IS_HEAD, selection.condition());
@@ -133,33 +135,47 @@ record Table(Http http, String name, Writers writers, Consumer<@Nullable String>
           "FROM (SELECT %s, ifNull(%s, 0) AS passes %s) WHERE %s OR passes ORDER BY sys_key"
               .formatted(stored, selection.filter(), source, IS_HEAD);
     }
-    String sql =
-        "SELECT %s, %s %s%s"
-            .formatted(
-                stored,
-                columns.getLast().name(),
-                source,
-                most == 0 ? "" : " LIMIT " + (HEADS + most));
-    Vector[] vectors = http.query(sql, columns.stream().map(Column::type).toList(), patience);
-    Batch rows =
+    Answer answer = ask(columns, IS_HEAD, source + (most == 0 ? "" : " LIMIT " + (HEADS + most)), patience);
+    List<Vector> found = answer.columns();
+    Batch changes =
         new Batch(
-            vectors[0].size(),
+            found.getFirst().size(),
             new int[] {TRY, ColumnIds.SYS_FROM, ColumnIds.KEY, ColumnIds.OP},
-            new Vector[] {vectors[2], vectors[1], vectors[0], vectors[3]});
-    BytesVector rest = (BytesVector) vectors[4];
-    Head head = head(rows, rest);
-    writerSeen.accept(
-        Writers.parse(new String(((BytesVector) vectors[vectors.length - 1]).get(0), UTF_8)));
+            new Vector[] {found.get(2), found.get(1), found.get(0), found.get(4)});
     for (int i = 0; i < wanted.values().size(); i++) {
-      rows = rows.with(wanted.values().get(i).id(), vectors[SYSTEM.size() + i]);
+      changes = changes.with(wanted.values().get(i).id(), found.get(SYSTEM.size() + i));
     }
-    return new Reading(head, unpackRest(rows.slice(HEADS, rows.rows()), rest, wanted.restIds()));
+    return new Reading(answer.head(), unpackRest(changes, (BytesVector) found.get(3), wanted.restIds()));
   }
 
-  /** The rows with an empty key come first, and must be the origin and one head. */
-  private static Head head(Batch rows, BytesVector rest) {
-    LongVector ids = rows.longs(TRY);
-    int heads = rows.keys().lowerBound(new byte[] {0});
+  /** The head that a statement saw, and its other rows. */
+  record Answer(Head head, List<Vector> columns) {}
+
+  /**
+   * Runs a query whose rows with an empty key come first, and must be the origin and one head.
+   *
+   * @param columns expressions, of which the first {@link #OF_HEADS} are as in the table
+   * @param isHead a condition that picks those rows
+   * @param source the query from its FROM on
+   */
+  Answer ask(List<Column> columns, String isHead, String source, Duration patience) {
+    List<Column> all = new ArrayList<>(columns);
+    all.add(new Column("if(%s, %s, '')".formatted(isHead, writers.expression()), WireType.STRING));
+    String list = all.stream().map(Column::name).collect(Collectors.joining(", "));
+    Vector[] found = http.query("SELECT " + list + " " + source, all.stream().map(Column::type).toList(), patience);
+    Head head = head((BytesVector) found[0], (LongVector) found[1], (LongVector) found[2], (BytesVector) found[3]);
+    writerSeen.accept(Writers.parse(new String(((BytesVector) found[columns.size()]).get(0), UTF_8)));
+    return new Answer(head, Stream.of(found).limit(columns.size()).map(Table::pastHeads).toList());
+  }
+
+  private static Vector pastHeads(Vector column) {
+    Vector rest = column.emptyLike(column.size());
+    rest.appendRange(column, HEADS, column.size());
+    return rest;
+  }
+
+  private static Head head(BytesVector keys, LongVector deltas, LongVector ids, BytesVector rest) {
+    int heads = keys.lowerBound(new byte[] {0});
     if (heads == 0) {
       throw Mark.lost();
     }
@@ -168,13 +184,12 @@ record Table(Http http, String name, Writers writers, Consumer<@Nullable String>
           "its server has lost a part of the copy, or has taken an insert that was given up on");
     }
     int row = ids.get(0) == 0 ? 1 : 0;
-    return Head.of((int) ids.get(row), rows.longs(ColumnIds.SYS_FROM).get(row), rest.get(row));
+    return Head.of((int) ids.get(row), deltas.get(row), rest.get(row));
   }
 
-  /** {@code rest} begins with the rows of the heads. */
   private static Batch unpackRest(Batch changes, BytesVector rest, int[] ids) {
     Vector[] vectors = Batch.newVectors(ids, changes.rows());
-    for (int row = HEADS; ids.length > 0 && row < rest.size(); row++) {
+    for (int row = 0; ids.length > 0 && row < rest.size(); row++) {
       RowCodec.decode(new ByteSource(rest.data(), rest.start(row), rest.end(row)), ids, vectors);
     }
     for (int i = 0; i < ids.length; i++) {

@@ -1,5 +1,6 @@
 package io.isochron.engine.clickhouse;
 
+import org.junit.jupiter.api.parallel.ResourceLock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -217,6 +218,7 @@ abstract class ClickHouseContract extends ServerContract {
   }
 
   @Test
+  @ResourceLock(Showcase.NAME)
   void aViewHasATablesOwnNamesAndTypesAndAnswersExactlyOrFails() {
     String name = Showcase.NAME.replace("\\", "\\\\").replace("`", "\\`");
     try (Showcase table = new Showcase(client("isochron_shown"))) {
@@ -232,6 +234,16 @@ abstract class ClickHouseContract extends ServerContract {
               .collect(Collectors.joining(", "));
       assertThat(server().read(name, 2, types)).containsOnly(showcase().getFirst());
       table.checkRefusals(delta -> server().read(name, delta, "n"), () -> backUp("isochron_shown"));
+    }
+  }
+
+  @Test
+  @ResourceLock(Showcase.NAME)
+  void theServerGroupsCountsAndSumsExactly() {
+    try (Showcase table = new Showcase(client("isochron_summed"))) {
+      table.checkAggregates(() -> backUp("isochron_summed"));
+    } finally {
+      server().run("DROP TABLE IF EXISTS kestrel." + Sql.name(Showcase.NAME));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.isochron.engine.postgres;
 
+import io.isochron.engine.Aggregation;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
@@ -256,6 +257,14 @@ final class PostgresStore implements Store {
   @Override
   public BatchCursor scan(Mark needed, Scan scan) {
     return new Pages(sessions, tables, writer, layout, needed, scan);
+  }
+
+  @Override
+  public Aggregation.@Nullable Totals aggregate(Mark needed, long delta, Aggregation wanted) {
+    VersionQuery marks = new VersionQuery(tables, writer, layout, Retyped.of(tables, layout), delta, delta);
+    return marks.layout().types(wanted)
+        ? sessions.readAtLength(session -> new GroupQuery(marks, wanted).run(session, needed))
+        : null;
   }
 
   @Override

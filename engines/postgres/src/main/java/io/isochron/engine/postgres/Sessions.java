@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Connections to the server. Reads have their own, so that they never queue behind applies. */
 final class Sessions implements AutoCloseable {
-  /** The longest that one statement may take. None handles more than a batch or a page. */
+  /** The longest that one statement may take. */
   static final Duration WRITE_PATIENCE = Duration.ofSeconds(60);
 
   private static final Duration READ_PATIENCE = Duration.ofSeconds(10);
@@ -80,6 +80,11 @@ final class Sessions implements AutoCloseable {
     return readers.run(work);
   }
 
+  /** The same for a statement that passes over a whole copy. */
+  <T extends @Nullable Object> T readAtLength(Work<T> work) {
+    return readers.run(work, WRITE_PATIENCE);
+  }
+
   /** Runs one transaction. */
   <T extends @Nullable Object> T write(Work<T> work) {
     return writers.run(
@@ -142,9 +147,13 @@ final class Sessions implements AutoCloseable {
     }
 
     <T extends @Nullable Object> T run(Work<T> work) {
+      return run(work, patience);
+    }
+
+    <T extends @Nullable Object> T run(Work<T> work, Duration limit) {
       turns.acquireUninterruptibly();
       try (Connection connection = connections.getConnection()) {
-        Session session = new Session(connection, patience);
+        Session session = new Session(connection, limit);
         try {
           return work.run(session);
         } catch (SQLException | RuntimeException e) {

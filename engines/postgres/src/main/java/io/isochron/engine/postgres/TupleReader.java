@@ -52,14 +52,10 @@ final class TupleReader {
       RowCodec.decode(new ByteSource(bytes, start, tuple.position()), layout.restIds(), rest);
       for (int i = 0; i < vectors.length; i++) {
         boolean isNull = tuple.getInt(tuple.position()) < 0;
-        start = field(tuple);
-        if (!isNull) {
-          formats[i].parse(bytes, start, tuple.position(), vectors[i]);
-        } else if (i <= layout.keys().size() || i == vectors.length - 1) {
+        if (isNull && (i <= layout.keys().size() || i == vectors.length - 1)) {
           throw SqlState.DAMAGED.error("a NULL key or delta");
-        } else {
-          vectors[i].appendNull();
         }
+        readValue(tuple, formats[i], vectors[i]);
       }
     } catch (IsochronException e) {
       throw SqlState.DAMAGED.error(
@@ -67,8 +63,20 @@ final class TupleReader {
     }
   }
 
+  /** Appends a tuple's next field to a vector. */
+  @SuppressWarnings("ByteBufferBackingArray") // A tuple wraps the whole of its message.
+  static void readValue(ByteBuffer tuple, ValueFormat format, Vector out) {
+    boolean isNull = tuple.getInt(tuple.position()) < 0;
+    int start = field(tuple);
+    if (isNull) {
+      out.appendNull();
+    } else {
+      format.parse(tuple.array(), start, tuple.position(), out);
+    }
+  }
+
   /** Moves past a field, and returns where its value began. A NULL is empty. */
-  private static int field(ByteBuffer tuple) {
+  static int field(ByteBuffer tuple) {
     int length = tuple.getInt();
     int start = tuple.position();
     tuple.position(start + Math.max(0, length));

@@ -281,6 +281,13 @@ class PostgresContractTest extends ServerContract {
     }
   }
 
+  @Test
+  void theServerGroupsCountsAndSumsExactly() {
+    try (Showcase table = new Showcase(plugin().client(ServerUrl.parse(url()), "isochron_summed"))) {
+      table.checkAggregates(() -> backUp("isochron_summed"));
+    }
+  }
+
   private static List<String> shown(String value, long delta) {
     String function = "isochron_shown." + Columns.quoted(Showcase.NAME);
     try (Connection connection = server.connect();

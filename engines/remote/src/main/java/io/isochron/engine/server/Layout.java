@@ -1,5 +1,7 @@
 package io.isochron.engine.server;
 
+import io.isochron.engine.Aggregation;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.batch.ColumnIds;
@@ -90,6 +92,17 @@ public record Layout(List<Field> keys, List<Field> values, int[] restIds) {
         keys,
         values.stream().filter(field -> wanted.test(field.id)).toList(),
         IntStream.of(restIds).filter(wanted).toArray());
+  }
+
+  /** The typed column with this id, in or outside the key. */
+  public Optional<Field> field(int id) {
+    return fields().stream().filter(field -> field.id == id).findAny();
+  }
+
+  /** Whether every column that an aggregation names is typed. */
+  public boolean types(Aggregation wanted) {
+    return Stream.concat(wanted.keys().stream(), wanted.measures().stream().map(Aggregation.Measure::column))
+        .allMatch(id -> id == ColumnIds.KEY || field(id).isPresent());
   }
 
   public List<Field> fields() {

@@ -1,5 +1,6 @@
 package io.isochron.engine.server;
 
+import io.isochron.engine.Aggregation;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.StoredRow;
@@ -254,6 +255,11 @@ final class LeasedServer implements Server {
       BatchCursor versions = store.scan(needed, scan);
       BatchCursor each = () -> checked(versions.next());
       return each.onClose(versions::close);
+    }
+
+    @Override
+    public Aggregation.@Nullable Totals aggregate(Mark needed, long delta, Aggregation wanted) {
+      return checked(store.aggregate(needed, delta, wanted));
     }
 
     /** Each start purges again up to the old floor, which is no news and so takes no lease. */

@@ -1,5 +1,6 @@
 package io.isochron.engine.server;
 
+import io.isochron.engine.Aggregation;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.batch.Batch;
@@ -110,6 +111,24 @@ final class ServerCopy implements Copy {
         .scan(new Mark(known, reading.floor()), capped)
         .map(versions -> exactly(capped, versions))
         .onClose(reading::close);
+  }
+
+  @Override
+  public boolean aggregates() {
+    return applied > 0;
+  }
+
+  @Override
+  public Aggregation.@Nullable Totals aggregate(long delta, Aggregation wanted) {
+    long known = applied;
+    if (known == 0) {
+      return null;
+    }
+    try (Pins.Pin reading = pin.copy()) {
+      Aggregation.Totals totals =
+          requireNonNull(store).aggregate(new Mark(known, reading.floor()), Math.min(delta, known), wanted);
+      return totals != null && totals.areWithinLimits() ? totals : null;
+    }
   }
 
   private static Batch exactly(Scan scan, Batch versions) {

@@ -1,5 +1,6 @@
 package io.isochron.engine.server;
 
+import io.isochron.engine.Aggregation;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.StoredRow;
@@ -63,6 +64,11 @@ public interface Store {
    * those and an unclipped SYS_TO. Between two batches the cursor holds nothing in the server.
    */
   BatchCursor scan(Mark needed, Scan scan);
+
+  /** As {@link Copy#aggregate}, at a delta that is at most {@code needed.applied()}. */
+  default Aggregation.@Nullable Totals aggregate(Mark needed, long delta, Aggregation wanted) {
+    return null;
+  }
 
   /**
    * Raises the mark's floor, and removes some of the versions that ended by it.

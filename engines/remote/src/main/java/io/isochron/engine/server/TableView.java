@@ -37,7 +37,7 @@ public record TableView(
     public Optional<Layout.Field> field(int id) {
       return layout == null
           ? Optional.empty()
-          : layout.fields().stream().filter(field -> field.id() == id).findAny();
+          : layout.field(id);
     }
 
     private boolean packs(int id) {

@@ -119,13 +119,18 @@ final class ExactSum extends Counted {
 
   @Override
   void saveState(int group, ByteSink out) {
-    out.writeByte(isSmall(group) ? 0 : 1);
     if (isSmall(group)) {
+      out.writeByte(0);
       out.writeUnsigned(scales[group]);
       out.writeSigned(sums[group]);
     } else {
-      DecimalTotals.write(total(group), out);
+      save(total(group), out);
     }
+  }
+
+  static void save(BigDecimal total, ByteSink out) {
+    out.writeByte(1);
+    DecimalTotals.write(total, out);
   }
 
   @Override

@@ -60,6 +60,12 @@ public record Program(
     };
   }
 
+  static Program decode(byte[] bytes) {
+    ByteSource in = HEADER.open(bytes);
+    in.skip(1); // The shard.
+    return CODEC.read(in);
+  }
+
   /** Starts the program in these bytes. Closing the result closes the rows and the memory. */
   public static PageCursor run(byte[] bytes, BatchCursor source, Hold memory, Runnable check) {
     BatchCursor rows = source.onClose(memory::close);

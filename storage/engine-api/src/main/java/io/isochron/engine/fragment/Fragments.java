@@ -1,5 +1,8 @@
 package io.isochron.engine.fragment;
 
+import java.util.function.Function;
+import java.util.Optional;
+import io.isochron.engine.Aggregation;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 
@@ -13,4 +16,16 @@ public interface Fragments {
    * @param check throws once the scan is closed; a program that is slow over one batch runs it
    */
   PageCursor run(byte[] program, BatchCursor rows, Hold memory, Runnable check);
+
+  /**
+   * What an engine can compute in place of running a program.
+   *
+   * @param page makes the program's one page of groups, of which there is at least one
+   */
+  record Pushdown(Aggregation wanted, Function<Aggregation.Totals, Page> page) {}
+
+  /** Empty unless the program is just an {@link Aggregation}. */
+  default Optional<Pushdown> pushdown(byte[] program) {
+    return Optional.empty();
+  }
 }

@@ -63,8 +63,12 @@ final class Programs {
   }
 
   private static PageCursor onePage(byte[] bytes) {
-    Iterator<Page> one = List.of(new Page(bytes, null)).iterator();
-    return pages(() -> one.hasNext() ? one.next() : null);
+    return listed(List.of(new Page(bytes, null)));
+  }
+
+  static PageCursor listed(List<Page> all) {
+    Iterator<Page> rest = all.iterator();
+    return pages(() -> rest.hasNext() ? rest.next() : null);
   }
 
   private static PageCursor pages(Supplier<@Nullable Page> next) {

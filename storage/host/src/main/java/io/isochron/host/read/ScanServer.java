@@ -41,6 +41,7 @@ public final class ScanServer {
   private final Scheduler scheduler;
   private final Copies copies;
   private final ColdHistory cold;
+  private final Fragments fragments;
   private final Programs programs;
   private final ScanMemory memory;
   private final AtomicLong lastNumber = new AtomicLong();
@@ -64,6 +65,7 @@ public final class ScanServer {
     this.copies = copies;
     this.cold = cold;
     memory = new ScanMemory(node, memoryBytes);
+    this.fragments = fragments;
     programs = new Programs(fragments, exports);
   }
 
@@ -120,6 +122,7 @@ public final class ScanServer {
       handle.close();
       throw e;
     }
+    PushedDown pushed = new PushedDown(fragments, request, handle);
     return begin(
         new RunningScan(
             scheduler,
@@ -127,8 +130,8 @@ public final class ScanServer {
             handle::close,
             share,
             request.scan().ordered(),
-            () -> rowsOf(request, handle, share),
-            (rows, check) ->
+            () -> pushed.orElse(() -> rowsOf(request, handle, share)),
+            (rows, check) -> pushed.pages().map(Programs::listed).orElseGet(() ->
                 programs.run(
                     request,
                     rows,
@@ -136,7 +139,7 @@ public final class ScanServer {
                         cold.lookUp(handle, request.copy(), request.scan().last(), List.of(key))
                             .getFirst(),
                     share.forProgram(),
-                    check)));
+                    check))));
   }
 
   private BatchCursor rowsOf(

@@ -1,5 +1,8 @@
 package io.isochron.testkit.engine;
 
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
+import io.isochron.engine.Aggregation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -83,6 +86,46 @@ public final class Showcase implements AutoCloseable {
     }
     columns.subList(2, 2 + VALUES.size()).clear();
     publish(1L, 3L);
+  }
+
+  /** Checks the server's own groups and sums of every type, from delta 1 on, and their refusal. */
+  public void checkAggregates(Supplier<Runnable> backUp) {
+    Copy copy = copies.getFirst();
+    Runnable setBack = backUp.get();
+    Batch twin = change("twin", ColumnIds.UPSERT);
+    for (int i = 0; i < VALUES.size(); i++) {
+      twin = twin.with(columns.get(2 + i).id(), VALUES.get(i).vector);
+    }
+    apply(0, 2, Batch.concat(List.of(change("none", ColumnIds.UPSERT), twin)));
+    apply(0, 3, change("full", ColumnIds.DELETE));
+    Aggregation.Measure rows = new Aggregation.Measure(ColumnIds.KEY, false);
+    for (int i = 0; i < VALUES.size(); i++) {
+      int id = columns.get(2 + i).id();
+      Aggregation byValue = new Aggregation(List.of(id, columns.get(1).id()), List.of(rows, new Aggregation.Measure(id, false), rows));
+      Aggregation.Totals found = requireNonNull(copy.aggregate(2, byValue));
+      int some = found.keys().getFirst().isNull(0) ? 1 : 0;
+      assertThat(found.groups()).isEqualTo(2);
+      assertThat(Backfill.valueOf(found.keys().getFirst().select(new int[] {some}, 1)))
+          .isEqualTo(Backfill.valueOf(VALUES.get(i).vector));
+      assertThat(found.counts()).extracting(it -> it.get(some)).containsExactly(2L, 2L, 2L);
+      assertThat(found.counts()).extracting(it -> it.get(1 - some)).containsExactly(1L, 0L, 1L);
+    }
+    Aggregation sums =
+        new Aggregation(
+            List.of(),
+            Stream.of(1, 3, 4, 5).map(i -> new Aggregation.Measure(columns.get(i).id(), true)).toList());
+    assertThat(requireNonNull(copy.aggregate(2, sums)).sums().toString())
+        .isEqualTo("[[-21], [-65536], [-18446744073709551616], [-1999.98]]");
+    assertThat(requireNonNull(copy.aggregate(9, sums)).sums().toString())
+        .isEqualTo("[[-14], [-32768], [-9223372036854775808], [-999.99]]");
+    assertThat(requireNonNull(copy.aggregate(0, sums)).groups()).isZero();
+
+    Aggregation byLane = new Aggregation(List.of(columns.getFirst().id()), List.of());
+    apply(0, 4, change("x".repeat(Aggregation.MOST_KEY_BYTES + 9), ColumnIds.UPSERT));
+    assertThat(requireNonNull(copy.aggregate(3, byLane)).groups()).isEqualTo(2);
+    assertThat(copy.aggregate(4, byLane)).isNull();
+    setBack.run();
+    assertThatThrownBy(() -> copy.aggregate(2, sums)).hasMessageContaining("restored");
   }
 
   /**
