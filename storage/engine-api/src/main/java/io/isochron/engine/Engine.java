@@ -36,6 +36,11 @@ public interface Engine extends AutoCloseable {
     return Optional.empty();
   }
 
+  /** How many copies may apply small changes at once, if each such apply is slow; else 0. */
+  default int smallAppliesAtOnce() {
+    return 0;
+  }
+
   /** The least time between two rises of a copy's floor, where each costs a pass over the copy. */
   default Duration floorPause() {
     return Duration.ZERO;

@@ -128,7 +128,7 @@ public final class Host {
             redo,
             followed,
             deletions,
-            new ApplyRounds(scheduler),
+            new ApplyRounds(scheduler, engine.smallAppliesAtOnce()),
             exports::confirmLate,
             settings.checkpointDelay());
     ColdHistory cold =

@@ -88,14 +88,9 @@ final class ClickHouseStore implements Store {
   /** One insert, however many the deltas are. */
   @Override
   public void applyAll(long previous, Schema schema, List<Copy.Delta> deltas) {
+    prepare(previous, schema);
     long delta = deltas.getLast().delta();
-    table
-        .http()
-        .inTurn(
-            () -> {
-              prepare(previous, schema);
-              add(BatchCursor.of(List.of(ChangeLog.of(deltas))), last -> last.applied(delta));
-            });
+    add(BatchCursor.of(List.of(ChangeLog.of(deltas))), last -> last.applied(delta));
   }
 
   private void prepare(long previous, Schema schema) {

@@ -1,5 +1,6 @@
 package io.isochron.engine.clickhouse;
 
+import java.net.ConnectException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -42,7 +43,6 @@ final class Http implements AutoCloseable {
   private static final int USUAL_PORT = 8123;
   private static final int USUAL_TLS_PORT = 8443;
   private static final int MOST_AT_ONCE = 16;
-  private static final int SMALL_APPLIES_AT_ONCE = 8;
 
   /**
    * The server keeps its reply until the statement has ended, so that an error shows in the status.
@@ -77,7 +77,6 @@ final class Http implements AutoCloseable {
           .build();
   private final Semaphore reads = new Semaphore(MOST_AT_ONCE, true);
   private final Semaphore writes = new Semaphore(MOST_AT_ONCE, true);
-  private final Semaphore smallApplies = new Semaphore(SMALL_APPLIES_AT_ONCE, true);
   private final String server;
   private final String address;
   private final String login;
@@ -96,7 +95,7 @@ final class Http implements AutoCloseable {
 
   /** The columns of a query's answer, which must have these types. */
   Vector[] query(String sql, List<WireType> types, Duration patience) {
-    return Block.read(send(reads, settings(), text(sql + " FORMAT Native"), patience), types);
+    return Block.read(read(settings(), text(sql + " FORMAT Native"), patience), types);
   }
 
   /** The answer to a query for one column of text. */
@@ -111,7 +110,7 @@ final class Http implements AutoCloseable {
 
   /** The first field of each row of an answer, if those are plain words. */
   List<String> firstFields(String sql) {
-    byte[] reply = send(reads, settings(), text(sql + " FORMAT TSV"), BRIEF);
+    byte[] reply = read(settings(), text(sql + " FORMAT TSV"), BRIEF);
     return new String(reply, UTF_8).lines().map(line -> line.split("\t", 2)[0]).toList();
   }
 
@@ -133,19 +132,6 @@ final class Http implements AutoCloseable {
     send(writes, settings() + query, block.body(), LONG);
   }
 
-  /**
-   * Runs the requests of a small apply. Those cost the same however many deltas they carry, so they
-   * would take all of the server's time from reads and rebuilds, and gain nothing by it.
-   */
-  void inTurn(Runnable smallApply) {
-    smallApplies.acquireUninterruptibly();
-    try {
-      smallApply.run();
-    } finally {
-      smallApplies.release();
-    }
-  }
-
   private String settings() {
     String known = settings;
     if (known == null) {
@@ -155,7 +141,7 @@ final class Http implements AutoCloseable {
               .collect(
                   Collectors.joining(
                       ", ", "SELECT name FROM system.settings WHERE name IN (", ") FORMAT Native"));
-      byte[] reply = send(reads, SETTINGS, text(sql), BRIEF);
+      byte[] reply = read(SETTINGS, text(sql), BRIEF);
       known =
           texts(Block.read(reply, List.of(WireType.STRING))).stream()
               .map(name -> "&" + name + "=0")
@@ -167,6 +153,19 @@ final class Http implements AutoCloseable {
 
   private static BodyPublisher text(String sql) {
     return BodyPublishers.ofString(sql);
+  }
+
+  /** Tries twice, since the server may have just closed the idle connection that a read gets. */
+  private byte[] read(String parameters, BodyPublisher body, Duration patience) {
+    try {
+      return send(reads, parameters, body, patience);
+    } catch (IsochronException e) {
+      if (!(e.getCause() instanceof ExecutionException failed)
+          || failed.getCause() instanceof ConnectException) {
+        throw e;
+      }
+      return send(reads, parameters, body, patience);
+    }
   }
 
   private byte[] send(Semaphore turns, String parameters, BodyPublisher body, Duration patience) {

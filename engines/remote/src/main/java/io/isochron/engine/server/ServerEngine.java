@@ -93,6 +93,12 @@ public final class ServerEngine implements Engine {
     return claims.copies();
   }
 
+  /** Half of a node's threads for applies. */
+  @Override
+  public int smallAppliesAtOnce() {
+    return 16;
+  }
+
   @Override
   public Duration floorPause() {
     return Duration.ofMinutes(1);

@@ -272,7 +272,10 @@ final class ApplyLoop {
   private void apply(Table table, long applied, List<Change> pending) {
     Change change = pending.getFirst();
     invariant(change.previous() == applied, "a copy applies each change of its shard, in order");
-    if (change.isSmall() && small.applyFirstOf(table, pending)) {
+    if (change.isSmall()
+        && context
+            .rounds()
+            .inTurn(waited -> waited ? applySmallAfter(applied) : small.applyFirstOf(table, pending))) {
       return;
     }
     context.followed().confirm(change.delta());
@@ -282,6 +285,17 @@ final class ApplyLoop {
     context.merge().whenThereIsRoom(change.manifest(), () -> applyStage(table, change, stage));
     stage.uncache();
     upkeep.soon();
+  }
+
+  /** As {@link SmallChanges#applyFirstOf}, with what is pending now. True if that is all gone. */
+  private boolean applySmallAfter(long applied) {
+    Table table = context.tableToApply(id);
+    if (table == null) {
+      return true;
+    }
+    Shard shard = table.shards().get(id.shard());
+    return applied < shard.released()
+        || small.applyFirstOf(table, shard.between(applied, Long.MAX_VALUE));
   }
 
   private void applyStage(Table table, Change change, ShardStage stage) {

@@ -1,5 +1,8 @@
 package io.isochron.host.copy;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.concurrent.Semaphore;
 import io.isochron.core.run.RetryingTask;
 import io.isochron.core.run.Scheduler;
 import java.time.Duration;
@@ -21,12 +24,15 @@ public final class ApplyRounds {
 
   private final Scheduler scheduler;
   private final RetryingTask rounds;
+  private final @Nullable Semaphore turns;
   private final AtomicLong spentNanos = new AtomicLong();
 
   // Guarded by this.
   private Set<ApplyLoop> due = new LinkedHashSet<>();
 
-  public ApplyRounds(Scheduler scheduler) {
+  /** {@code mostAtOnce} is 0 for no limit. */
+  public ApplyRounds(Scheduler scheduler, int mostAtOnce) {
+    turns = mostAtOnce == 0 ? null : new Semaphore(mostAtOnce, true);
     this.scheduler = scheduler;
     rounds = new RetryingTask(scheduler, "applying small changes", this::round);
   }
@@ -38,6 +44,24 @@ public final class ApplyRounds {
     }
     if (first) {
       rounds.wake();
+    }
+  }
+
+  /**
+   * Runs a copy's small apply in its turn. Copies queue here and not for a thread, so that they
+   * keep no open, catch-up or large apply waiting, and take all that came while they waited.
+   *
+   * @param apply is told whether it may have waited
+   */
+  boolean inTurn(Predicate<Boolean> apply) {
+    if (turns == null) {
+      return apply.test(false);
+    }
+    turns.acquireUninterruptibly();
+    try {
+      return apply.test(true);
+    } finally {
+      turns.release();
     }
   }
 
