@@ -37,7 +37,8 @@ requests under one lock, behind 16 others.
 | Change, each on top of the last | The same seed |
 | --- | --- |
 | Callers share a look at the lease, and a renewal, as in a group commit. Three small applies run at a time | Still failed: with history archived every few seconds, purges held the lock and the server |
-| A server's copy drops history at most once a minute, and a small copy is scanned without a sample | Not yet run to its end |
+| A server's copy drops history at most once a minute, and a small copy is scanned without a sample | The emptied server had its copies back in 40 s. Other waits took up to 109 s, and the last one failed: a round over the copies took 30 s, a copy lagged by two, and an open waited a third |
+| Small applies queue in the host, 16 at a time, before they choose their changes or take a thread | Not yet run to its end |
 
 ## Tarantool
 

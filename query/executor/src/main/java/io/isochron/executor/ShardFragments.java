@@ -1,12 +1,12 @@
 package io.isochron.executor;
 
-import io.isochron.executor.fragment.Pushdowns;
-import java.util.Optional;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.engine.fragment.Fragments;
 import io.isochron.engine.fragment.PageCursor;
 import io.isochron.executor.fragment.Program;
+import io.isochron.executor.fragment.Pushdowns;
+import java.util.Optional;
 
 /** Runs, on an engine node, the programs that queries send with their scans. Thread-safe. */
 public final class ShardFragments implements Fragments {

@@ -32,7 +32,8 @@ public record Aggregation(List<Integer> keys, List<Measure> measures) {
    * @param counts for each measure, its count in each group
    * @param sums likewise, at the column's scale; 0 where there is none or it is not wanted
    */
-  public record Totals(int groups, List<Vector> keys, List<LongVector> counts, List<List<BigDecimal>> sums) {
+  public record Totals(
+      int groups, List<Vector> keys, List<LongVector> counts, List<List<BigDecimal>> sums) {
     /** False if these were read up to one past a limit, and have reached that. */
     public boolean areWithinLimits() {
       return groups <= MOST_GROUPS
@@ -40,7 +41,8 @@ public record Aggregation(List<Integer> keys, List<Measure> measures) {
               .allMatch(
                   key ->
                       !(key instanceof BytesVector bytes)
-                          || IntStream.range(0, groups).allMatch(row -> bytes.length(row) <= MOST_KEY_BYTES));
+                          || IntStream.range(0, groups)
+                              .allMatch(row -> bytes.length(row) <= MOST_KEY_BYTES));
     }
   }
 }

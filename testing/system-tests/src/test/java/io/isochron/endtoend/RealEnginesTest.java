@@ -235,12 +235,14 @@ class RealEnginesTest extends OnCluster {
   @Test
   void plainAggregatesRunInTheServerAndGiveTheSameAnswers() throws SQLException {
     first.run(
-        "CREATE TABLE totals (id INTEGER PRIMARY KEY, lane TEXT, n INTEGER, big BIGINT, price DECIMAL(8,2))" + IN_THEM);
+        "CREATE TABLE totals (id INTEGER PRIMARY KEY, lane TEXT, n INTEGER, big BIGINT, price DECIMAL(8,2))"
+            + IN_THEM);
     long before =
         first.commit(
             "UPSERT INTO totals SELECT n, 'L' || nullif(n % 3, 0), n, 9223372036854775807, nullif(n % 7, 0) / 4.0"
                 + " FROM generate_series(1, 200) AS g (n)");
-    first.run("DELETE FROM totals WHERE id > 150", "ALTER TABLE totals ADD COLUMN fee INTEGER DEFAULT 2");
+    first.run(
+        "DELETE FROM totals WHERE id > 150", "ALTER TABLE totals ADD COLUMN fee INTEGER DEFAULT 2");
     String measures = "count(*), count(price), sum(n), sum(big), sum(price), avg(price), avg(id)";
     for (String query :
         List.of(

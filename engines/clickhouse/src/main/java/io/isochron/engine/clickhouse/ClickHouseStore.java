@@ -1,6 +1,5 @@
 package io.isochron.engine.clickhouse;
 
-import io.isochron.engine.Aggregation;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
@@ -10,6 +9,7 @@ import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.run.Locks;
 import io.isochron.core.schema.Schema;
+import io.isochron.engine.Aggregation;
 import io.isochron.engine.Copy;
 import io.isochron.engine.Scan;
 import io.isochron.engine.Snapshot;

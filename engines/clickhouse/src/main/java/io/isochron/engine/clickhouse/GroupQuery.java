@@ -27,7 +27,8 @@ record GroupQuery(Table table, Head head, Aggregation wanted) {
   boolean isSafe() {
     return head.bytes() <= MOST_TABLE_BYTES
         && head.layout().types(wanted)
-        && wanted.measures().stream().noneMatch(it -> it.summed() && type(it.column()).holdsBytes());
+        && wanted.measures().stream()
+            .noneMatch(it -> it.summed() && type(it.column()).holdsBytes());
   }
 
   Aggregation.Totals run(Mark needed, long delta) {
@@ -42,7 +43,8 @@ record GroupQuery(Table table, Head head, Aggregation wanted) {
     columns.addAll(keys);
     wanted.measures().forEach(measure -> columns.addAll(columns(measure)));
     String stored =
-        Stream.concat(wanted.keys().stream(), wanted.measures().stream().map(Aggregation.Measure::column))
+        Stream.concat(
+                wanted.keys().stream(), wanted.measures().stream().map(Aggregation.Measure::column))
             .filter(id -> id != ColumnIds.KEY)
             .distinct()
             .map(id -> ", " + column(id).name())
@@ -78,7 +80,8 @@ record GroupQuery(Table table, Head head, Aggregation wanted) {
               .mapToObj(row -> new BigDecimal(new String(texts.get(row), UTF_8)).setScale(scale))
               .toList());
     }
-    return new Aggregation.Totals(answer.columns().getFirst().size(), found.subList(0, keys.size()), counts, sums);
+    return new Aggregation.Totals(
+        answer.columns().getFirst().size(), found.subList(0, keys.size()), counts, sums);
   }
 
   private DataType type(int id) {
@@ -94,7 +97,9 @@ record GroupQuery(Table table, Head head, Aggregation wanted) {
   private Column key(int id) {
     Column column = column(id);
     return column.type().form() == WireType.Form.STRING
-        ? new Column("substring(%s, 1, %s)".formatted(column.name(), Aggregation.MOST_KEY_BYTES + 1), column.type())
+        ? new Column(
+            "substring(%s, 1, %s)".formatted(column.name(), Aggregation.MOST_KEY_BYTES + 1),
+            column.type())
         : column;
   }
 
@@ -104,8 +109,10 @@ record GroupQuery(Table table, Head head, Aggregation wanted) {
     String count = id == ColumnIds.KEY ? "count()" : "sum(isNotNull(" + column(id).name() + "))";
     String sum =
         measure.summed()
-            ? "ifNull(toString(sum(toDecimal128(%s, %s))), '0')".formatted(column(id).name(), type(id).scale())
+            ? "ifNull(toString(sum(toDecimal128(%s, %s))), '0')"
+                .formatted(column(id).name(), type(id).scale())
             : "'0'";
-    return List.of(new Column("toInt64(" + count + ")", WireType.INT64), new Column(sum, WireType.STRING));
+    return List.of(
+        new Column("toInt64(" + count + ")", WireType.INT64), new Column(sum, WireType.STRING));
   }
 }

@@ -1,6 +1,5 @@
 package io.isochron.engine.clickhouse;
 
-import java.net.ConnectException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -9,6 +8,7 @@ import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.engine.server.ServerUrl;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;

@@ -1,6 +1,5 @@
 package io.isochron.engine.clickhouse;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.batch.Batch;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,7 +135,8 @@ record Table(Http http, String name, Writers writers, Consumer<@Nullable String>
           "FROM (SELECT %s, ifNull(%s, 0) AS passes %s) WHERE %s OR passes ORDER BY sys_key"
               .formatted(stored, selection.filter(), source, IS_HEAD);
     }
-    Answer answer = ask(columns, IS_HEAD, source + (most == 0 ? "" : " LIMIT " + (HEADS + most)), patience);
+    Answer answer =
+        ask(columns, IS_HEAD, source + (most == 0 ? "" : " LIMIT " + (HEADS + most)), patience);
     List<Vector> found = answer.columns();
     Batch changes =
         new Batch(
@@ -145,7 +146,8 @@ record Table(Http http, String name, Writers writers, Consumer<@Nullable String>
     for (int i = 0; i < wanted.values().size(); i++) {
       changes = changes.with(wanted.values().get(i).id(), found.get(SYSTEM.size() + i));
     }
-    return new Reading(answer.head(), unpackRest(changes, (BytesVector) found.get(3), wanted.restIds()));
+    return new Reading(
+        answer.head(), unpackRest(changes, (BytesVector) found.get(3), wanted.restIds()));
   }
 
   /** The head that a statement saw, and its other rows. */
@@ -162,9 +164,17 @@ record Table(Http http, String name, Writers writers, Consumer<@Nullable String>
     List<Column> all = new ArrayList<>(columns);
     all.add(new Column("if(%s, %s, '')".formatted(isHead, writers.expression()), WireType.STRING));
     String list = all.stream().map(Column::name).collect(Collectors.joining(", "));
-    Vector[] found = http.query("SELECT " + list + " " + source, all.stream().map(Column::type).toList(), patience);
-    Head head = head((BytesVector) found[0], (LongVector) found[1], (LongVector) found[2], (BytesVector) found[3]);
-    writerSeen.accept(Writers.parse(new String(((BytesVector) found[columns.size()]).get(0), UTF_8)));
+    Vector[] found =
+        http.query(
+            "SELECT " + list + " " + source, all.stream().map(Column::type).toList(), patience);
+    Head head =
+        head(
+            (BytesVector) found[0],
+            (LongVector) found[1],
+            (LongVector) found[2],
+            (BytesVector) found[3]);
+    writerSeen.accept(
+        Writers.parse(new String(((BytesVector) found[columns.size()]).get(0), UTF_8)));
     return new Answer(head, Stream.of(found).limit(columns.size()).map(Table::pastHeads).toList());
   }
 

@@ -1,13 +1,13 @@
 package io.isochron.engine.postgres;
 
-import io.isochron.core.error.SqlState;
-import io.isochron.core.error.IsochronException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.engine.Aggregation;
 import io.isochron.engine.server.Layout;
@@ -35,8 +35,11 @@ record GroupQuery(VersionQuery marks, Aggregation wanted) {
   Aggregation.@Nullable Totals run(Session session, Mark needed) throws SQLException {
     Tables tables = marks.tables();
     boolean isOld = marks.last() < needed.applied();
-    String tooLarge = "SELECT 1 WHERE pg_relation_size(?::regclass) + pg_relation_size(?::regclass) * ? > ?";
-    if (!session.query(tooLarge, tables.current(), tables.history(), isOld ? 1 : 0, MOST_TABLE_BYTES).isEmpty()) {
+    String tooLarge =
+        "SELECT 1 WHERE pg_relation_size(?::regclass) + pg_relation_size(?::regclass) * ? > ?";
+    if (!session
+        .query(tooLarge, tables.current(), tables.history(), isOld ? 1 : 0, MOST_TABLE_BYTES)
+        .isEmpty()) {
       return null;
     }
     List<ByteBuffer> tuples = new ArrayList<>();
@@ -60,15 +63,27 @@ record GroupQuery(VersionQuery marks, Aggregation wanted) {
     String valid = " WHERE sys_key <> '' AND sys_from <= " + marks.last();
     String rows = "SELECT " + columns + " FROM " + marks.tables().current() + valid;
     if (withHistory) {
-      rows += " UNION ALL SELECT " + columns + " FROM " + marks.tables().history() + valid + " AND sys_to > " + marks.last();
+      rows +=
+          " UNION ALL SELECT "
+              + columns
+              + " FROM "
+              + marks.tables().history()
+              + valid
+              + " AND sys_to > "
+              + marks.last();
     }
     Stream<String> measures =
         wanted.measures().stream()
             .map(
                 it ->
                     "count(%s), coalesce(%s, 0)::text"
-                        .formatted(name(it.column()), it.summed() ? "sum(" + name(it.column()) + ")" : "0"));
-    String places = IntStream.rangeClosed(1, wanted.keys().size()).mapToObj(Integer::toString).collect(joining(", "));
+                        .formatted(
+                            name(it.column()),
+                            it.summed() ? "sum(" + name(it.column()) + ")" : "0"));
+    String places =
+        IntStream.rangeClosed(1, wanted.keys().size())
+            .mapToObj(Integer::toString)
+            .collect(joining(", "));
     return "SELECT %s FROM (%s) versions GROUP BY %s HAVING count(*) > 0 LIMIT %s"
         .formatted(
             Stream.concat(wanted.keys().stream().map(this::key), measures).collect(joining(", ")),
@@ -88,7 +103,8 @@ record GroupQuery(VersionQuery marks, Aggregation wanted) {
   /** A long string is cut, but stays too long to pass. */
   private String key(int id) {
     return switch (field(id).type().kind()) {
-      case TEXT, VARCHAR, BYTEA -> "substr(%s, 1, %s)".formatted(name(id), Aggregation.MOST_KEY_BYTES + 1);
+      case TEXT, VARCHAR, BYTEA ->
+          "substr(%s, 1, %s)".formatted(name(id), Aggregation.MOST_KEY_BYTES + 1);
       default -> name(id);
     };
   }
@@ -97,8 +113,10 @@ record GroupQuery(VersionQuery marks, Aggregation wanted) {
   private Aggregation.Totals totals(List<ByteBuffer> tuples) {
     List<DataType> types = wanted.keys().stream().map(id -> field(id).type()).toList();
     List<Vector> keys = types.stream().map(type -> type.newVector(tuples.size())).toList();
-    List<LongVector> counts = wanted.measures().stream().map(_ -> new LongVector(tuples.size())).toList();
-    List<List<BigDecimal>> sums = wanted.measures().stream().<List<BigDecimal>>map(_ -> new ArrayList<>()).toList();
+    List<LongVector> counts =
+        wanted.measures().stream().map(_ -> new LongVector(tuples.size())).toList();
+    List<List<BigDecimal>> sums =
+        wanted.measures().stream().<List<BigDecimal>>map(_ -> new ArrayList<>()).toList();
     for (ByteBuffer tuple : tuples) {
       for (int i = 0; i < keys.size(); i++) {
         TupleReader.readValue(tuple, ValueFormats.binary(types.get(i)), keys.get(i));
@@ -106,7 +124,8 @@ record GroupQuery(VersionQuery marks, Aggregation wanted) {
       for (int i = 0; i < counts.size(); i++) {
         TupleReader.readValue(tuple, ValueFormats.binary(DataType.BIGINT), counts.get(i));
         int start = TupleReader.field(tuple);
-        sums.get(i).add(new BigDecimal(new String(tuple.array(), start, tuple.position() - start, UTF_8)));
+        sums.get(i)
+            .add(new BigDecimal(new String(tuple.array(), start, tuple.position() - start, UTF_8)));
       }
     }
     return new Aggregation.Totals(tuples.size(), keys, counts, sums);

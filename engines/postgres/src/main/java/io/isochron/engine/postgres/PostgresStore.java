@@ -1,6 +1,5 @@
 package io.isochron.engine.postgres;
 
-import io.isochron.engine.Aggregation;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
@@ -10,6 +9,7 @@ import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.run.Done;
 import io.isochron.core.schema.Schema;
+import io.isochron.engine.Aggregation;
 import io.isochron.engine.Copy;
 import io.isochron.engine.DeltaGroup;
 import io.isochron.engine.Scan;
@@ -261,7 +261,8 @@ final class PostgresStore implements Store {
 
   @Override
   public Aggregation.@Nullable Totals aggregate(Mark needed, long delta, Aggregation wanted) {
-    VersionQuery marks = new VersionQuery(tables, writer, layout, Retyped.of(tables, layout), delta, delta);
+    VersionQuery marks =
+        new VersionQuery(tables, writer, layout, Retyped.of(tables, layout), delta, delta);
     return marks.layout().types(wanted)
         ? sessions.readAtLength(session -> new GroupQuery(marks, wanted).run(session, needed))
         : null;

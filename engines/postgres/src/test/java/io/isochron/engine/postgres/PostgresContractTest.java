@@ -283,7 +283,8 @@ class PostgresContractTest extends ServerContract {
 
   @Test
   void theServerGroupsCountsAndSumsExactly() {
-    try (Showcase table = new Showcase(plugin().client(ServerUrl.parse(url()), "isochron_summed"))) {
+    try (Showcase table =
+        new Showcase(plugin().client(ServerUrl.parse(url()), "isochron_summed"))) {
       table.checkAggregates(() -> backUp("isochron_summed"));
     }
   }

@@ -1,7 +1,5 @@
 package io.isochron.engine.server;
 
-import io.isochron.engine.Aggregation;
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.batch.ColumnIds;
@@ -15,9 +13,11 @@ import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.KeyCodec;
 import io.isochron.core.schema.Schema;
+import io.isochron.engine.Aggregation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -101,7 +101,8 @@ public record Layout(List<Field> keys, List<Field> values, int[] restIds) {
 
   /** Whether every column that an aggregation names is typed. */
   public boolean types(Aggregation wanted) {
-    return Stream.concat(wanted.keys().stream(), wanted.measures().stream().map(Aggregation.Measure::column))
+    return Stream.concat(
+            wanted.keys().stream(), wanted.measures().stream().map(Aggregation.Measure::column))
         .allMatch(id -> id == ColumnIds.KEY || field(id).isPresent());
   }
 

@@ -1,6 +1,5 @@
 package io.isochron.engine.server;
 
-import io.isochron.engine.Aggregation;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.batch.Batch;
@@ -11,6 +10,7 @@ import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.schema.Schema;
+import io.isochron.engine.Aggregation;
 import io.isochron.engine.Copy;
 import io.isochron.engine.Scan;
 import java.util.Arrays;
@@ -126,7 +126,8 @@ final class ServerCopy implements Copy {
     }
     try (Pins.Pin reading = pin.copy()) {
       Aggregation.Totals totals =
-          requireNonNull(store).aggregate(new Mark(known, reading.floor()), Math.min(delta, known), wanted);
+          requireNonNull(store)
+              .aggregate(new Mark(known, reading.floor()), Math.min(delta, known), wanted);
       return totals != null && totals.areWithinLimits() ? totals : null;
     }
   }

@@ -1,10 +1,10 @@
 package io.isochron.engine.server;
 
-import io.isochron.engine.Aggregation;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.schema.Schema;
+import io.isochron.engine.Aggregation;
 import io.isochron.engine.Copy;
 import io.isochron.engine.Scan;
 import io.isochron.engine.Snapshot;

@@ -35,9 +35,7 @@ public record TableView(
   public record Part(Generation generation, @Nullable Layout layout, long needed) {
     /** The typed column with this id. It has none that was added after its last change. */
     public Optional<Layout.Field> field(int id) {
-      return layout == null
-          ? Optional.empty()
-          : layout.field(id);
+      return layout == null ? Optional.empty() : layout.field(id);
     }
 
     private boolean packs(int id) {

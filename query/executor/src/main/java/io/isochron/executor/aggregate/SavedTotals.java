@@ -6,7 +6,9 @@ import io.isochron.core.bytes.ByteSink;
 import java.math.BigDecimal;
 import java.util.List;
 
-/** Counts and exact sums that an engine has made, as {@link Count} and {@link ExactSum} save them. */
+/**
+ * Counts and exact sums that an engine has made, as {@link Count} and {@link ExactSum} save them.
+ */
 public final class SavedTotals {
   private SavedTotals() {}
 

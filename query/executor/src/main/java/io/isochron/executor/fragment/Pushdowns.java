@@ -24,7 +24,10 @@ public final class Pushdowns {
   private static final int MOST_KEYS = 4;
   private static final Set<DataType.Kind> EXACT =
       Set.of(
-          DataType.Kind.SMALLINT, DataType.Kind.INTEGER, DataType.Kind.BIGINT, DataType.Kind.DECIMAL);
+          DataType.Kind.SMALLINT,
+          DataType.Kind.INTEGER,
+          DataType.Kind.BIGINT,
+          DataType.Kind.DECIMAL);
 
   private Pushdowns() {}
 
@@ -50,7 +53,8 @@ public final class Pushdowns {
         || keys.containsAll(layout.keyColumns())) {
       return Optional.empty();
     }
-    Aggregation wanted = new Aggregation(keys.stream().map(ScanColumn.Stored::id).toList(), measures);
+    Aggregation wanted =
+        new Aggregation(keys.stream().map(ScanColumn.Stored::id).toList(), measures);
     return Optional.of(new Fragments.Pushdown(wanted, totals -> page(measures, totals)));
   }
 
@@ -77,8 +81,10 @@ public final class Pushdowns {
   private static Page page(List<Aggregation.Measure> measures, Aggregation.Totals totals) {
     List<Vector> columns = new ArrayList<>(totals.keys());
     for (int i = 0; i < measures.size(); i++) {
-      columns.add(SavedTotals.of(totals.counts().get(i), totals.sums().get(i), measures.get(i).summed()));
+      columns.add(
+          SavedTotals.of(totals.counts().get(i), totals.sums().get(i), measures.get(i).summed()));
     }
-    return new Page(Pages.encode(new Rows(totals.groups(), columns.toArray(Vector[]::new)), null), null);
+    return new Page(
+        Pages.encode(new Rows(totals.groups(), columns.toArray(Vector[]::new)), null), null);
   }
 }

@@ -1,10 +1,10 @@
 package io.isochron.engine.fragment;
 
-import java.util.function.Function;
-import java.util.Optional;
-import io.isochron.engine.Aggregation;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
+import io.isochron.engine.Aggregation;
+import java.util.Optional;
+import java.util.function.Function;
 
 /** Runs the programs that the executor sends along with a scan. Hosts only carry their bytes. */
 @FunctionalInterface

@@ -275,7 +275,8 @@ final class ApplyLoop {
     if (change.isSmall()
         && context
             .rounds()
-            .inTurn(waited -> waited ? applySmallAfter(applied) : small.applyFirstOf(table, pending))) {
+            .inTurn(
+                waited -> waited ? applySmallAfter(applied) : small.applyFirstOf(table, pending))) {
       return;
     }
     context.followed().confirm(change.delta());

@@ -1,14 +1,14 @@
 package io.isochron.host.copy;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import java.util.concurrent.Semaphore;
 import io.isochron.core.run.RetryingTask;
 import io.isochron.core.run.Scheduler;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Wakes the copies that have small changes to apply, in rounds. Thread-safe.

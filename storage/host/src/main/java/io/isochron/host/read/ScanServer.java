@@ -131,15 +131,24 @@ public final class ScanServer {
             share,
             request.scan().ordered(),
             () -> pushed.orElse(() -> rowsOf(request, handle, share)),
-            (rows, check) -> pushed.pages().map(Programs::listed).orElseGet(() ->
-                programs.run(
-                    request,
-                    rows,
-                    key ->
-                        cold.lookUp(handle, request.copy(), request.scan().last(), List.of(key))
-                            .getFirst(),
-                    share.forProgram(),
-                    check))));
+            (rows, check) ->
+                pushed
+                    .pages()
+                    .map(Programs::listed)
+                    .orElseGet(
+                        () ->
+                            programs.run(
+                                request,
+                                rows,
+                                key ->
+                                    cold.lookUp(
+                                            handle,
+                                            request.copy(),
+                                            request.scan().last(),
+                                            List.of(key))
+                                        .getFirst(),
+                                share.forProgram(),
+                                check))));
   }
 
   private BatchCursor rowsOf(

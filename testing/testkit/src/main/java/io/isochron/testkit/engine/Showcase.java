@@ -1,9 +1,7 @@
 package io.isochron.testkit.engine;
 
-import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
-import io.isochron.engine.Aggregation;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +16,7 @@ import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Decimals;
 import io.isochron.core.schema.Schema;
+import io.isochron.engine.Aggregation;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.server.Server;
@@ -30,6 +29,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * A table of every type, with awkward names, as a server's own users get it. It has two shards.
@@ -101,7 +101,10 @@ public final class Showcase implements AutoCloseable {
     Aggregation.Measure rows = new Aggregation.Measure(ColumnIds.KEY, false);
     for (int i = 0; i < VALUES.size(); i++) {
       int id = columns.get(2 + i).id();
-      Aggregation byValue = new Aggregation(List.of(id, columns.get(1).id()), List.of(rows, new Aggregation.Measure(id, false), rows));
+      Aggregation byValue =
+          new Aggregation(
+              List.of(id, columns.get(1).id()),
+              List.of(rows, new Aggregation.Measure(id, false), rows));
       Aggregation.Totals found = requireNonNull(copy.aggregate(2, byValue));
       int some = found.keys().getFirst().isNull(0) ? 1 : 0;
       assertThat(found.groups()).isEqualTo(2);
@@ -113,7 +116,9 @@ public final class Showcase implements AutoCloseable {
     Aggregation sums =
         new Aggregation(
             List.of(),
-            Stream.of(1, 3, 4, 5).map(i -> new Aggregation.Measure(columns.get(i).id(), true)).toList());
+            Stream.of(1, 3, 4, 5)
+                .map(i -> new Aggregation.Measure(columns.get(i).id(), true))
+                .toList());
     assertThat(requireNonNull(copy.aggregate(2, sums)).sums().toString())
         .isEqualTo("[[-21], [-65536], [-18446744073709551616], [-1999.98]]");
     assertThat(requireNonNull(copy.aggregate(9, sums)).sums().toString())
