@@ -68,7 +68,7 @@ public final class Transaction {
 
   private @Nullable Write write;
 
-  /** In place of that, while its only statement runs without a lock. */
+  /** Its write while its only statement runs without a lock. */
   private @Nullable AutocommitWrite unlocked;
 
   /** That of its latest statement, if that is a change. */
@@ -78,13 +78,7 @@ public final class Transaction {
   private @Nullable Cursors cursors;
   private @Nullable Savepoints savepoints;
 
-  /** Another connection's write, which has to roll back if this transaction does. */
-  private @Nullable Long joined;
-
-  private long joinedChanges;
-
-  /** A delta before its last change to that write. */
-  private @Nullable Long joinedAfter;
+  private final JoinedWrite joined;
 
   Transaction(
       Cluster cluster,
@@ -97,6 +91,7 @@ public final class Transaction {
     this.cluster = cluster;
     this.memory = memory;
     this.user = user;
+    joined = new JoinedWrite(cluster, user);
     startedAt = cluster.scheduler().now();
   }
 
@@ -132,7 +127,7 @@ public final class Transaction {
       unexpected = error;
     }
     failed = true;
-    joined = joined == null ? scopes.current().write() : joined;
+    joined.answerFor(scopes.current());
   }
 
   /**
@@ -140,7 +135,7 @@ public final class Transaction {
    * it. Returns what to tell the client.
    */
   IsochronException undoAfter(IsochronException error) {
-    if (latestSavepoint() == 0 || joined != null) {
+    if (latestSavepoint() == 0 || joined.exists()) {
       return releaseAfter(error, scopes.current());
     }
     try {
@@ -174,9 +169,9 @@ public final class Transaction {
    */
   IsochronException releaseAfter(IsochronException error, Settings settings) {
     try {
-      if (joined != null && error.state() == SqlState.OUTCOME_UNKNOWN) {
+      if (joined.exists() && error.state() == SqlState.OUTCOME_UNKNOWN) {
         releaseOwn();
-        cluster.writes().joinedRollbacks().rollBackLater(requireNonNull(joined), user);
+        joined.rollBackLater();
       } else {
         release(settings);
       }
@@ -187,7 +182,9 @@ public final class Transaction {
           "The statement failed with %s: %s".formatted(error.state().code(), error.getMessage()));
     } finally {
       // The ROLLBACK that ends a block has to try again.
-      joined = explicit ? joined : null;
+      if (!explicit) {
+        joined.leave();
+      }
     }
   }
 
@@ -221,7 +218,7 @@ public final class Transaction {
 
   /** Whether ending it takes a call to the catalog. */
   public boolean holdsWrite() {
-    return write != null || unlocked != null || joined != null;
+    return write != null || unlocked != null || joined.exists();
   }
 
   /** Whether it has opened a write, which it is to commit. */
@@ -252,7 +249,7 @@ public final class Transaction {
   /** Whether its changes go, or have gone, into another connection's write. */
   boolean belongsToAnother(Settings settings) {
     Long wanted = settings.write();
-    return joined != null || wanted != null && (write == null || wanted != write.id());
+    return joined.exists() || wanted != null && (write == null || wanted != write.id());
   }
 
   public Cursors cursors() {
@@ -281,8 +278,8 @@ public final class Transaction {
   Mark mark() {
     takeLock();
     return write == null
-        ? new Mark(null, 0, joinedChanges)
-        : new Mark(write.mark(), overlay().mark(), joinedChanges);
+        ? new Mark(null, 0, joined.changes())
+        : new Mark(write.mark(), overlay().mark(), joined.changes());
   }
 
   /** Forgets a savepoint of its write, and all later ones. */
@@ -298,13 +295,13 @@ public final class Transaction {
   /** Undoes its work since a savepoint. If it throws, the work before that is gone too. */
   void rewind(Mark mark) {
     try {
-      if (joinedChanges != mark.joinedChanges || joinedChanges > 0 && failed) {
+      if (joined.changes() != mark.joinedChanges || joined.changes() > 0 && failed) {
         throw SqlState.NOT_SUPPORTED.error(
             "ROLLBACK TO after a change to another connection's write is not supported, since that connection decides whether it commits");
       }
       if (mark.write == null) {
         releaseOwn();
-        if (joinedChanges == 0) {
+        if (joined.changes() == 0) {
           release(scopes.current());
         }
       } else if (write == null) {
@@ -472,7 +469,6 @@ public final class Transaction {
 
   /** It is the client's turn, so others should not wait long for its write. */
   void awaitsClient() {
-
     if (write != null) {
       write.prolongAfter(explicit ? Duration.ZERO : BRIEF_SILENCE);
     }
@@ -490,35 +486,7 @@ public final class Transaction {
     if (!joins(settings)) {
       return claim(List.of(table), false, settings).stream(table);
     }
-    long id = requireNonNull(joined);
-    long before = cluster.catalog().state().lastDelta();
-    ChangeStream stream =
-        inTurn(
-            List.of(),
-            settings,
-            () -> cluster.writes().join(id, user, table, snapshot, settings.maxWait()));
-    joinedAfter = before;
-    try {
-      requireLabelOfJoined(settings);
-    } catch (IsochronException e) {
-      stream.fail();
-      throw e;
-    }
-    return stream;
-  }
-
-  /** A label that the write lacks would not keep a repeat from committing, nor show that it has. */
-  private void requireLabelOfJoined(Settings settings) {
-    String label = settings.ifSet(Setting.LABEL);
-    if (joined == null || label == null) {
-      return;
-    }
-    OpenWrite open = Futures.join(cluster.fresh(settings)).writes().get(joined);
-    if (open != null && !label.equals(open.label())) {
-      throw SqlState.NOT_SUPPORTED.error(
-          "write %d does not have the label \"%s\"; set it first on the connection that commits, or RESET label here"
-              .formatted(joined, label));
-    }
+    return inTurn(List.of(), settings, () -> joined.stream(table, snapshot, settings));
   }
 
   private <T> T inTurn(List<Integer> tables, Settings settings, Supplier<T> attempt) {
@@ -531,7 +499,7 @@ public final class Transaction {
   /** Has the commit of its write, which it opens if need be, recorded as an event. */
   public void describe(Deed deed, Settings settings) {
     if (joins(settings)) {
-      cluster.writes().run(new Command.Describe(requireNonNull(joined), deed), settings.maxWait());
+      cluster.writes().run(new Command.Describe(joined.id(), deed), settings.maxWait());
     } else {
       claim(List.of(), false, settings).describe(deed);
     }
@@ -540,7 +508,7 @@ public final class Transaction {
   /** The id under which other connections may join its write from now on. */
   public long share(Settings settings) {
     if (joins(settings)) {
-      return requireNonNull(joined);
+      return joined.id();
     }
     if (!explicit) {
       throw SqlState.NO_ACTIVE_TRANSACTION.error(
@@ -556,15 +524,14 @@ public final class Transaction {
     takeLock();
     Long wanted = settings.write();
     if (write != null && (wanted == null || wanted == write.id())
-        || wanted == null && joined == null) {
+        || wanted == null && !joined.exists()) {
       return false;
     }
-    if (write != null || joined != null && !joined.equals(wanted)) {
+    if (write != null || wanted == null || joined.exists() && joined.id() != wanted) {
       throw SqlState.ACTIVE_TRANSACTION.error(
           "this transaction already belongs to another write; end it before changing \"write\"");
     }
-    joined = wanted;
-    joinedChanges++;
+    joined.beginChange(wanted);
     overlay().share();
     return true;
   }
@@ -628,12 +595,11 @@ public final class Transaction {
   @Nullable Long commit(
       Settings settings, Function<Table, WholeRows> rules, Runnable requireClient) {
     try {
-      requireLabelOfJoined(settings);
-
+      joined.requireLabel(settings);
     } catch (IsochronException e) {
       throw releaseAfter(e, settings);
     }
-    joined = null;
+    joined.leave();
     if (!holdsWrite()) {
       return null;
     }
@@ -667,10 +633,7 @@ public final class Transaction {
    */
   public void release(Settings settings) {
     releaseOwn();
-    if (joined != null) {
-      cluster.writes().joinedRollbacks().rollBack(joined, user, joinedAfter, settings.maxWait());
-      joined = null;
-    }
+    joined.rollBack(settings);
   }
 
   private void releaseOwn() {

@@ -1,0 +1,103 @@
+package io.isochron.gateway.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.state.OpenWrite;
+import io.isochron.coordinator.write.ChangeStream;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
+import io.isochron.gateway.settings.Setting;
+import io.isochron.gateway.settings.Settings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transaction's part in another connection's write, which has to roll back if the transaction
+ * does. One thread at a time. The calls that reach the catalog block.
+ */
+final class JoinedWrite {
+  private final Cluster cluster;
+  private final String user;
+
+  /** Null while the transaction has no such write to answer for. */
+  private @Nullable Long id;
+
+  private long changes;
+
+  /** A delta before the transaction's last change to the write. */
+  private @Nullable Long changedAfter;
+
+  JoinedWrite(Cluster cluster, String user) {
+    this.cluster = cluster;
+    this.user = user;
+  }
+
+  boolean exists() {
+    return id != null;
+  }
+
+  long id() {
+    return requireNonNull(id);
+  }
+
+  /** How often the transaction has set out to change the write. */
+  long changes() {
+    return changes;
+  }
+
+  void beginChange(long write) {
+    id = write;
+    changes++;
+  }
+
+  /** An error rolls back the write that the settings name, even if nothing was sent to it. */
+  void answerFor(Settings settings) {
+    id = id == null ? settings.write() : id;
+  }
+
+  /** One try at taking a table for the write, and beginning a statement that changes it. */
+  ChangeStream stream(int table, @Nullable Long readDelta, Settings settings) {
+    long before = cluster.catalog().state().lastDelta();
+    ChangeStream stream = cluster.writes().join(id(), user, table, readDelta, settings.maxWait());
+    changedAfter = before;
+    try {
+      requireLabel(settings);
+    } catch (IsochronException e) {
+      stream.fail();
+      throw e;
+    }
+    return stream;
+  }
+
+  /** A label that the write lacks would not keep a repeat from committing, nor show that it has. */
+  void requireLabel(Settings settings) {
+    String label = settings.ifSet(Setting.LABEL);
+    if (id == null || label == null) {
+      return;
+    }
+    OpenWrite open = Futures.join(cluster.fresh(settings)).writes().get(id);
+    if (open != null && !label.equals(open.label())) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "write %d does not have the label \"%s\"; set it first on the connection that commits, or RESET label here"
+              .formatted(id, label));
+    }
+  }
+
+  /** Fails with {@code OUTCOME_UNKNOWN} if the transaction's changes have committed, or may. */
+  void rollBack(Settings settings) {
+    if (id != null) {
+      cluster.writes().joinedRollbacks().rollBack(id, user, changedAfter, settings.maxWait());
+      leave();
+    }
+  }
+
+  /** Does not block. */
+  void rollBackLater() {
+    cluster.writes().joinedRollbacks().rollBackLater(id(), user);
+  }
+
+  /** Leaves the write's fate to its own connection. */
+  void leave() {
+    id = null;
+  }
+}
