@@ -1,5 +1,6 @@
 package io.isochron.simulation;
 
+import io.isochron.catalog.state.DeltaGaps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Command;
@@ -31,13 +32,14 @@ final class Historian {
   Done moveSomething(SimNode.Gateway gateway) {
     CatalogState state = sessions.latest(gateway);
     Table table = sessions.any(List.copyOf(state.tables().values()));
-    long latest = state.lastDelta();
+    DeltaGaps gaps = state.gaps();
+    long latest = gaps.countUpTo(state.lastDelta());
     switch (random.nextInt(10)) {
       case 0 ->
           gateway
               .writes()
               .run(
-                  new Command.RaiseFloor(table.id(), random.nextLong(1 + latest / 2)),
+                  new Command.RaiseFloor(table.id(), gaps.numberOf(random.nextLong(1 + latest / 2))),
                   Sessions.MAX_WAIT);
       case 1 ->
           gateway
@@ -45,7 +47,7 @@ final class Historian {
               .run(
                   new Command.SetPolicies(table.id(), anyAge(0), anyAge(Referee.LEAST_RETAINED)),
                   Sessions.MAX_WAIT);
-      default -> archive(gateway, table, Math.max(0, latest - random.nextInt(4)));
+      default -> archive(gateway, table, gaps.numberOf(latest - random.nextInt(4)));
     }
     return Done.DONE;
   }

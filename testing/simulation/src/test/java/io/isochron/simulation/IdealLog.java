@@ -1,5 +1,8 @@
 package io.isochron.simulation;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import io.isochron.catalog.recovery.KeptLog;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
@@ -44,6 +47,9 @@ final class IdealLog {
     /** Whether it holds more, from a deposed leader. */
     boolean strays;
 
+    /** Those of them that a leader logged before it was replaced. */
+    final List<Logged> tail = new ArrayList<>();
+
     boolean cutOff;
     Member run;
 
@@ -60,6 +66,19 @@ final class IdealLog {
   private long term;
   private Member leader;
 
+  /** The snapshot of the last recovery, if any, which stands in the place of the first entry. */
+  private Replica.Image recovered;
+
+  /** What must be added to an entry's place to give its index. */
+  private long offset;
+
+  /** The member that gets no entry until the next recovery. */
+  private Seat stranded;
+
+  private Instant noticedAt = Instant.MIN;
+
+  boolean ignoresSlowVoters;
+
   IdealLog(SimWorld world, List<Node> nodes, Referee referee) {
     this.world = world;
     this.referee = referee;
@@ -74,6 +93,7 @@ final class IdealLog {
   Member join(SimProcess process, Replica replica) {
     Seat seat = seats.get(process.name());
     seat.run = new Member(seat, process, replica);
+    restore(replica);
     seat.run.commitIndex = Math.min(seat.held, committed);
     seat.run.apply();
     return seat.run;
@@ -81,7 +101,59 @@ final class IdealLog {
 
   /** Stops or restores a member's traffic with the other members. Nodes can still reach it. */
   void cutOff(String member, boolean cut) {
-    seats.get(member).cutOff = cut;
+    seats.get(member).cutOff = cut || seats.get(member) == stranded;
+  }
+
+  /** Cuts a member off until the next recovery. The others notice only after a while. */
+  void strand(String member, Duration unnoticed) {
+    stranded = seats.get(member);
+    stranded.cutOff = true;
+    noticedAt = referee.now().plus(unnoticed);
+  }
+
+  long term() {
+    return term;
+  }
+
+  /** Brings a new replica to where the entries begin. */
+  void restore(Replica replica) {
+    if (recovered != null) {
+      replica.restore(recovered, (_, _) -> null);
+    }
+  }
+
+  List<KeptLog.Logged> committedLog() {
+    return numbered(entries.subList(0, committed));
+  }
+
+  List<KeptLog.Logged> committedLogOf(String member) {
+    return numbered(entries.subList(0, Math.min(committed, seats.get(member).held)));
+  }
+
+  List<KeptLog.Logged> logOf(String member) {
+    Seat seat = seats.get(member);
+    return numbered(Stream.concat(entries.stream().limit(seat.held), seat.tail.stream()).toList());
+  }
+
+  private List<KeptLog.Logged> numbered(List<Logged> log) {
+    return IntStream.range(0, log.size())
+        .filter(nth -> log.get(nth).bytes() != null)
+        .mapToObj(
+            nth -> new KeptLog.Logged(log.get(nth).term(), offset + nth + 1, log.get(nth).bytes()))
+        .toList();
+  }
+
+  /** Gives every member, all of which are down, this snapshot and nothing else. */
+  void restartFrom(Replica.Image snapshot, long newTerm) {
+    recovered = snapshot;
+    offset = snapshot.machine().state().index() - 1;
+    term = newTerm;
+    entries.clear();
+    entries.add(new Logged(term, referee.now(), null, null, null));
+    committed = 1;
+    leader = null;
+    stranded = null;
+    seats.replaceAll((_, _) -> new Seat());
   }
 
   /** The member that last won an election, if any has. */
@@ -93,7 +165,7 @@ final class IdealLog {
   void tick() {
     if (leader != null && leader.seat.run == leader && leader.leads && leader.seat.isReachable()) {
       leader.replicate();
-    } else {
+    } else if (!referee.now().isBefore(noticedAt)) {
       elect();
     }
   }
@@ -112,8 +184,10 @@ final class IdealLog {
     voters.forEach(seat -> seat.run.hear(term));
     for (Seat seat : seats.values()) {
       seat.strays = seat != winner && (seat.strays || seat.held > winner.held);
+      seat.tail.addAll(0, entries.subList(Math.min(seat.held, winner.held), seat.held));
       seat.held = Math.min(seat.held, winner.held);
     }
+    winner.tail.clear();
     entries.subList(winner.held, entries.size()).clear();
     leader = winner.run;
     leader.leads = true;
@@ -188,6 +262,7 @@ final class IdealLog {
       hear(term);
       seat.held = entries.size();
       seat.strays = false;
+      seat.tail.clear();
       commit(from.commitIndex);
       int held = seat.held;
       from.process.after(lag(), () -> from.acknowledged(sentIn, held));
@@ -222,9 +297,9 @@ final class IdealLog {
         Logged entry = entries.get(applied++);
         appliedTerm = entry.term();
         if (entry.bytes() == null) {
-          replica.skip(applied);
+          replica.skip(offset + applied);
         } else {
-          Outcome outcome = replica.apply(entry.term(), applied, entry.bytes(), applied);
+          Outcome outcome = replica.apply(entry.term(), offset + applied, entry.bytes(), offset + applied);
           referee.applied(entry.bytes(), entry.at(), replica.state());
           if (entry.by() == this) {
             entry.outcome().complete(outcome);
@@ -235,7 +310,7 @@ final class IdealLog {
 
     @Override
     public boolean isOnDiskOf(String member, long index) {
-      return seats.get(member).held >= index;
+      return offset + seats.get(member).held >= index;
     }
 
     @Override
@@ -260,7 +335,7 @@ final class IdealLog {
     /** What a winner would report if it did not wait to commit in its term; null for others. */
     Standing.Lead claim() {
       return leads
-          ? new Standing.Lead(commitIndex, new Standing.Electorate(1, seats.keySet(), Set.of()))
+          ? new Standing.Lead(offset + commitIndex, new Standing.Electorate(1, seats.keySet(), Set.of()))
           : null;
     }
 
@@ -268,14 +343,16 @@ final class IdealLog {
     public Replicated replicated() {
       var slowest =
           Collections.min(seats.entrySet(), Comparator.comparingInt(it -> it.getValue().held));
-      return new Replicated(Math.min(commitIndex, slowest.getValue().held), slowest.getKey());
+      int held = ignoresSlowVoters ? commitIndex : Math.min(commitIndex, slowest.getValue().held);
+      return new Replicated(offset + held, slowest.getKey());
     }
 
     @Override
     public boolean isQuietAfter(long index) {
       return !seat.strays
-          && seat.held >= index
-          && entries.subList((int) index, seat.held).stream().allMatch(it -> it.bytes() == null);
+          && offset + seat.held >= index
+          && index >= offset
+          && entries.subList((int) (index - offset), seat.held).stream().allMatch(it -> it.bytes() == null);
     }
   }
 }

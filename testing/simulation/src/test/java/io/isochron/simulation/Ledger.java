@@ -1,5 +1,6 @@
 package io.isochron.simulation;
 
+import io.isochron.catalog.state.DeltaGaps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.state.DeltaRecord;
@@ -27,6 +28,10 @@ final class Ledger {
   private final Map<String, List<Attempt>> attempts = new TreeMap<>();
   private final List<Read> reads = new ArrayList<>();
   private long newestSeen;
+  private DeltaGaps gaps = DeltaGaps.NONE;
+
+  /** What each number had been given to when the catalog was lost. */
+  private final Map<Long, DeltaRecord> named = new HashMap<>();
 
   /** The newest delta that any client has been told of. */
   long newestSeen() {
@@ -53,18 +58,58 @@ final class Ledger {
     reads.add(new Read(what, table, first, last, keys, found));
   }
 
+  /**
+   * Checks what has happened so far, and then lets go of what a recovery has hidden. All else,
+   * every read at a number that can still be read included, must hold against the final deltas too.
+   *
+   * @param before the deltas that had committed
+   * @param after those of the recovered catalog
+   */
+  void recovered(List<DeltaRecord> before, List<DeltaRecord> after, DeltaGaps hidden) {
+    check(before);
+    gaps = hidden;
+    before.forEach(delta -> named.putIfAbsent(delta.delta(), delta));
+    for (DeltaRecord delta : after) {
+      // Nobody has confirmed it, so its client may have been told that it was rolled back.
+      if (gaps.hiding(delta.delta()).isPresent() && attempt(delta) != null) {
+        attempt(delta).mayHaveCommitted = true;
+      }
+    }
+    attempts.values().stream()
+        .flatMap(List::stream)
+        .filter(it -> gaps.hiding(it.acknowledged).isPresent())
+        .forEach(it -> it.acknowledged = 0);
+    reads.removeIf(read -> gaps.hiding(read.last).isPresent());
+    requireOneStateForEachNumber(after);
+  }
+
+  private void requireOneStateForEachNumber(List<DeltaRecord> deltas) {
+    for (DeltaRecord delta : deltas) {
+      if (gaps.hiding(delta.delta()).isEmpty()) {
+        assertThat(named.getOrDefault(delta.delta(), delta))
+            .as("delta %d names two states", delta.delta())
+            .isEqualTo(delta);
+      }
+    }
+  }
+
+  private Attempt attempt(DeltaRecord delta) {
+    String name = delta.label() != null ? delta.label() : delta.fingerprint();
+    return name == null ? null : attempts.get(name).get(Integer.parseInt(delta.user()));
+  }
+
   /** Checks everything against the catalog's list of deltas. */
   void check(List<DeltaRecord> deltas) {
+    requireOneStateForEachNumber(deltas);
     Map<Integer, Map<String, List<Rows.Version>>> model = new HashMap<>();
     Map<Attempt, Long> committed = new HashMap<>();
     for (int i = 0; i < deltas.size(); i++) {
       DeltaRecord delta = deltas.get(i);
-      assertThat(delta.delta()).as("deltas have no gaps").isEqualTo(i + 1);
+      assertThat(delta.delta()).as("only recoveries skip numbers").isEqualTo(gaps.numberOf(i + 1));
       assertThat(delta.committedAt())
           .isAfter(i == 0 ? Instant.EPOCH : deltas.get(i - 1).committedAt());
-      String name = delta.label() != null ? delta.label() : delta.fingerprint();
-      if (name != null) {
-        Attempt attempt = attempts.get(name).get(Integer.parseInt(delta.user()));
+      Attempt attempt = attempt(delta);
+      if (attempt != null) {
         assertThat(attempt.mayHaveCommitted)
             .as("%s was refused or rolled back, yet it is a delta", delta)
             .isTrue();

@@ -1,5 +1,6 @@
 package io.isochron.simulation;
 
+import io.isochron.catalog.state.DeltaGaps;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,7 +52,7 @@ final class Reader {
     long delta =
         random.nextInt(3) > 0
             ? state.lastDelta()
-            : random.nextLong(Math.max(table.createdAt(), table.floor()), state.lastDelta() + 1);
+            : anyDelta(state, Math.max(table.createdAt(), table.floor()), state.lastDelta());
     String engine = random.nextBoolean() ? null : sessions.any(table.engines());
     if (random.nextInt(6) == 0) {
       lookUpRange(gateway, table, delta, engine);
@@ -69,12 +70,19 @@ final class Reader {
           gateway,
           table,
           random.nextInt(Rows.SHARDS),
-          random.nextLong(random.nextInt(8) == 0 ? 0 : table.floor(), delta + 1),
+          anyDelta(state, random.nextInt(8) == 0 ? 0 : table.floor(), delta),
           delta,
           node -> engine == null || node.role().equals(engine),
           Sessions.MAX_WAIT);
     }
     return Done.DONE;
+  }
+
+  /** One that can be read, from the first to the last. */
+  private long anyDelta(CatalogState state, long first, long last) {
+    DeltaGaps gaps = state.gaps();
+    long delta = gaps.numberOf(random.nextLong(gaps.countUpTo(first), gaps.countUpTo(last) + 1));
+    return delta < first || gaps.hiding(delta).isPresent() ? last : delta;
   }
 
   List<Rows.Version> lookUp(

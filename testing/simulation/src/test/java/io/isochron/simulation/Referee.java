@@ -105,8 +105,17 @@ final class Referee {
     last = state;
   }
 
+  /** The deltas that only the recovered log has count as committed at its last entry. */
+  void recovered(CatalogState state) {
+    Instant end = committedAt.get(last.lastDeltaSharedWith(state.lineage()));
+    for (long delta = state.lastDelta(); delta > last.lastDeltaSharedWith(state.lineage()); delta = state.gaps().before(delta, 1)) {
+      committedAt.put(delta, end);
+    }
+    last = state;
+  }
+
   private void requireOld(long floor, CatalogState state) {
-    if (floor > state.lastDelta() - LEAST_RETAINED) {
+    if (floor > state.gaps().before(state.lastDelta(), LEAST_RETAINED)) {
       assertThat(committedAt.get(floor))
           .as("when delta %d committed, before which a policy has deleted history", floor)
           .isBefore(now().minusSeconds(LEAST_RETAINED).plus(SLACK));

@@ -1,5 +1,9 @@
 package io.isochron.simulation;
 
+import io.isochron.host.follow.FollowedLog;
+import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.Followed;
+import java.util.function.Supplier;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.client.CatalogClient;
@@ -56,6 +60,9 @@ final class SimCluster {
 
   /** Every member's supervisor acts, as a deposed leader's does until it finds out. */
   boolean rivalSupervisors;
+
+  /** No member starts while it is set. */
+  boolean isCatalogLost;
 
   /** How many it has; 0, or at least 2. */
   final int zones;
@@ -130,6 +137,9 @@ final class SimCluster {
   }
 
   void start(SimNode node) {
+    if (isCatalogLost && node.member.role().equals(Node.CATALOG)) {
+      return;
+    }
     SimProcess process = world.newProcess(node.name());
     process.stepClock(node.clockError);
     node.process = process;
@@ -210,8 +220,10 @@ final class SimCluster {
 
   private void startHost(SimNode node, SimProcess process, Network endpoint) {
     SplittableRandom random = world.random();
-    Catalog catalog = join(node, process, endpoint);
     Disk disk = node.disk.mount();
+    Supplier<Followed> followed = () -> FollowedLog.read(disk.folder("host")).orElse(Followed.NOTHING);
+    endpoint.serve(CatalogMethods.FOLLOWED, _ -> process.compute(Scheduler.Pool.SYNC, followed));
+    Catalog catalog = join(node, process, endpoint);
     Engine engine =
         plant.in(
             node.engine()

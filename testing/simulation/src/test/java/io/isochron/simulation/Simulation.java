@@ -38,6 +38,11 @@ final class Simulation {
   private final Ledger ledger = new Ledger();
   private boolean working = true;
 
+  /** Set in a run in which the catalog is lost and recovered. */
+  private Disasters.Bug inRecoveries;
+
+  private Disasters disasters;
+
   private Simulation(long seed, Plant plant) {
     world = new SimWorld(seed);
     cluster = new SimCluster(world, plant, seed < FIRST_WITH_ZONES ? 0 : seed % 3 == 0 ? 2 : 3);
@@ -53,6 +58,14 @@ final class Simulation {
     simulation.cluster.cold.unlistedBytes = 0;
     run(seed, simulation);
     return simulation.cluster.cold.disk.files().stream().anyMatch(name -> name.endsWith(".list"));
+  }
+
+  /** A run in which the catalog is lost too. Returns how many of its recoveries lost a delta. */
+  static int runWithRecoveries(long seed, Disasters.Bug bug) {
+    Simulation simulation = new Simulation(seed, Plant.NONE);
+    simulation.inRecoveries = bug;
+    run(seed, simulation);
+    return simulation.disasters.losses;
   }
 
   private static Summary run(long seed, Simulation simulation) {
@@ -98,7 +111,14 @@ final class Simulation {
     if (random.nextBoolean()) {
       clients.add(clock.spawn(() -> keepWorking(clock, sessions, grower::changeSomething, 3000)));
     }
-    faults.injectFor(CHAOS);
+    if (inRecoveries == null) {
+      faults.injectFor(CHAOS);
+    } else {
+      CompletableFuture<Done> chaos = clock.spawn(Futures.asSupplier(() -> faults.injectFor(CHAOS)));
+      disasters = new Disasters(cluster, clock, ledger, inRecoveries);
+      disasters.strikeWithin(CHAOS);
+      Futures.join(chaos);
+    }
     faults.heal();
     working = false;
     clients.forEach(Futures::join);

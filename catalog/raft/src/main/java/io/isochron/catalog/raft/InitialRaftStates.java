@@ -1,5 +1,6 @@
 package io.isochron.catalog.raft;
 
+import io.isochron.catalog.recovery.KeptLog;
 import io.isochron.catalog.history.History;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Machine;
@@ -7,7 +8,6 @@ import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.raft.MemberMethods.Force;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.Node;
 import io.isochron.core.error.SqlState;
 import java.time.Instant;
@@ -56,9 +56,7 @@ final class InitialRaftStates {
   /** The state after a recovery, from what it keeps. */
   static RaftImage recovered(KeptLog kept, Force force, Instant now, RandomGenerator random) {
     Replica replica = kept.replica();
-    CatalogState state = kept.state();
-    Witnesses witnesses = kept.witnesses();
-    long highestIndex = Math.max(state.index(), witnesses.highestIndex());
+    long highestIndex = Math.max(kept.state().index(), kept.witnesses().highestIndex());
     Position position =
         new Position(
             force.highestTerm() + RECOVERY_GAP,
@@ -66,17 +64,13 @@ final class InitialRaftStates {
                 + RECOVERY_GAP
                 + random.nextLong(RECOVERY_SPREAD));
     Request recover =
-        new Request.Recover(
+        kept.recover(
             List.copyOf(force.voters().keySet()),
             force.givenUp(),
             force.configured(),
-            Math.max(force.confirmedDelta(), kept.confirmedDelta()),
-            DeltaGaps.nextNumber(
-                Math.max(state.lastDelta(), witnesses.highestDelta()),
-                state.stampedAt(),
-                now.isAfter(force.orderedAt()) ? now : force.orderedAt(),
-                random),
-            witnesses.latestClaims(state));
+            force.confirmedDelta(),
+            now.isAfter(force.orderedAt()) ? now : force.orderedAt(),
+            random);
     replica
         .apply(position.index(), Entry.untimed(recover).beginning(position.term()).encode())
         .accepted();

@@ -1,5 +1,6 @@
 package io.isochron.catalog.raft;
 
+import io.isochron.catalog.recovery.KeptLog;
 import io.isochron.catalog.raft.MemberMethods.Force;
 import io.isochron.catalog.raft.MemberMethods.Preview;
 import io.isochron.catalog.state.CatalogState;
@@ -45,7 +46,18 @@ final class MemberRecovery {
   }
 
   private KeptLog keptLog(RaftImage image) {
-    return KeptLog.of(member.name(), image, () -> member.restore(image), peers);
+    List<KeptLog.Logged> log =
+        image
+            .decodedEntries()
+            .filter(entry -> entry.hasStateMachineLogEntry())
+            .map(
+                entry ->
+                    new KeptLog.Logged(
+                        entry.getTerm(),
+                        entry.getIndex(),
+                        entry.getStateMachineLogEntry().getLogData().toByteArray()))
+            .toList();
+    return KeptLog.of(member.name(), () -> member.restore(image), log, peers.network());
   }
 
   /**

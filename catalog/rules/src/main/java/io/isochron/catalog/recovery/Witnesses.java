@@ -1,5 +1,14 @@
-package io.isochron.catalog.raft;
+package io.isochron.catalog.recovery;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Done;
+import io.isochron.rpc.Network;
+import io.isochron.rpc.Method;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdClaims;
 import io.isochron.catalog.state.Lineage;
@@ -26,30 +35,29 @@ import org.jspecify.annotations.Nullable;
  * @param running those that follow the feed, the furthest first
  * @param unheard the engine nodes whose disks did not answer
  */
-record Witnesses(List<Running> running, List<Witness> all, Set<String> unheard) {
+public record Witnesses(List<Running> running, List<Witness> all, Set<String> unheard) {
+  private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
+  private static final Duration QUESTION = Duration.ofSeconds(2);
+
   record Running(Node node, Seen seen) {}
 
   record Witness(String node, Followed followed) {}
 
   /** Asks the nodes of a state. Blocks. */
-  static Witnesses ask(CatalogState state, Peers peers) {
+  static Witnesses ask(CatalogState state, Network network) {
     List<Node> nodes = List.copyOf(state.nodes().values());
-    Map<String, Seen> memories =
-        peers.askAll(nodes.stream().map(Node::address).toList(), CatalogMethods.LAST_SEEN);
-    Map<String, Followed> disks =
-        peers.askAll(
-            nodes.stream().filter(Node::isEngine).map(Node::address).toList(),
-            CatalogMethods.FOLLOWED);
+    var memories = askAll(nodes.stream(), CatalogMethods.LAST_SEEN, network);
+    var disks = askAll(nodes.stream().filter(Node::isEngine), CatalogMethods.FOLLOWED, network);
     List<Running> running = new ArrayList<>();
     List<Witness> all = new ArrayList<>();
     Set<String> unheard = new TreeSet<>();
     for (Node node : nodes) {
-      Seen seen = memories.get(node.address());
+      Seen seen = answer(memories.get(node.name()));
       if (seen != null && seen.latest().clusterId().equals(state.clusterId())) {
         running.add(new Running(node, seen));
         all.add(new Witness(node.name(), seen.followed()));
       }
-      Followed stored = disks.get(node.address());
+      Followed stored = answer(disks.get(node.name()));
       if (stored != null) {
         all.add(new Witness(node.name(), stored));
       } else if (node.isEngine()) {
@@ -58,6 +66,25 @@ record Witnesses(List<Running> running, List<Witness> all, Set<String> unheard) 
     }
     running.sort(Comparator.comparingLong(it -> -it.seen.latest().index()));
     return new Witnesses(running, all, unheard);
+  }
+
+  private static <R> Map<String, CompletableFuture<R>> askAll(
+      Stream<Node> nodes, Method<Done, R> method, Network network) {
+    Map<String, CompletableFuture<R>> asked = new TreeMap<>();
+    nodes
+        .filter(node -> !node.address().isEmpty())
+        .forEach(
+            node -> asked.put(node.name(), network.call(node.address(), method, Done.DONE, QUESTION)));
+    return asked;
+  }
+
+  private static <R> @Nullable R answer(@Nullable CompletableFuture<R> asked) {
+    try {
+      return asked == null ? null : Futures.join(asked);
+    } catch (IsochronException e) {
+      LOG.debug("A node does not say how far it has followed the log: {}", e.getMessage());
+      return null;
+    }
   }
 
   /** Leaves out the nodes that speak of entries which an earlier recovery has given up. */
@@ -88,12 +115,12 @@ record Witnesses(List<Running> running, List<Witness> all, Set<String> unheard) 
   }
 
   /** The highest index that a running node has seen, or 0. */
-  long highestIndex() {
+  public long highestIndex() {
     return running.isEmpty() ? 0 : running.getFirst().seen.latest().index();
   }
 
   /** The nodes that have heard of a delta which a state lacks, with the number of their last. */
-  Map<String, Long> seenLater(CatalogState state) {
+  public Map<String, Long> seenLater(CatalogState state) {
     Map<String, Long> later = new TreeMap<>();
     of(state)
         .filter(it -> it.followed.lastDelta() > it.followed.lastDeltaSharedWith(state))

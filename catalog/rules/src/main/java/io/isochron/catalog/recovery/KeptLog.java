@@ -1,5 +1,13 @@
-package io.isochron.catalog.raft;
+package io.isochron.catalog.recovery;
 
+import io.isochron.catalog.state.DeltaGaps;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.machine.Request;
+import io.isochron.core.run.Futures;
+import io.isochron.rpc.Network;
+import java.util.random.RandomGenerator;
+import java.time.Instant;
+import java.time.Duration;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Shard;
@@ -23,31 +31,59 @@ import org.slf4j.LoggerFactory;
  * @param helper the node that supplied the last entries, if the log lacked any
  * @param confirmedDelta the last of its deltas that is known to have committed
  */
-record KeptLog(Replica replica, @Nullable String helper, long confirmedDelta, Witnesses witnesses) {
+public record KeptLog(Replica replica, @Nullable String helper, long confirmedDelta, Witnesses witnesses) {
   private static final Logger LOG = LoggerFactory.getLogger(KeptLog.class);
+  private static final Duration TRANSFER = Duration.ofSeconds(10);
+
+  /** An entry as a log holds it. */
+  public record Logged(long term, long index, byte[] entry) {}
 
   /**
    * Blocks.
    *
-   * @param restored gives a new replica at the image's snapshot
+   * @param self the member whose log it is
+   * @param restored gives a new replica at that member's snapshot
+   * @param log the entries that follow the snapshot
    * @throws IsochronException if the log is older than what an engine node has deleted by
    */
-  static KeptLog of(String self, RaftImage image, Supplier<Replica> restored, Peers peers) {
-    KeptLog kept = longest(self, image, restored, peers);
+  public static KeptLog of(String self, Supplier<Replica> restored, List<Logged> log, Network network) {
+    KeptLog kept = longest(self, restored, log, network);
     kept.witnesses.requireDataOf(kept.state(), self);
     return kept;
   }
 
-  CatalogState state() {
+  public CatalogState state() {
     return replica.state();
   }
 
+  /**
+   * The entry that goes on from here, with the first three arguments as they are in it.
+   *
+   * @param confirmed a delta that the caller knows to have committed under its number, or 0
+   */
+  public Request.Recover recover(
+      List<String> members,
+      List<String> givenUp,
+      List<Node> configured,
+      long confirmed,
+      Instant now,
+      RandomGenerator random) {
+    long highest = Math.max(state().lastDelta(), witnesses.highestDelta());
+    return new Request.Recover(
+        members,
+        givenUp,
+        configured,
+        Math.max(confirmed, confirmedDelta),
+        DeltaGaps.nextNumber(highest, state().stampedAt(), now, random),
+        witnesses.latestClaims(state()));
+  }
+
   private static KeptLog longest(
-      String self, RaftImage image, Supplier<Replica> restored, Peers peers) {
+      String self, Supplier<Replica> restored, List<Logged> log, Network network) {
     Replica whole = restored.get();
     CatalogState snapshot = whole.state();
-    Set<Known> passed = replay(whole, image, Long.MAX_VALUE);
-    Witnesses witnesses = Witnesses.ask(whole.state(), peers);
+    Set<Known> passed = replay(whole, log, Long.MAX_VALUE);
+    Witnesses witnesses = Witnesses.ask(whole.state(), network);
     for (Witnesses.Running node : witnesses.running()) {
       Known latest = node.seen().latest();
       Known keptAfter = node.seen().keptAfter();
@@ -58,8 +94,8 @@ record KeptLog(Replica replica, @Nullable String helper, long confirmedDelta, Wi
       }
       // The log may end in entries that never committed, so the node's replace all that they can.
       Replica continued = restored.get();
-      replay(continued, image, keptAfter.index());
-      if (follow(continued, node, peers)
+      replay(continued, log, keptAfter.index());
+      if (follow(continued, node, network)
           && continued.state().nodes().containsKey(self)
           && continued.state().index() <= witnesses.leftAfter(continued.state())
           && witnesses.lastConfirmed(whole.state()) <= continued.state().lastDelta()) {
@@ -70,7 +106,7 @@ record KeptLog(Replica replica, @Nullable String helper, long confirmedDelta, Wi
     long end = witnesses.leftAfter(whole.state());
     if (snapshot.index() <= end && end < whole.state().index()) {
       Replica cut = restored.get();
-      replay(cut, image, end);
+      replay(cut, log, end);
       kept = cut.state().nodes().containsKey(self) ? cut : whole;
     }
     long confirmed = Math.max(lastReleased(kept.state()), witnesses.lastConfirmed(kept.state()));
@@ -85,32 +121,26 @@ record KeptLog(Replica replica, @Nullable String helper, long confirmedDelta, Wi
         .reduce(0, Math::max);
   }
 
-  /** Runs an image's entries up to an index, committed or not, and gives the states they made. */
-  private static Set<Known> replay(Replica replica, RaftImage image, long through) {
+  /** Runs entries up to an index, committed or not, and gives the states that they made. */
+  private static Set<Known> replay(Replica replica, List<Logged> log, long through) {
     Set<Known> passed = new HashSet<>();
-    image
-        .decodedEntries()
-        .filter(entry -> entry.hasStateMachineLogEntry() && entry.getIndex() <= through)
-        .forEach(
-            entry -> {
-              replica.apply(
-                  entry.getTerm(),
-                  entry.getIndex(),
-                  entry.getStateMachineLogEntry().getLogData().toByteArray(),
-                  entry.getIndex());
-              passed.add(known(replica));
-            });
+    for (Logged logged : log) {
+      if (logged.index <= through) {
+        replica.apply(logged.term, logged.index, logged.entry, logged.index);
+        passed.add(known(replica));
+      }
+    }
     return passed;
   }
 
   /** Returns whether the replica has reached the state that a node has seen. */
-  private static boolean follow(Replica replica, Witnesses.Running node, Peers peers) {
+  private static boolean follow(Replica replica, Witnesses.Running node, Network network) {
     Known latest = node.seen().latest();
     while (replica.state().index() < latest.index()) {
       long before = replica.state().index();
       List<Event> events;
       try {
-        events = peers.call(node.node().address(), CatalogMethods.RELAY, known(replica)).events();
+        events = Futures.join(network.call(node.node().address(), CatalogMethods.RELAY, known(replica), TRANSFER)).events();
       } catch (IsochronException e) {
         LOG.warn("{} did not supply its entries: {}", node.node().name(), e.getMessage());
         return false;

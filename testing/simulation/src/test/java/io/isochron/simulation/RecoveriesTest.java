@@ -1,0 +1,41 @@
+package io.isochron.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Replay a failure with {@code -Dsimulation.first=SEED -Drecoveries.seeds=1}. */
+class RecoveriesTest {
+  private static final long FIRST = Long.getLong("simulation.first", 1);
+  private static final long SEEDS = Long.getLong("recoveries.seeds", 20);
+
+  @Test
+  void thePromisesHoldThoughTheCatalogIsRecoveredAmidEveryKindOfFault() {
+    long losses =
+        LongStream.range(FIRST, FIRST + SEEDS)
+            .map(seed -> Simulation.runWithRecoveries(seed, Disasters.Bug.NONE))
+            .sum();
+    assertThat(losses).as("recoveries that lost deltas").isGreaterThanOrEqualTo(SEEDS / 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NO_JUMP, names two states",
+    "TRUSTED_TAIL, names two states",
+    "EAGER_DELETION, too old to recover from"
+  })
+  void aPlantedBugIsCaught(Disasters.Bug bug, String complaint) {
+    assertThatThrownBy(
+            () ->
+                LongStream.rangeClosed(1, 200)
+                    .forEach(seed -> Simulation.runWithRecoveries(seed, bug)))
+        .hasMessageContaining(complaint)
+        .satisfies(
+            caught ->
+                System.out.println(bug + ": " + caught.getMessage().lines().limit(2).toList()));
+  }
+}
