@@ -103,12 +103,13 @@ public final class Host {
         () -> redo.erase(deletions::isGone));
     ColdDuty duty = ColdDuty.start(peers, network);
     StoreOwnership ownership =
-        StoreOwnership.start(
+        new StoreOwnership(
             catalog,
             scheduler,
             coldStore,
             duty,
             new StoreProbe(peers, network, coldStore),
+            followed,
             disk.identity());
     Exports exports = new Exports(catalog, scheduler, coldStore, ownership);
     HostServices context =
@@ -137,6 +138,7 @@ public final class Host {
     new LostDeltas(context).undo();
     followed.start();
     deletions.start();
+    ownership.start();
     Copies copies = new Copies(context, settings.verifyPause());
 
     if (engine instanceof ServerEngine served) {

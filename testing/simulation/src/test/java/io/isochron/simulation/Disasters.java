@@ -1,5 +1,9 @@
 package io.isochron.simulation;
 
+import io.isochron.catalog.state.ColdClaims;
+import java.util.stream.Stream;
+import io.isochron.host.follow.FollowedLog;
+import io.isochron.catalog.wire.Followed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.machine.Entry;
@@ -71,6 +75,27 @@ final class Disasters {
     }
   }
 
+  /** As the manual says, for when no disk is left that can vouch for the store's last mark. */
+  void disownStoreIfNoNodeKnowsIt() {
+    List<String> marks = cluster.cold.disk.files().stream().filter(it -> it.endsWith(".mark")).toList();
+    CatalogState state = replay(cluster.log.committedLog()).state();
+    boolean isKnown =
+        marks.isEmpty()
+            || cluster.withRole(it -> it.isEngine() && state.nodes().containsKey(it.name())).stream()
+                .flatMap(node -> marksVouchedBy(node, state))
+                .anyMatch(it -> marks.getLast().endsWith("%016x.mark".formatted(it.token())));
+    if (!isKnown) {
+      marks.forEach(cluster.cold.disk.mount()::delete);
+    }
+  }
+
+  /** Only a node that has made a mark can make the first after a start. */
+  private static Stream<ColdClaims.Mark> marksVouchedBy(SimNode node, CatalogState state) {
+    Followed followed = FollowedLog.read(node.disk.mount().folder("host")).orElse(Followed.NOTHING);
+    ColdClaims claims = followed.coldClaims().plus(state.coldClaims());
+    return claims.places().containsKey(node.name()) ? claims.marks().stream() : Stream.empty();
+  }
+
   private void sleepUpTo(Duration most) {
     clock.sleep(Duration.ofNanos(random.nextLong(most.toNanos())));
   }
@@ -129,8 +154,7 @@ final class Disasters {
         real.givenUp(),
         real.configured(),
         bug == Bug.TRUSTED_TAIL ? last.lastDelta() : real.confirmedDelta(),
-        bug == Bug.NO_JUMP ? last.lastDelta() + 1 : real.nextDelta(),
-        real.coldClaims());
+        bug == Bug.NO_JUMP ? last.lastDelta() + 1 : real.nextDelta());
   }
 
   private Replica restored() {

@@ -33,6 +33,9 @@ final class Faults {
   private final Map<SimNode, SimDisk.Image> victimsPast = new LinkedHashMap<>();
   private boolean active;
 
+  /** Whether a disk has been full, or has lost what it had synced. */
+  boolean harmedDisks;
+
   Faults(SimCluster cluster, Scheduler clock) {
     this.cluster = cluster;
     this.clock = clock;
@@ -145,7 +148,8 @@ final class Faults {
     victims().forEach(it -> victimsPast.put(it, it.disk.image()));
   }
 
-  private static void destroy(SimNode node, Runnable damage) {
+  private void destroy(SimNode node, Runnable damage) {
+    harmedDisks = true;
     node.process.kill();
     damage.run();
   }
@@ -242,6 +246,7 @@ final class Faults {
   }
 
   private void fill(SimNode node) {
+    harmedDisks = true;
     node.disk.capacity(node.disk.usedBytes() + random.nextInt(5000));
     later(() -> node.disk.capacity(Long.MAX_VALUE));
   }

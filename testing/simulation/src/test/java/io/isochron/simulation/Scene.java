@@ -1,5 +1,6 @@
 package io.isochron.simulation;
 
+import io.isochron.catalog.wire.Replicated;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.catalog.Catalog;
@@ -107,6 +108,9 @@ final class Scene {
 
   /** Whether the catalog's own supervisor acts. */
   boolean supervised = true;
+
+  /** The last entry that engine nodes are told every voter has. */
+  long replicatedThrough = Long.MAX_VALUE;
 
   /** For the nodes that start from now on. */
   Duration verifyPause = Duration.ofHours(1);
@@ -254,7 +258,7 @@ final class Scene {
                   cold.unlistedBytes);
           Host.start(
               settings,
-              CatalogClient.join(end, process, CATALOG, name, null, setup.heapBytes),
+              withAbsentVoter(CatalogClient.join(end, process, CATALOG, name, null, setup.heapBytes)),
               end,
               process,
               disk.folder("host"),
@@ -264,6 +268,15 @@ final class Scene {
                 throw new AssertionError("no SQL is run");
               });
         });
+  }
+
+  private Catalog withAbsentVoter(Catalog real) {
+    return Plant.intercept(
+        Catalog.class,
+        real,
+        "replicated",
+        (ask, _) ->
+            new Replicated(Math.min(((Replicated) ask.get()).index(), replicatedThrough), "absent"));
   }
 
   /** Has a node begin a run, and then fall silent. */

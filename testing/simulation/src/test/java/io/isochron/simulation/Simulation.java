@@ -120,6 +120,9 @@ final class Simulation {
       Futures.join(chaos);
     }
     faults.heal();
+    if (disasters != null && faults.harmedDisks) {
+      disasters.disownStoreIfNoNodeKnowsIt();
+    }
     working = false;
     clients.forEach(Futures::join);
 

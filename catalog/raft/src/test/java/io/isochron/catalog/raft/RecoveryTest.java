@@ -256,8 +256,7 @@ class RecoveryTest {
 
       CatalogState state = recover(members, plan);
       assertThat(state.table("t", 21).orElseThrow().history())
-          .isEqualTo(TableHistory.whole(null, null));
-      assertThat(state.coldClaims().marks()).extracting(ColdClaims.Mark::token).containsExactly(7L);
+          .isEqualTo(TableHistory.whole(null, null).inEpoch(state.lastDelta()));
     }
   }
 

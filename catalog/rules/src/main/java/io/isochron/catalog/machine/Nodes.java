@@ -56,6 +56,10 @@ final class Nodes {
             "the numbers between deltas %d and %d are skipped; the catalog goes on with %s"
                 .formatted(
                     draft.before.lastDelta(), recover.nextDelta(), String.join(", ", members))));
+    // No lost move can have had that epoch, so the files of all of them are swept.
+    for (Table table : draft.tables.values()) {
+      draft.put(table.withHistory(table.history().inEpoch(recover.nextDelta())));
+    }
     // A lost entry may have committed their definitions, which must then not be taken back.
     draft.writes.values().stream()
         .filter(write -> !write.undo().due())
@@ -68,7 +72,6 @@ final class Nodes {
       }
     }
     recover.configured().forEach(node -> readmit(draft, node));
-    draft.coldClaims = recover.coldClaims();
   }
 
   /** A node that only lost entries had added may hold the only copies of some shards. */

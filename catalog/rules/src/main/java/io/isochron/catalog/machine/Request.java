@@ -3,7 +3,6 @@ package io.isochron.catalog.machine;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.ClockDoubts.Span;
-import io.isochron.catalog.state.ColdClaims;
 import io.isochron.catalog.state.Node;
 import io.isochron.core.bytes.Since;
 import java.util.List;
@@ -64,14 +63,12 @@ public sealed interface Request {
    * @param configured nodes that are let in, unless they are catalog members or have left
    * @param confirmedDelta the last delta that is known to have committed under its number
    * @param nextDelta the number of the delta that this entry is, beyond any that was given out
-   * @param coldClaims the latest that any node knows
    */
   record Recover(
       List<String> members,
       List<String> givenUp,
       List<Node> configured,
       long confirmedDelta,
-      long nextDelta,
-      @Nullable ColdClaims coldClaims)
+      long nextDelta)
       implements Request {}
 }

@@ -74,8 +74,7 @@ public record KeptLog(Replica replica, @Nullable String helper, long confirmedDe
         givenUp,
         configured,
         Math.max(confirmed, confirmedDelta),
-        DeltaGaps.nextNumber(highest, state().stampedAt(), now, random),
-        witnesses.latestClaims(state()));
+        DeltaGaps.nextNumber(highest, state().stampedAt(), now, random));
   }
 
   private static KeptLog longest(

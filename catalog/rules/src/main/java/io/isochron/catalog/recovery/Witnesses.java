@@ -10,7 +10,6 @@ import io.isochron.rpc.Method;
 import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.ColdClaims;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods;
@@ -21,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -114,9 +112,10 @@ public record Witnesses(List<Running> running, List<Witness> all, Set<String> un
     return all.stream().mapToLong(it -> it.followed.lastDelta()).reduce(0, Math::max);
   }
 
-  /** The highest index that a running node has seen, or 0. */
+  /** The highest index that any node is known to have seen, or 0. */
   public long highestIndex() {
-    return running.isEmpty() ? 0 : running.getFirst().seen.latest().index();
+    long latest = running.isEmpty() ? 0 : running.getFirst().seen.latest().index();
+    return all.stream().mapToLong(it -> it.followed.highestIndex()).reduce(latest, Math::max);
   }
 
   /** The nodes that have heard of a delta which a state lacks, with the number of their last. */
@@ -126,16 +125,6 @@ public record Witnesses(List<Running> running, List<Witness> all, Set<String> un
         .filter(it -> it.followed.lastDelta() > it.followed.lastDeltaSharedWith(state))
         .forEach(it -> later.merge(it.node, it.followed.lastDelta(), Math::max));
     return later;
-  }
-
-  /** Lost entries may have left marks in the cold store, which must not pass for a stranger's. */
-  @Nullable ColdClaims latestClaims(CatalogState state) {
-    return Stream.concat(
-            Stream.ofNullable(state.coldClaims()),
-            of(state).map(it -> it.followed.coldClaims()).filter(Objects::nonNull))
-        .filter(claims -> !claims.marks().isEmpty())
-        .max(Comparator.comparingLong(claims -> claims.marks().getLast().index()))
-        .orElse(null);
   }
 
   /**

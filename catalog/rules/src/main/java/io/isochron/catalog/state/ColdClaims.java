@@ -1,5 +1,9 @@
 package io.isochron.catalog.state;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +26,22 @@ public record ColdClaims(List<Mark> marks, Map<String, Long> places) {
   /** Whether a mark has been made since this run began. */
   public boolean isRenewedSince(Boot boot) {
     return !marks.isEmpty() && marks.getLast().index() > boot.index();
+  }
+
+  /** These claims and those of a later state, but for marks that no store can still have. */
+  public ColdClaims plus(@Nullable ColdClaims later) {
+    if (later == null) {
+      return this;
+    }
+    List<Mark> all =
+        Stream.concat(marks.stream(), later.marks.stream())
+            .distinct()
+            .sorted(Comparator.comparingLong(Mark::index))
+            .collect(Collectors.toCollection(ArrayList::new));
+    all.subList(0, Math.max(0, all.size() - 2 * MOST_MARKS)).retainAll(later.marks);
+    Map<String, Long> known = new TreeMap<>(places);
+    known.putAll(later.places);
+    return new ColdClaims(List.copyOf(all), known);
   }
 
   /**

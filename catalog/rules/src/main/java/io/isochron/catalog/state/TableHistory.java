@@ -90,6 +90,11 @@ public record TableHistory(
         Map.of());
   }
 
+  /** This history once every move of an epoch before a later one has been given up. */
+  public TableHistory inEpoch(long later) {
+    return new TableHistory(horizon, floor, later, cold, hotFor, retainFor, lingering, Map.of());
+  }
+
   /** A read that begins now needs no version with {@code sys_to} up to here from an engine. */
   public long oldestHot() {
     return Math.max(horizon, floor);

@@ -6,7 +6,6 @@ import io.isochron.catalog.state.Lineage;
 import io.isochron.core.bytes.Since;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How far a node has followed the catalog's log. An engine node keeps this on its disk, and a
@@ -16,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param lastDelta the last that the node has heard of
  * @param deletedBy the index of the last state by which the node deleted data, or 0. A log that
  *     ends before it may name that data.
+ * @param coldClaims those of all the states that it has followed, since a recovery may lose the
+ *     entry of the mark that is in the store
  */
 public record Followed(
     Lineage lineage,
     Set<Long> recoveries,
     @Since(3) long lastDelta,
     @Since(3) long deletedBy,
-    @Since(3) @Nullable ColdClaims coldClaims) {
+    @Since(3) ColdClaims coldClaims) {
   /** That of a node which has followed nothing. */
   public static final Followed NOTHING = of(Lineage.NONE);
 
@@ -35,14 +36,21 @@ public record Followed(
 
   /** That of a node of which only the lineage is known. */
   public static Followed of(Lineage lineage) {
-    return new Followed(lineage, lineage.recoveries(), 0, 0, null);
+    return new Followed(lineage, lineage.recoveries(), 0, 0, ColdClaims.NONE);
   }
 
   /** This, once the node has followed the log to a state. */
   public Followed upTo(CatalogState state) {
     Set<Long> all = new TreeSet<>(recoveries);
     all.addAll(state.lineage().recoveries());
-    return new Followed(state.lineage(), all, state.lastDelta(), deletedBy, state.coldClaims());
+    ColdClaims claims = coldClaims.plus(state.coldClaims());
+    return new Followed(state.lineage(), all, state.lastDelta(), deletedBy, claims);
+  }
+
+  /** An index that the log has reached. */
+  public long highestIndex() {
+    long marked = coldClaims.marks().isEmpty() ? 0 : coldClaims.marks().getLast().index();
+    return Math.max(Math.max(marked, deletedBy), lineage.termBeganAt());
   }
 
   /** This, once the node has deleted data by the state of an index. */

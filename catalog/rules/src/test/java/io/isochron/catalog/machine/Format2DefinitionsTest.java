@@ -159,7 +159,7 @@ class Format2DefinitionsTest {
 
   @Test
   void aRecoveryKeepsItSinceItsCommitMayBeAmongTheLostEntries() {
-    script.log(new Request.Recover(List.of(), List.of(), List.of(), 0, 1L << 50, null)).accepted();
+    script.log(new Request.Recover(List.of(), List.of(), List.of(), 0, 1L << 50)).accepted();
     assertThat(script.state().writes()).isEmpty();
     assertThat(script.state().tables()).containsKey(table);
   }

@@ -1,5 +1,6 @@
 package io.isochron.host.cold;
 
+import io.isochron.host.follow.FollowedLog;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
@@ -43,36 +44,32 @@ public final class StoreOwnership {
   private final ColdStore store;
   private final ColdDuty duty;
   private final StoreProbe probe;
+  private final FollowedLog followed;
   private final long place;
   private volatile Deadline nextRenewal;
 
-  private StoreOwnership(
+  /** {@code place} identifies this node's data folder. */
+  public StoreOwnership(
       Catalog catalog,
       Scheduler scheduler,
       ColdStore store,
       ColdDuty duty,
       StoreProbe probe,
+      FollowedLog followed,
       long place) {
     this.catalog = catalog;
     this.scheduler = scheduler;
     this.store = store;
     this.duty = duty;
     this.probe = probe;
+    this.followed = followed;
     this.place = place;
     nextRenewal = scheduler.deadline(RENEWAL);
   }
 
-  /** Starts keeping the claim fresh. {@code place} identifies this node's data folder. */
-  public static StoreOwnership start(
-      Catalog catalog,
-      Scheduler scheduler,
-      ColdStore store,
-      ColdDuty duty,
-      StoreProbe probe,
-      long place) {
-    StoreOwnership ownership = new StoreOwnership(catalog, scheduler, store, duty, probe, place);
-    RetryingTask.repeat(scheduler, "claiming the cold store", TICK, ownership::renewIfDue);
-    return ownership;
+  /** Starts keeping the claim fresh. The copies must hold no delta that a recovery has lost. */
+  public void start() {
+    RetryingTask.repeat(scheduler, "claiming the cold store", TICK, this::renewIfDue);
   }
 
   private void renewIfDue() {
@@ -140,6 +137,7 @@ public final class StoreOwnership {
     Command claim = new Command.ClaimColdStore(token, latest, place);
     long index = catalog.submit(claim, scheduler.deadline(PATIENCE)).index();
     String name = prefix() + ending(new Mark(index, token));
+    followed.noteUnlessFull();
     try {
       store.put(name, Bytes.EMPTY, 0);
     } catch (IsochronException e) {
@@ -211,8 +209,8 @@ public final class StoreOwnership {
     return claims(Futures.join(catalog.fresh(PATIENCE)));
   }
 
-  private static ColdClaims claims(CatalogState state) {
-    return state.coldClaims() == null ? ColdClaims.NONE : state.coldClaims();
+  private ColdClaims claims(CatalogState state) {
+    return followed.coldClaims().plus(state.coldClaims());
   }
 
   /** Oldest first. Marks that were copied here with a whole store have another prefix. */

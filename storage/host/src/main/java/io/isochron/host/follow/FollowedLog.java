@@ -1,5 +1,6 @@
 package io.isochron.host.follow;
 
+import io.isochron.catalog.state.ColdClaims;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Lineage;
@@ -150,6 +151,11 @@ public final class FollowedLog {
     }
   }
 
+  /** The cluster's claims on the cold store, even those whose entries are lost. */
+  public ColdClaims coldClaims() {
+    return stored.coldClaims();
+  }
+
   /**
    * Blocks until the disk has the lineage, and shows that data is deleted by the state of an index.
    * A full disk has to be given room first, and shows it a moment later.
@@ -161,7 +167,8 @@ public final class FollowedLog {
     }
   }
 
-  private void noteUnlessFull() {
+  /** Blocks until the disk has all that the node has heard of, unless it is full. */
+  public void noteUnlessFull() {
     try {
       note();
     } catch (IsochronException e) {

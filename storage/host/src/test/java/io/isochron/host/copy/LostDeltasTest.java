@@ -157,7 +157,7 @@ class LostDeltasTest {
     try (CatalogClient before = CatalogClient.join(network, clock, List.of("here"), "row", null)) {
       kept.accept(before, clock.deadline(OUTAGE));
     }
-    Request recover = new Request.Recover(List.of(), List.of(), List.of(), 0, 1L << 50, null);
+    Request recover = new Request.Recover(List.of(), List.of(), List.of(), 0, 1L << 50);
     Futures.join(log.append(Entry.untimed(recover))).accepted();
     return CatalogClient.join(network, clock, List.of("here"), "row", null);
   }
