@@ -50,6 +50,18 @@ that member's folder refused. That is the same rule as for an old snapshot of a 
 
 The price is that such a folder, which the old code could often half save, now needs a backup.
 
+## What the simulation found
+
+It strands one member, often the leader, amid every other fault, and recovers from that log by the real rules.
+
+| Seeds that failed | Cause | Fix |
+| --- | --- | --- |
+| 9 of 60 | The cold store's last mark was in a lost entry, so the store passed for another cluster's | Each node keeps the claims that it has seen. Taking any mark of a lost index for its own would let a drill on disk snapshots sweep the original's files |
+| About 1 of 100 | Files of lost moves had epochs that the kept log had not reached, and were never swept | The epochs jump too |
+| 1 of 240 | Every copy had been rebuilt meanwhile, without the history that their sources kept for the absent member | A new copy takes that history too |
+
+The engine contract found that a mean of deltas, summed as doubles, can round below the least of them. The row and memory engines then merged one run for ever.
+
 ## What the engines have applied
 
 The plan asked only the nodes' memory. Opening every copy without a catalog is slow, and impossible while a server is away. So a node

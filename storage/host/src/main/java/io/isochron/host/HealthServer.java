@@ -1,5 +1,6 @@
 package io.isochron.host;
 
+import io.isochron.host.copy.CopyHandle;
 import io.isochron.catalog.Catalog;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
@@ -51,6 +52,7 @@ final class HealthServer {
     network.serve(HealthCalls.REPORT, _ -> scheduler.spawn(this::report));
     network.serve(HealthCalls.STATUS, request -> scheduler.spawn(() -> status(request)));
     network.serve(HealthCalls.SIZES, _ -> scheduler.spawn(this::sizes));
+    network.serve(HealthCalls.HISTORY_FLOOR, id -> scheduler.spawn(() -> historyFloor(id)));
     network.serve(HealthCalls.AWAIT_APPLIED, request -> scheduler.spawn(() -> await(request)));
     network.serve(
         HealthCalls.FENCE,
@@ -89,6 +91,12 @@ final class HealthServer {
     catalog.changed().await(() -> catalog.state().index() >= request.index(), deadline);
     copies.applySmallChanges(request.delta(), deadline);
     return report();
+  }
+
+  private long historyFloor(CopyId id) {
+    try (CopyHandle handle = copies.acquire(id)) {
+      return handle.copy().historyFloor();
+    }
   }
 
   private Done await(HealthCalls.AwaitApplied request) {

@@ -31,6 +31,10 @@ public final class HealthCalls {
   public static final Method<Done, Sizes> SIZES =
       Method.of("sizes", Lane.CONTROL, Done.class, Sizes.class);
 
+  /** The delta from which a serving copy has every version itself. */
+  public static final Method<CopyId, Long> HISTORY_FLOOR =
+      Method.of("history-floor", Lane.CONTROL, CopyId.class, Long.class);
+
   /** Answers once each copy on the node has applied a delta, or with UNAVAILABLE after a second. */
   public static final Method<AwaitApplied, Done> AWAIT_APPLIED =
       Method.of("await-applied", Lane.CONTROL, AwaitApplied.class, Done.class);

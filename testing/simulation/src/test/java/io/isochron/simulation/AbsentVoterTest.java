@@ -98,6 +98,22 @@ class AbsentVoterTest {
   }
 
   @Test
+  void aCopyThatIsRebuiltMeanwhileTakesThoseVersionsToo() {
+    play(
+        scene -> {
+          String node = scene.holder("row");
+          long archived = scene.table().horizon();
+          truncate(scene);
+          scene.kill(node);
+          disk(scene, node).wipe();
+          scene.restart(node, Scene.Setup.USUAL);
+          scene.clock.sleep(LONG_ENOUGH);
+
+          assertThat(historyFloor(scene, node)).isEqualTo(archived);
+        });
+  }
+
+  @Test
   void copiesThatHaveMovedStayUntilItIsBack() {
     play(
         scene -> {

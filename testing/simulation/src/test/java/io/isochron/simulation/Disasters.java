@@ -69,9 +69,11 @@ final class Disasters {
     for (int nth = 0; nth < count; nth++) {
       Duration each = span.dividedBy(count);
       sleepUpTo(each.dividedBy(3));
-      String survivor = isolateSurvivor();
+      // The worst case for a log's end: it is a deposed leader's, and no node is left to say so.
+      boolean isBlind = random.nextInt(5) == 0 || bug == Bug.TRUSTED_TAIL;
+      String survivor = isolateSurvivor(isBlind);
       sleepUpTo(random.nextInt(4) == 0 ? Duration.ofMillis(500) : each);
-      recoverFrom(survivor);
+      recoverFrom(survivor, isBlind);
     }
   }
 
@@ -100,11 +102,11 @@ final class Disasters {
     clock.sleep(Duration.ofNanos(random.nextLong(most.toNanos())));
   }
 
-  private String isolateSurvivor() {
+  private String isolateSurvivor(boolean isBlind) {
     List<String> members = cluster.members();
     String leader = cluster.log.leader();
     String survivor =
-        leader != null && random.nextBoolean()
+        leader != null && (isBlind || random.nextBoolean())
             ? leader
             : members.get(random.nextInt(members.size()));
     while (replay(cluster.log.committedLogOf(survivor)).state().tables().isEmpty()) {
@@ -115,16 +117,16 @@ final class Disasters {
     return survivor;
   }
 
-  private void recoverFrom(String survivor) {
+  private void recoverFrom(String survivor, boolean isBlind) {
     cluster.isCatalogLost = true;
-    boolean powerCut = random.nextInt(4) > 0;
+    boolean powerCut = isBlind || random.nextInt(4) > 0;
     for (SimNode node : cluster.nodes) {
       if (powerCut || node.member.role().equals(Node.CATALOG)) {
         node.crash(SimDisk.Crash.POWER_LOSS);
       }
     }
     // Engine nodes are started again meanwhile, and the operator may not wait for them.
-    sleepUpTo(Duration.ofMillis(random.nextInt(3) == 0 ? 1 : 3000));
+    sleepUpTo(Duration.ofMillis(isBlind || random.nextInt(5) == 0 ? 1 : 3000));
 
     Replica lost = replay(cluster.log.committedLog());
     long certain = replay(cluster.log.committedLogOf(survivor)).state().lastDelta();

@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rebuilds a copy that lacks versions which the catalog expects in the engines. It does if it was
- * built after an entry that archived them, and a recovery lost that entry. The copy is right as far
+ * Rebuilds a copy that lacks versions which the catalog expects in the engines. It may if its node
+ * did not wait for the member that the catalog was recovered from. The copy is right as far
  * as it goes, so it serves until a peer has them. For the copy's apply loop alone.
  */
 final class MissingHistory {

@@ -1,5 +1,13 @@
 package io.isochron.host.copy;
 
+import io.isochron.nodeapi.HealthCalls;
+import io.isochron.core.run.Futures;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Table;
+import java.util.concurrent.CompletableFuture;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import io.isochron.host.follow.Deletions;
 import io.isochron.catalog.state.Node;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.disk.Disk;
@@ -37,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PeerVersions {
   static final Duration SOURCE_WAIT = Duration.ofSeconds(5);
+  private static final Duration QUESTION = Duration.ofSeconds(1);
   private static final String FOLDER = "missed";
 
   /** Versions are few if their pages take no more than this. */
@@ -45,17 +54,22 @@ public final class PeerVersions {
   /** Where work on some versions runs, and how much it may sort at once. */
   record Lane(Scheduler.Pool pool, Semaphore turns, long sortBytes) {}
 
+  /** The history that a new copy is to have, and the nodes that can supply it. */
+  record Reach(long floor, Predicate<Node> suppliers) {}
+
   private final Peers peers;
   private final HistoryHolds holds;
+  private final Deletions deletions;
   private final Disk scratch;
   private final Semaphore turns;
   private final Lane forFew;
   private final Lane forMany;
 
   /** Takes a folder of the disk for scratch files. */
-  public PeerVersions(Peers peers, HistoryHolds holds, Disk disk, HostSettings settings) {
+  public PeerVersions(Peers peers, HistoryHolds holds, Deletions deletions, Disk disk, HostSettings settings) {
     this.peers = peers;
     this.holds = holds;
+    this.deletions = deletions;
     disk.delete(FOLDER);
     scratch = disk.folder(FOLDER);
     int large = settings.rebuildsAtOnce();
@@ -92,6 +106,32 @@ public final class PeerVersions {
     return holds.hold(Map.of(id.table(), delta));
   }
 
+  /**
+   * A new copy takes the history that its peers still keep for a catalog member that is away. Else
+   * a recovery from that member might find those versions in no copy that is left.
+   */
+  Reach reachOfNewCopy(CopyId id, Table table) {
+    long droppable = table.droppable(id.shard());
+    CatalogState state = peers.catalog().state();
+    Table settled = deletions.settled().tables().get(id.table());
+    if (droppable <= (settled == null ? 0 : settled.history().keptHot())) {
+      return new Reach(droppable, _ -> true);
+    }
+    deletions.want(state.index());
+    Map<String, CompletableFuture<Long>> asked = new TreeMap<>();
+    for (String name : table.shards().get(id.shard()).holders()) {
+      Node holder = state.nodes().get(name);
+      if (holder != null && holder.up()) {
+        asked.put(
+            name,
+            peers.call(holder, HealthCalls.HISTORY_FLOOR, id, QUESTION).exceptionally(_ -> droppable));
+      }
+    }
+    long floor = asked.values().stream().mapToLong(Futures::join).reduce(droppable, Math::min);
+    asked.values().removeIf(answer -> Futures.join(answer) > floor);
+    return new Reach(floor, node -> floor == droppable || asked.containsKey(node.name()));
+  }
+
   /** Hands work the versions of a scan, once it is clear which lane they need and that is free. */
   <T> T scan(
       CopyId id,
@@ -99,10 +139,21 @@ public final class PeerVersions {
       boolean disputed,
       Duration wait,
       BiFunction<BatchCursor, Lane, T> work) {
+    return scan(id, scan, disputed, _ -> true, wait, work);
+  }
+
+  /** The same, from only some nodes. */
+  <T> T scan(
+      CopyId id,
+      Scan scan,
+      boolean disputed,
+      Predicate<Node> suppliers,
+      Duration wait,
+      BiFunction<BatchCursor, Lane, T> work) {
     Program program = new Program.Versions(List.of());
     try (var _ = hold(id, scan.first());
         ReadAhead pages =
-            new ReadAhead(new ShardScan(peers, route(id, scan, disputed, wait), scan, program))) {
+            new ReadAhead(new ShardScan(peers, route(id, scan, disputed, suppliers, wait), scan, program))) {
       return inLane(pages.endsWithin(FEW_BYTES), lane -> work.apply(new VersionScan(pages), lane));
     }
   }
@@ -112,7 +163,7 @@ public final class PeerVersions {
    * if it can be, since a copy built from another would repeat that family's mistakes and then
    * vouch for them. If this copy is disputed, its kin are suspect too.
    */
-  private Route route(CopyId id, Scan scan, boolean disputed, Duration wait) {
+  private Route route(CopyId id, Scan scan, boolean disputed, Predicate<Node> suppliers, Duration wait) {
     String self = peers.catalog().boot().node();
     Node node = peers.catalog().state().nodes().get(self);
     List<String> sources =
@@ -121,7 +172,7 @@ public final class PeerVersions {
                 Comparator.comparing(
                     other -> node != null && Families.areKin(node.role(), other) == disputed))
             .toList();
-    return new Route(id, scan.last(), it -> !it.name().equals(self), sources, wait);
+    return new Route(id, scan.last(), suppliers.and(it -> !it.name().equals(self)), sources, wait);
   }
 
   /** Room for a copy's changes after a delta. The caller closes it. */

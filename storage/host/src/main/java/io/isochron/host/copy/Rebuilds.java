@@ -1,5 +1,7 @@
 package io.isochron.host.copy;
 
+import io.isochron.catalog.state.Node;
+import java.util.function.Predicate;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.bytes.Codec;
@@ -116,9 +118,10 @@ public final class Rebuilds {
       throw SqlState.UNAVAILABLE.error("it has been moved elsewhere");
     }
     long delta = table.shards().get(id.shard()).released();
-    Snapshot snapshot = new Snapshot(delta, table.droppable(id.shard()), table.schemaAt(delta));
+    PeerVersions.Reach reach = sources.reachOfNewCopy(id, table);
+    Snapshot snapshot = new Snapshot(delta, reach.floor(), table.schemaAt(delta));
     try {
-      Copy copy = restore(id, table, snapshot, disputed);
+      Copy copy = restore(id, table, snapshot, disputed, reach.suppliers());
       scheduler.run(Scheduler.Pool.SYNC, () -> unmark(id));
       LOG.info("copy {} is rebuilt as of delta {}", id, delta);
       return copy;
@@ -167,7 +170,7 @@ public final class Rebuilds {
     }
   }
 
-  private Copy restore(CopyId id, Table table, Snapshot snapshot, boolean disputed) {
+  private Copy restore(CopyId id, Table table, Snapshot snapshot, boolean disputed, Predicate<Node> suppliers) {
     BiFunction<BatchCursor, PeerVersions.Lane, Copy> restore =
         (versions, lane) ->
             scheduler.call(lane.pool(), () -> engine.restore(id, snapshot, versions));
@@ -178,6 +181,6 @@ public final class Rebuilds {
       }
     }
     Scan scan = Scan.history(snapshot.historyFloor(), snapshot.delta(), table.everyValueId());
-    return sources.scan(id, scan, disputed, PeerVersions.SOURCE_WAIT, restore);
+    return sources.scan(id, scan, disputed, suppliers, PeerVersions.SOURCE_WAIT, restore);
   }
 }
