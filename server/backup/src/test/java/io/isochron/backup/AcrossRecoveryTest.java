@@ -49,8 +49,7 @@ class AcrossRecoveryTest {
     History(Node member, boolean isRecovered, String label) {
       log(new Entry(Instant.EPOCH, new Request.Bootstrap(new UUID(1, 2), List.of(member))));
       if (isRecovered) {
-        Request recover =
-            new Request.Recover(List.of(MEMBER), List.of(), List.of(), 0, 1L << 50);
+        Request recover = new Request.Recover(List.of(MEMBER), List.of(), List.of(), 0, 1L << 50);
         log(Entry.untimed(recover).beginning(1));
       }
       submit(new Command.Open("ada", new Command.Claim(List.of(), null, label, false)));

@@ -1,6 +1,5 @@
 package io.isochron.host;
 
-import io.isochron.host.copy.CopyHandle;
 import io.isochron.catalog.Catalog;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
@@ -11,6 +10,7 @@ import io.isochron.engine.CopyId;
 import io.isochron.engine.Engine;
 import io.isochron.engine.server.ServerEngine;
 import io.isochron.host.copy.Copies;
+import io.isochron.host.copy.CopyHandle;
 import io.isochron.host.stage.Stages;
 import io.isochron.nodeapi.HealthCalls;
 import io.isochron.rpc.Network;

@@ -84,7 +84,8 @@ public final class Host {
     StageFetcher fetcher = new StageFetcher(peers, stages);
     StageMerge merge = new StageMerge(disk, settings.stage().mergeBytes(), settings.scanBytes());
     Throttle throttle = new Throttle(scheduler, settings.applyRowsPerSecond());
-    PeerVersions sources = new PeerVersions(peers, new HistoryHolds(network), deletions, disk, settings);
+    PeerVersions sources =
+        new PeerVersions(peers, new HistoryHolds(network), deletions, disk, settings);
     Rebuilds rebuilds =
         new Rebuilds(scheduler, engine, disk.folder("fenced"), new RestoreFiles(disk), sources);
     RedoLog redo =

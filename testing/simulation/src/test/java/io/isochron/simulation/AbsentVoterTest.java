@@ -17,7 +17,9 @@ import org.junit.jupiter.api.Test;
 class AbsentVoterTest {
   private static final Duration LONG_ENOUGH = Duration.ofMinutes(2);
 
-  /** Plays a test after four deltas, of which the first two are archived, and the voter has gone. */
+  /**
+   * Plays a test after four deltas, of which the first two are archived, and the voter has gone.
+   */
   private static void play(Consumer<Scene> test) {
     Scene.play(
         List.of("row", "column"),
@@ -123,7 +125,9 @@ class AbsentVoterTest {
           scene.writes.run(move, Scene.WAIT);
           scene.await(() -> !scene.table().shards().getFirst().holders().contains(node));
           scene.clock.sleep(LONG_ENOUGH);
-          assertThat(files(scene, node, "engine/")).isNotEmpty().hasSizeGreaterThanOrEqualTo(before.size() / 2);
+          assertThat(files(scene, node, "engine/"))
+              .isNotEmpty()
+              .hasSizeGreaterThanOrEqualTo(before.size() / 2);
           assertThat(historyFloor(scene, node)).isEqualTo(scene.table().horizon());
 
           returnVoter(scene);

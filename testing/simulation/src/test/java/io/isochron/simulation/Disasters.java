@@ -1,9 +1,5 @@
 package io.isochron.simulation;
 
-import io.isochron.catalog.state.ColdClaims;
-import java.util.stream.Stream;
-import io.isochron.host.follow.FollowedLog;
-import io.isochron.catalog.wire.Followed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.machine.Entry;
@@ -11,15 +7,19 @@ import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.recovery.KeptLog;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.ColdClaims;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.Followed;
 import io.isochron.core.run.Scheduler;
+import io.isochron.host.follow.FollowedLog;
 import io.isochron.rpc.Network;
 import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.sim.SimProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * Loses all of the catalog but one member's log, and recovers from that by the real rules. The
@@ -79,11 +79,14 @@ final class Disasters {
 
   /** As the manual says, for when no disk is left that can vouch for the store's last mark. */
   void disownStoreIfNoNodeKnowsIt() {
-    List<String> marks = cluster.cold.disk.files().stream().filter(it -> it.endsWith(".mark")).toList();
+    List<String> marks =
+        cluster.cold.disk.files().stream().filter(it -> it.endsWith(".mark")).toList();
     CatalogState state = replay(cluster.log.committedLog()).state();
     boolean isKnown =
         marks.isEmpty()
-            || cluster.withRole(it -> it.isEngine() && state.nodes().containsKey(it.name())).stream()
+            || cluster
+                .withRole(it -> it.isEngine() && state.nodes().containsKey(it.name()))
+                .stream()
                 .flatMap(node -> marksVouchedBy(node, state))
                 .anyMatch(it -> marks.getLast().endsWith("%016x.mark".formatted(it.token())));
     if (!isKnown) {

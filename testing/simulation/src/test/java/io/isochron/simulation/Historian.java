@@ -1,6 +1,5 @@
 package io.isochron.simulation;
 
-import io.isochron.catalog.state.DeltaGaps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Command;
@@ -8,6 +7,7 @@ import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdRange;
+import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.history.Pace;
 import io.isochron.core.error.IsochronException;
@@ -39,7 +39,8 @@ final class Historian {
           gateway
               .writes()
               .run(
-                  new Command.RaiseFloor(table.id(), gaps.numberOf(random.nextLong(1 + latest / 2))),
+                  new Command.RaiseFloor(
+                      table.id(), gaps.numberOf(random.nextLong(1 + latest / 2))),
                   Sessions.MAX_WAIT);
       case 1 ->
           gateway

@@ -1,13 +1,11 @@
 package io.isochron.simulation;
 
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import io.isochron.catalog.recovery.KeptLog;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.member.ReplicatedLog;
+import io.isochron.catalog.recovery.KeptLog;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.Replicated;
 import io.isochron.catalog.wire.Standing;
@@ -25,6 +23,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Stands in for Raft, with just its guarantees. An entry commits once a majority holds it, and an
@@ -299,7 +299,8 @@ final class IdealLog {
         if (entry.bytes() == null) {
           replica.skip(offset + applied);
         } else {
-          Outcome outcome = replica.apply(entry.term(), offset + applied, entry.bytes(), offset + applied);
+          Outcome outcome =
+              replica.apply(entry.term(), offset + applied, entry.bytes(), offset + applied);
           referee.applied(entry.bytes(), entry.at(), replica.state());
           if (entry.by() == this) {
             entry.outcome().complete(outcome);
@@ -335,7 +336,8 @@ final class IdealLog {
     /** What a winner would report if it did not wait to commit in its term; null for others. */
     Standing.Lead claim() {
       return leads
-          ? new Standing.Lead(offset + commitIndex, new Standing.Electorate(1, seats.keySet(), Set.of()))
+          ? new Standing.Lead(
+              offset + commitIndex, new Standing.Electorate(1, seats.keySet(), Set.of()))
           : null;
     }
 
@@ -352,7 +354,8 @@ final class IdealLog {
       return !seat.strays
           && offset + seat.held >= index
           && index >= offset
-          && entries.subList((int) (index - offset), seat.held).stream().allMatch(it -> it.bytes() == null);
+          && entries.subList((int) (index - offset), seat.held).stream()
+              .allMatch(it -> it.bytes() == null);
     }
   }
 }

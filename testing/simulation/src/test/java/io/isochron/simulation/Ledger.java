@@ -1,8 +1,8 @@
 package io.isochron.simulation;
 
-import io.isochron.catalog.state.DeltaGaps;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.core.batch.ColumnIds;
 import java.time.Instant;

@@ -1,10 +1,10 @@
 package io.isochron.simulation;
 
-import io.isochron.catalog.state.DeltaGaps;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;

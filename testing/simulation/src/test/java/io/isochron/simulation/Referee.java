@@ -108,7 +108,9 @@ final class Referee {
   /** The deltas that only the recovered log has count as committed at its last entry. */
   void recovered(CatalogState state) {
     Instant end = committedAt.get(last.lastDeltaSharedWith(state.lineage()));
-    for (long delta = state.lastDelta(); delta > last.lastDeltaSharedWith(state.lineage()); delta = state.gaps().before(delta, 1)) {
+    for (long delta = state.lastDelta();
+        delta > last.lastDeltaSharedWith(state.lineage());
+        delta = state.gaps().before(delta, 1)) {
       committedAt.put(delta, end);
     }
     last = state;

@@ -1,6 +1,5 @@
 package io.isochron.simulation;
 
-import io.isochron.catalog.wire.Replicated;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.catalog.Catalog;
@@ -8,6 +7,7 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.wire.Replicated;
 import io.isochron.coordinator.history.Archiver;
 import io.isochron.coordinator.history.Pace;
 import io.isochron.coordinator.read.Progress;
@@ -258,7 +258,8 @@ final class Scene {
                   cold.unlistedBytes);
           Host.start(
               settings,
-              withAbsentVoter(CatalogClient.join(end, process, CATALOG, name, null, setup.heapBytes)),
+              withAbsentVoter(
+                  CatalogClient.join(end, process, CATALOG, name, null, setup.heapBytes)),
               end,
               process,
               disk.folder("host"),
@@ -276,7 +277,8 @@ final class Scene {
         real,
         "replicated",
         (ask, _) ->
-            new Replicated(Math.min(((Replicated) ask.get()).index(), replicatedThrough), "absent"));
+            new Replicated(
+                Math.min(((Replicated) ask.get()).index(), replicatedThrough), "absent"));
   }
 
   /** Has a node begin a run, and then fall silent. */

@@ -1,9 +1,5 @@
 package io.isochron.simulation;
 
-import io.isochron.host.follow.FollowedLog;
-import io.isochron.catalog.wire.CatalogMethods;
-import io.isochron.catalog.wire.Followed;
-import java.util.function.Supplier;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.client.CatalogClient;
@@ -12,6 +8,8 @@ import io.isochron.catalog.member.CatalogServer;
 import io.isochron.catalog.member.ClusterClock;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.Followed;
 import io.isochron.coordinator.history.Archiver;
 import io.isochron.coordinator.read.Progress;
 import io.isochron.coordinator.read.Reads;
@@ -26,6 +24,7 @@ import io.isochron.executor.ShardFragments;
 import io.isochron.gateway.traffic.Traffic;
 import io.isochron.host.Host;
 import io.isochron.host.HostSettings;
+import io.isochron.host.follow.FollowedLog;
 import io.isochron.host.stage.StageLimits;
 import io.isochron.nodeapi.Peers;
 import io.isochron.rpc.Network;
@@ -41,6 +40,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * The real catalog rules, coordinator, supervisor, host and engines, wired into a simulated world.
@@ -221,7 +221,8 @@ final class SimCluster {
   private void startHost(SimNode node, SimProcess process, Network endpoint) {
     SplittableRandom random = world.random();
     Disk disk = node.disk.mount();
-    Supplier<Followed> followed = () -> FollowedLog.read(disk.folder("host")).orElse(Followed.NOTHING);
+    Supplier<Followed> followed =
+        () -> FollowedLog.read(disk.folder("host")).orElse(Followed.NOTHING);
     endpoint.serve(CatalogMethods.FOLLOWED, _ -> process.compute(Scheduler.Pool.SYNC, followed));
     Catalog catalog = join(node, process, endpoint);
     Engine engine =

@@ -114,7 +114,8 @@ final class Simulation {
     if (inRecoveries == null) {
       faults.injectFor(CHAOS);
     } else {
-      CompletableFuture<Done> chaos = clock.spawn(Futures.asSupplier(() -> faults.injectFor(CHAOS)));
+      CompletableFuture<Done> chaos =
+          clock.spawn(Futures.asSupplier(() -> faults.injectFor(CHAOS)));
       disasters = new Disasters(cluster, clock, ledger, inRecoveries);
       disasters.strikeWithin(CHAOS);
       Futures.join(chaos);

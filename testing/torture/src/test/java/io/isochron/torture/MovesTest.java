@@ -14,6 +14,11 @@ class MovesTest extends TortureRuns {
   }
 
   @Test
+  void noNumberNamesTwoStatesThoughTheCatalogIsRecoveredFromAMemberThatWasDown() {
+    assertPasses("--case=catalog-lost", "--seconds=0");
+  }
+
+  @Test
   void noReadFailsWhileNodesAreReplacedAndMovesOutliveTheirNodes() {
     assertPasses("--case=moves", SMALL_TABLE, FEW_READS);
   }

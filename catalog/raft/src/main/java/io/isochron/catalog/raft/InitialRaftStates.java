@@ -1,12 +1,12 @@
 package io.isochron.catalog.raft;
 
-import io.isochron.catalog.recovery.KeptLog;
 import io.isochron.catalog.history.History;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Machine;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.raft.MemberMethods.Force;
+import io.isochron.catalog.recovery.KeptLog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.core.error.SqlState;

@@ -1,8 +1,8 @@
 package io.isochron.catalog.raft;
 
-import io.isochron.catalog.recovery.KeptLog;
 import io.isochron.catalog.raft.MemberMethods.Force;
 import io.isochron.catalog.raft.MemberMethods.Preview;
+import io.isochron.catalog.recovery.KeptLog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;

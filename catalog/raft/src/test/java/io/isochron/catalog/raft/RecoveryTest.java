@@ -10,7 +10,6 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.ColdClaims;
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Lineage;

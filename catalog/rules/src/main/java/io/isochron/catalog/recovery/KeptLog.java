@@ -1,24 +1,24 @@
 package io.isochron.catalog.recovery;
 
-import io.isochron.catalog.state.DeltaGaps;
-import io.isochron.catalog.state.Node;
 import io.isochron.catalog.machine.Request;
-import io.isochron.core.run.Futures;
-import io.isochron.rpc.Network;
-import java.util.random.RandomGenerator;
-import java.time.Instant;
-import java.time.Duration;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.DeltaGaps;
+import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.CatalogMethods.Event;
 import io.isochron.catalog.wire.CatalogMethods.Known;
 import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.Futures;
+import io.isochron.rpc.Network;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
  * @param helper the node that supplied the last entries, if the log lacked any
  * @param confirmedDelta the last of its deltas that is known to have committed
  */
-public record KeptLog(Replica replica, @Nullable String helper, long confirmedDelta, Witnesses witnesses) {
+public record KeptLog(
+    Replica replica, @Nullable String helper, long confirmedDelta, Witnesses witnesses) {
   private static final Logger LOG = LoggerFactory.getLogger(KeptLog.class);
   private static final Duration TRANSFER = Duration.ofSeconds(10);
 
@@ -46,7 +47,8 @@ public record KeptLog(Replica replica, @Nullable String helper, long confirmedDe
    * @param log the entries that follow the snapshot
    * @throws IsochronException if the log is older than what an engine node has deleted by
    */
-  public static KeptLog of(String self, Supplier<Replica> restored, List<Logged> log, Network network) {
+  public static KeptLog of(
+      String self, Supplier<Replica> restored, List<Logged> log, Network network) {
     KeptLog kept = longest(self, restored, log, network);
     kept.witnesses.requireDataOf(kept.state(), self);
     return kept;
@@ -139,7 +141,11 @@ public record KeptLog(Replica replica, @Nullable String helper, long confirmedDe
       long before = replica.state().index();
       List<Event> events;
       try {
-        events = Futures.join(network.call(node.node().address(), CatalogMethods.RELAY, known(replica), TRANSFER)).events();
+        events =
+            Futures.join(
+                    network.call(
+                        node.node().address(), CatalogMethods.RELAY, known(replica), TRANSFER))
+                .events();
       } catch (IsochronException e) {
         LOG.warn("{} did not supply its entries: {}", node.node().name(), e.getMessage());
         return false;

@@ -1,21 +1,18 @@
 package io.isochron.catalog.recovery;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import io.isochron.core.error.IsochronException;
-import io.isochron.core.run.Futures;
-import io.isochron.core.run.Done;
-import io.isochron.rpc.Network;
-import io.isochron.rpc.Method;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.Followed;
 import io.isochron.catalog.wire.Seen;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.rpc.Method;
+import io.isochron.rpc.Network;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,8 +20,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What the nodes say of the catalog's log when it is to be recovered: running ones from memory, and
@@ -72,7 +72,8 @@ public record Witnesses(List<Running> running, List<Witness> all, Set<String> un
     nodes
         .filter(node -> !node.address().isEmpty())
         .forEach(
-            node -> asked.put(node.name(), network.call(node.address(), method, Done.DONE, QUESTION)));
+            node ->
+                asked.put(node.name(), network.call(node.address(), method, Done.DONE, QUESTION)));
     return asked;
   }
 

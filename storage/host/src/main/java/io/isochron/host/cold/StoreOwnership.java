@@ -1,6 +1,5 @@
 package io.isochron.host.cold;
 
-import io.isochron.host.follow.FollowedLog;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
@@ -17,6 +16,7 @@ import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.RetryingTask;
 import io.isochron.core.run.Scheduler;
+import io.isochron.host.follow.FollowedLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Rebuilds a copy that lacks versions which the catalog expects in the engines. It may if its node
- * did not wait for the member that the catalog was recovered from. The copy is right as far
- * as it goes, so it serves until a peer has them. For the copy's apply loop alone.
+ * did not wait for the member that the catalog was recovered from. The copy is right as far as it
+ * goes, so it serves until a peer has them. For the copy's apply loop alone.
  */
 final class MissingHistory {
   private static final Logger LOG = LoggerFactory.getLogger(MissingHistory.class);

@@ -1,23 +1,20 @@
 package io.isochron.host.copy;
 
-import io.isochron.nodeapi.HealthCalls;
-import io.isochron.core.run.Futures;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.Table;
-import java.util.concurrent.CompletableFuture;
-import java.util.TreeMap;
-import java.util.function.Predicate;
-import io.isochron.host.follow.Deletions;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.disk.Disk;
+import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
 import io.isochron.engine.fragment.Page;
 import io.isochron.engine.fragment.PageCursor;
 import io.isochron.host.HostSettings;
+import io.isochron.host.follow.Deletions;
 import io.isochron.nodeapi.Families;
+import io.isochron.nodeapi.HealthCalls;
 import io.isochron.nodeapi.HistoryHolds;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.Program;
@@ -30,9 +27,12 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +66,8 @@ public final class PeerVersions {
   private final Lane forMany;
 
   /** Takes a folder of the disk for scratch files. */
-  public PeerVersions(Peers peers, HistoryHolds holds, Deletions deletions, Disk disk, HostSettings settings) {
+  public PeerVersions(
+      Peers peers, HistoryHolds holds, Deletions deletions, Disk disk, HostSettings settings) {
     this.peers = peers;
     this.holds = holds;
     this.deletions = deletions;
@@ -124,7 +125,9 @@ public final class PeerVersions {
       if (holder != null && holder.up()) {
         asked.put(
             name,
-            peers.call(holder, HealthCalls.HISTORY_FLOOR, id, QUESTION).exceptionally(_ -> droppable));
+            peers
+                .call(holder, HealthCalls.HISTORY_FLOOR, id, QUESTION)
+                .exceptionally(_ -> droppable));
       }
     }
     long floor = asked.values().stream().mapToLong(Futures::join).reduce(droppable, Math::min);
@@ -153,7 +156,8 @@ public final class PeerVersions {
     Program program = new Program.Versions(List.of());
     try (var _ = hold(id, scan.first());
         ReadAhead pages =
-            new ReadAhead(new ShardScan(peers, route(id, scan, disputed, suppliers, wait), scan, program))) {
+            new ReadAhead(
+                new ShardScan(peers, route(id, scan, disputed, suppliers, wait), scan, program))) {
       return inLane(pages.endsWithin(FEW_BYTES), lane -> work.apply(new VersionScan(pages), lane));
     }
   }
@@ -163,7 +167,8 @@ public final class PeerVersions {
    * if it can be, since a copy built from another would repeat that family's mistakes and then
    * vouch for them. If this copy is disputed, its kin are suspect too.
    */
-  private Route route(CopyId id, Scan scan, boolean disputed, Predicate<Node> suppliers, Duration wait) {
+  private Route route(
+      CopyId id, Scan scan, boolean disputed, Predicate<Node> suppliers, Duration wait) {
     String self = peers.catalog().boot().node();
     Node node = peers.catalog().state().nodes().get(self);
     List<String> sources =

@@ -1,7 +1,6 @@
 package io.isochron.host.copy;
 
 import io.isochron.catalog.state.Node;
-import java.util.function.Predicate;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.bytes.Codec;
@@ -20,6 +19,7 @@ import io.isochron.nodeapi.HealthCalls;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -170,7 +170,8 @@ public final class Rebuilds {
     }
   }
 
-  private Copy restore(CopyId id, Table table, Snapshot snapshot, boolean disputed, Predicate<Node> suppliers) {
+  private Copy restore(
+      CopyId id, Table table, Snapshot snapshot, boolean disputed, Predicate<Node> suppliers) {
     BiFunction<BatchCursor, PeerVersions.Lane, Copy> restore =
         (versions, lane) ->
             scheduler.call(lane.pool(), () -> engine.restore(id, snapshot, versions));

@@ -1,8 +1,8 @@
 package io.isochron.host.follow;
 
-import io.isochron.catalog.state.ColdClaims;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.ColdClaims;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.wire.Followed;
 import io.isochron.core.bytes.Codec;

@@ -155,13 +155,20 @@ public final class Auditor implements AutoCloseable {
             });
       }
       for (int i = 0; i < SAMPLED_DELTAS; i++) {
-        long delta = random.nextLong(trial.first(), trial.newest() + 1);
-        patience.until(
-            "every engine checks %s at delta %d".formatted(table, delta),
-            () -> check(table, delta));
+        examine(table, trial.deltaBefore(random.nextInt(trial.knownDeltas())));
       }
     }
     connections.close();
+  }
+
+  /** Has every engine account for every table at one delta, or refuse it as gone. */
+  public void examine(long delta) {
+    trial.tables().forEach(table -> examine(table, delta));
+  }
+
+  private void examine(String table, long delta) {
+    patience.until(
+        "every engine checks %s at delta %d".formatted(table, delta), () -> check(table, delta));
   }
 
   private boolean check(String table, long delta) throws SQLException {

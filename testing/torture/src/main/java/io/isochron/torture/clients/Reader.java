@@ -90,8 +90,7 @@ final class Reader extends Client {
   }
 
   private long olderDelta() {
-    long newest = trial.newest();
-    return newest - Trial.skewed(random, Math.toIntExact(newest - trial.first() + 1));
+    return trial.deltaBefore(Trial.skewed(random, trial.knownDeltas()));
   }
 
   private Query query() {

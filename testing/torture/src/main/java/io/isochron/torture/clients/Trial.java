@@ -1,10 +1,12 @@
 package io.isochron.torture.clients;
 
+import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.client.ConnectionSettings;
 import io.isochron.client.Sql;
 import io.isochron.torture.history.Event;
 import io.isochron.torture.history.History;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,6 +25,7 @@ public final class Trial {
   private final AtomicLong serial = new AtomicLong();
   private final AtomicLong newest = new AtomicLong();
   private volatile long first;
+  private volatile DeltaGaps gaps = DeltaGaps.NONE;
 
   /** Those that its tables are in. */
   volatile List<String> engines = ENGINES;
@@ -71,6 +74,24 @@ public final class Trial {
   /** A delta at which every table exists. */
   long first() {
     return first;
+  }
+
+  /** How many deltas have been seen at which every table exists. */
+  int knownDeltas() {
+    return Math.toIntExact(gaps.countUpTo(newest()) - gaps.countUpTo(first) + 1);
+  }
+
+  /** One of those, counted back from the newest. */
+  long deltaBefore(int count) {
+    long delta = gaps.before(newest(), count);
+    return gaps.hiding(delta).map(DeltaGaps.Gap::confirmed).orElse(delta);
+  }
+
+  /** No client may be running. */
+  public void recovered(Event.Recovery it) {
+    history.add(it);
+    gaps = gaps.plus(new DeltaGaps.Gap(it.confirmed(), it.kept(), it.next(), Instant.EPOCH, null));
+    saw(it.next());
   }
 
   void beginAt(long delta) {

@@ -3,11 +3,13 @@ package io.isochron.torture.faults;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.catalog.raft.Recovery;
 import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.client.ConnectionSettings;
 import io.isochron.client.Sql;
 import io.isochron.config.ClusterConfig;
 import io.isochron.config.NodeConfig;
+import io.isochron.core.error.IsochronException;
 import io.isochron.rpc.Address;
 import io.isochron.testkit.tools.LogTails;
 import io.isochron.torture.clients.Broken;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -205,7 +208,7 @@ public final class Rig implements AutoCloseable {
   }
 
   /** Ends every node in the same instant, as nearly as may be. */
-  void killAll() {
+  public void killAll() {
     killed.addAll(nodes());
     paused.clear();
     cluster
@@ -229,6 +232,32 @@ public final class Rig implements AutoCloseable {
     // Its command line, by which it is known, changes while it starts.
     new Patience(PATIENCE, () -> {}).until(node + " runs", () -> cluster.pids().containsKey(node));
     killed.remove(node);
+  }
+
+  public void awaitServing(String node) {
+    cluster.awaitServing(node);
+  }
+
+  /** Starts the members of a stopped cluster, recovers the catalog, and waits until all serve. */
+  public Recovery recover() {
+    nodes(CATALOG).forEach(this::start);
+    AtomicReference<Recovery> plan = new AtomicReference<>();
+    patience()
+        .until(
+            "every member answers the plan of a recovery",
+            () -> {
+              try {
+                plan.set(cluster.planRecovery());
+              } catch (IsochronException e) {
+                throw new SQLException(e.getMessage(), "55000", e);
+              }
+              return requireNonNull(plan.get()).voters().size() == nodes(CATALOG).size();
+            });
+    Recovery agreed = requireNonNull(plan.get());
+    note(agreed.describe());
+    cluster.recover(agreed);
+    killed.clear();
+    return agreed;
   }
 
   /** Restarts nodes with a cap on how fast they apply changes; 0 is no cap. */

@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
  * so there is one order to check and none to search for.
  */
 public final class Checker {
-  private static final String TOO_OLD = "72000";
+  static final String TOO_OLD = "72000";
 
   /** Besides these, classes 08 and 53: a lost connection, and a lack of room. */
   private static final Set<String> DOCUMENTED = Set.of("55P03", "40001", "40003", "23505", "55000");
@@ -39,7 +39,7 @@ public final class Checker {
   private final Watermark seen = new Watermark();
 
   private Checker(List<Event> events) {
-    this.events = events;
+    this.events = LostEvents.without(events, verdict);
   }
 
   public static Verdict check(List<Event> events) {
@@ -49,7 +49,11 @@ public final class Checker {
   private Verdict run() {
     Ledger ledger =
         new Ledger(
-            all(Event.Delta.class), all(Event.Write.class), all(Event.Absent.class), verdict);
+            all(Event.Delta.class),
+            all(Event.Recovery.class),
+            all(Event.Write.class),
+            all(Event.Absent.class),
+            verdict);
     List<Event.Read> reads = all(Event.Read.class);
     reads.forEach(read -> seen.reach(read.span().ended(), read.delta()));
     for (Commit commit : ledger.commits()) {

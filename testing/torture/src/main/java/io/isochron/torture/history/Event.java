@@ -88,6 +88,16 @@ public sealed interface Event {
    */
   record Delta(long number, Instant committedAt, String label) implements Event {}
 
+  /**
+   * The catalog was recovered, while no client had a request open.
+   *
+   * @param since what had been acknowledged by then is in the log that was kept
+   * @param confirmed the last delta before the gap that can be read
+   * @param kept the last delta before the gap
+   * @param next the first after it
+   */
+  record Recovery(long since, long time, long confirmed, long kept, long next) implements Event {}
+
   /** Something that was done to the cluster, for whoever reads the history. */
   record Note(long time, String text) implements Event {}
 }

@@ -30,11 +30,12 @@ final class Ledger {
 
   Ledger(
       List<Event.Delta> rows,
+      List<Event.Recovery> recoveries,
       List<Event.Write> writes,
       List<Event.Absent> absent,
       Verdict verdict) {
     this.verdict = verdict;
-    enter(rows);
+    enter(rows, recoveries.stream().collect(Collectors.toMap(it -> it.kept(), it -> it.next())));
     writes.stream().collect(Collectors.groupingBy(Event.Write::label)).forEach(this::settle);
     for (Event.Absent probe : absent) {
       verdict.count("labels found absent");
@@ -54,11 +55,11 @@ final class Ledger {
     return last;
   }
 
-  private void enter(List<Event.Delta> rows) {
+  private void enter(List<Event.Delta> rows, Map<Long, Long> jumps) {
     Event.Delta before = null;
     for (Event.Delta row : rows) {
       if (before != null
-          && (row.number() != before.number() + 1
+          && (row.number() != jumps.getOrDefault(before.number(), before.number() + 1)
               || !row.committedAt().isAfter(before.committedAt()))) {
         verdict.violate(Rule.DELTAS_ARE_IN_SEQUENCE, row + " follows " + before);
       }

@@ -177,6 +177,38 @@ class CheckerTest {
     assertBreaks(Rule.LABEL_COMMITS_ONCE);
   }
 
+  /** Delta 3 is acknowledged and read, and then lost. */
+  private void loseDelta3(long next) {
+    write("lost", Outcome.COMMITTED, 3, NONE, 50, new Change.Put(T, 1, 30));
+    read(KEY, NONE, 62, 3, "1\t30\tn30é");
+    events.add(new Event.Recovery(45, 70, 2, 2, next));
+    ledger(next, "");
+  }
+
+  @Test
+  void aRecoveryMayLoseWhatItsLogLackedIfThatIsRefusedFromThenOn() {
+    loseDelta3(100);
+    read(KEY, NONE, 80, 100, NEW);
+    fail(3, 80, "72000");
+    assertBreaks();
+    read(KEY, 3, 80, 3, NEW);
+    assertBreaks(Rule.NUMBER_NAMES_ONE_STATE);
+  }
+
+  @Test
+  void findsARecoveryThatGivesOutANumberAgain() {
+    loseDelta3(3);
+    assertBreaks(Rule.NUMBER_NAMES_ONE_STATE, Rule.READ_IS_EXACT);
+  }
+
+  @Test
+  void findsARecoveryThatLosesAWriteWhichItsLogHad() {
+    write("early", Outcome.COMMITTED, 3, NONE, 50, new Change.Put(T, 1, 30));
+    events.add(new Event.Recovery(65, 70, 2, 2, 100));
+    ledger(100, "");
+    assertBreaks(Rule.ACKNOWLEDGED_IS_SAVED);
+  }
+
   @Test
   void findsAGapInTheDeltas() {
     ledger(4, "");
