@@ -17,8 +17,10 @@ import io.isochron.engine.server.ChangeLog;
 import io.isochron.engine.server.Layout;
 import io.isochron.engine.server.Mark;
 import io.isochron.engine.server.Store;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -36,6 +38,12 @@ final class ClickHouseStore implements Store {
   /** Well below the 256 KiB that a server allows a statement. */
   private static final int MOST_KEY_TEXT = 100_000;
 
+  /**
+   * After so many tries, the rows that a purge has cancelled are left to the server's own merges.
+   */
+  private static final int MOST_MERGES = 100;
+
+  private static final Duration MERGE_PAUSE = Duration.ofMillis(200);
   private static final byte[] PURGE_GOES_ON = {1};
 
   private final Table table;
@@ -48,6 +56,7 @@ final class ClickHouseStore implements Store {
 
   // Used by one purge at a time.
   private @Nullable Pages purging;
+  private int mergesLeft;
 
   private ClickHouseStore(Table table, Head head) {
     this.table = table;
@@ -267,6 +276,7 @@ final class ClickHouseStore implements Store {
     requireUnmoved();
     if (from.length == 0 || purging == null) {
       purging = changes("sys_from <= " + floor);
+      mergesLeft = MOST_MERGES;
     }
     Batch page = purging.next();
     if (page != null) {
@@ -276,11 +286,15 @@ final class ClickHouseStore implements Store {
       }
       return PURGE_GOES_ON;
     }
-    purging = null;
-    if (head.mark().floor() > head.purged()) {
-      // The server might otherwise never merge a large part with the rows that cancel its own.
-      table.http().execute("OPTIMIZE TABLE " + table.name() + " FINAL");
+    // The server might otherwise never merge a large part with the rows that cancel its own.
+    if (head.mark().floor() > head.purged() && mergesLeft > 0 && table.keepsCancelled(floor)) {
+      if (mergesLeft-- < MOST_MERGES) {
+        LockSupport.parkNanos(MERGE_PAUSE.toNanos());
+      }
+      table.tryToMerge();
+      return PURGE_GOES_ON;
     }
+    purging = null;
     insert(new Rows(head.layout()), last -> last.purging(floor, floor));
     return null;
   }

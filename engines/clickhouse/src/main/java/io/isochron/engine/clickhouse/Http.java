@@ -30,11 +30,13 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Requests to the server, each of which ends in time. Reads never queue behind writes. */
 final class Http implements AutoCloseable {
   /** For a statement that reads a few rows. */
-  static final Duration BRIEF = Duration.ofSeconds(10);
+  static final Duration BRIEF = Duration.ofSeconds(30);
 
   /** For a statement that may go through a whole shard. */
   static final Duration LONG = Duration.ofSeconds(60);
@@ -63,6 +65,8 @@ final class Http implements AutoCloseable {
           "limit",
           "offset");
 
+  private static final Logger LOG = LoggerFactory.getLogger(Http.class);
+  private static final Pattern ABORTED = Pattern.compile("Code: (236|388)\\b");
   private static final Pattern CODE = Pattern.compile("Code: (\\d{1,4})");
 
   /** A missing column, table, database or file, or data that fails a check. */
@@ -118,7 +122,19 @@ final class Http implements AutoCloseable {
     send(writes, settings(), text(sql), LONG);
   }
 
-  /** The same for a statement that grows with a table's shards and columns. */
+  /** The same, but it is no error if the server calls the work off. */
+  void executeUnlessAborted(String sql) {
+    try {
+      execute(sql);
+    } catch (IsochronException e) {
+      if (!ABORTED.matcher(String.valueOf(e.getMessage())).find()) {
+        throw e;
+      }
+      LOG.debug("{}", e.getMessage());
+    }
+  }
+
+  /** As {@link #execute}, for a statement that grows with a table's shards and columns. */
   void executeLarge(String sql) {
     String limits =
         "&max_query_size=100000000&max_ast_elements=100000000&max_expanded_ast_elements=100000000";

@@ -105,6 +105,19 @@ record Table(Http http, String name, Writers writers, Consumer<@Nullable String>
             .collect(Collectors.joining(",", "ALTER TABLE " + name, "")));
   }
 
+  /** Whether its parts still have rows that take back changes up to a delta. */
+  boolean keepsCancelled(long delta) {
+    String sql =
+        "SELECT '' FROM %s WHERE sys_key != '' AND sys_sign = -1 AND sys_from <= %s LIMIT 1"
+            .formatted(name, delta);
+    return http.query(sql, List.of(WireType.STRING), Http.LONG)[0].size() > 0;
+  }
+
+  /** The server may do nothing while it has another merge running, or give up for an ALTER. */
+  void tryToMerge() {
+    http.executeUnlessAborted("OPTIMIZE TABLE " + name + " FINAL");
+  }
+
   void insert(Rows rows) {
     http.insert(name, rows.block());
   }

@@ -49,7 +49,7 @@ import org.msgpack.value.ValueFactory;
  * read every space's definition at each change of one, and turn strings of bytes into text.
  */
 final class Connections implements AutoCloseable {
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final int USUAL_PORT = 3301;
 
   /**
