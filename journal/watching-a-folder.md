@@ -26,7 +26,8 @@ listing shows nothing earlier.
 
 A file that is copied straight into the folder breaks the contract, but people do it. Waiting for every file to be quiet would add that wait to each
 delta. A rename moves a file's ctime past its mtime, so only files whose two times are equal wait a second. Any file whose size or mtime has changed by
-the commit is read again. A writer that pauses for longer than that can still have half a file loaded.
+the commit is read again. That was not enough: `slow_query > incoming/006.csv` made an empty delta, and its rows were lost without a word. Such a file now also waits while
+`/proc` shows a writer, and is reported if it grows afterwards. A lease would see every local writer, but needs the file's owner, and breaking it signals the JVM.
 
 A file is bad only by errors of its content (classes 22, 23, 0A and 54, a type mismatch, or being unreadable here). A missing table, a revoked right
 or a full disk is waited out, since setting a good file aside would stop the feed until somebody came.

@@ -1,6 +1,7 @@
 package io.isochron.loader.watch;
 
 import io.isochron.config.TextFiles;
+import io.isochron.core.disk.LocalDisk;
 import io.isochron.core.error.SqlState;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,11 +12,16 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A file, or a folder of files, that is to become one delta. */
 record Delivery(Path path) {
   static final Comparator<Delivery> BY_NAME = Comparator.comparing(Delivery::name, Inbox.ORDER);
+
+  /** The endings under which programs write a file before they rename it. */
+  private static final Pattern UNFINISHED =
+      Pattern.compile("(?is).*(?:\\.(?:tmp|temp|part|partial|filepart|crdownload|_copying_)|~)");
 
   String name() {
     return String.valueOf(path.getFileName());
@@ -26,10 +32,21 @@ record Delivery(Path path) {
     return name().startsWith(".") || name().startsWith("_");
   }
 
+  boolean isUnfinished() {
+    return UNFINISHED.matcher(name()).matches();
+  }
+
   /** The files to load, in the order of their names. */
   List<Path> files() {
+    if (name().indexOf('\uFFFD') >= 0) {
+      throw SqlState.INVALID_UTF8.error("the name " + path + " is not in UTF-8; give it another");
+    }
     List<Path> files = parts();
     for (Path file : files) {
+      if (new Delivery(file).isUnfinished()) {
+        throw SqlState.BAD_COPY_FORMAT.error(
+            file + " is named as an unfinished file or a spare copy; rename it, or remove it");
+      }
       if (!Files.isRegularFile(file)) {
         throw SqlState.NOT_SUPPORTED.error(
             file
@@ -67,6 +84,16 @@ record Delivery(Path path) {
       }
     }
     return stamp;
+  }
+
+  /** Zero if it is gone. */
+  long bytes() {
+    return LocalDisk.usedBytes(path);
+  }
+
+  boolean isEmptyFolder() {
+    String[] entries = path.toFile().list();
+    return entries != null && entries.length == 0;
   }
 
   /** A rename moves the time of the last change of status past that of the last write. */

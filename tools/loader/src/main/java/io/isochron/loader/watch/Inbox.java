@@ -14,7 +14,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -28,9 +27,8 @@ final class Inbox {
 
   private static final String ERROR = ".error";
 
-  /** The endings under which programs write a file before they rename it. */
-  private static final Pattern UNFINISHED =
-      Pattern.compile("(?is).*(?:\\.(?:tmp|temp|part|partial|filepart|crdownload|_copying_)|~)");
+  /** Of the 255 bytes that a name may have, this leaves room for an ending. */
+  private static final int LONGEST_STEM_BYTES = 240;
 
   private final Path folder;
   private final Path loading;
@@ -62,7 +60,7 @@ final class Inbox {
 
   private Optional<Delivery> least() throws IOException {
     return entries(folder).stream()
-        .filter(entry -> !entry.isHidden() && !UNFINISHED.matcher(entry.name()).matches())
+        .filter(entry -> !entry.isHidden() && !entry.isUnfinished())
         .min(Delivery.BY_NAME);
   }
 
@@ -73,12 +71,21 @@ final class Inbox {
         .filter(name -> name.endsWith(ERROR))
         .map(name -> name.substring(0, name.length() - ERROR.length()))
         .filter(name -> ORDER.compare(name, delivery.name()) < 0)
+        .filter(name -> !name.equals(stem(delivery.name())))
         .min(ORDER)
         .map(this::errorOf);
   }
 
   Path errorOf(String name) {
-    return failed.resolve(name + ERROR);
+    return failed.resolve(stem(name) + ERROR);
+  }
+
+  private static String stem(String name) {
+    String stem = name;
+    while (stem.getBytes(UTF_8).length > LONGEST_STEM_BYTES) {
+      stem = stem.substring(0, stem.offsetByCodePoints(stem.length(), -1));
+    }
+    return stem;
   }
 
   /** Takes a delivery out of the way of another of the same name, which would replace it. */
@@ -86,11 +93,11 @@ final class Inbox {
     return move(delivery, loading);
   }
 
-  void finish(Delivery delivery) throws IOException {
+  Delivery finish(Delivery delivery) throws IOException {
     if (Files.deleteIfExists(errorOf(delivery.name()))) {
       LocalDisk.syncFolder(failed);
     }
-    move(delivery, loaded);
+    return move(delivery, loaded);
   }
 
   /** The error comes first, since it is what holds back later deliveries. */
@@ -103,9 +110,12 @@ final class Inbox {
   /** Anything that has the name already is kept, under a number. */
   private Delivery move(Delivery delivery, Path into) throws IOException {
     make(into);
-    Path target = into.resolve(requireNonNull(delivery.path().getFileName()));
+    Path target =
+        into.equals(failed) && delivery.name().endsWith(ERROR)
+            ? into.resolve(stem(delivery.name()) + "~")
+            : into.resolve(requireNonNull(delivery.path().getFileName()));
     for (int number = 1; Files.exists(target, LinkOption.NOFOLLOW_LINKS); number++) {
-      Path earlier = into.resolve(delivery.name() + ".~" + number + "~");
+      Path earlier = into.resolve(stem(delivery.name()) + ".~" + number + "~");
       if (!Files.exists(earlier, LinkOption.NOFOLLOW_LINKS)) {
         Files.move(target, earlier, StandardCopyOption.ATOMIC_MOVE);
       }

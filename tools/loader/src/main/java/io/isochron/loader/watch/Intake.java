@@ -6,16 +6,19 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.loader.load.Load;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 
 /**
- * Takes a watched folder's deliveries into a table, one step at a time. It keeps nothing that a
- * crash could lose: the folder shows which delivery is in hand, and its label whether it is saved.
+ * Takes a watched folder's deliveries into a table, one step at a time. A crash loses nothing: the
+ * folder shows which delivery is in hand, and its label whether it is saved.
  */
 final class Intake {
   /** How long a delivery that may have been written in place must stay as it is. */
@@ -40,6 +43,12 @@ final class Intake {
   /** Through no fault of its content, so it is tried again. */
   record Delayed(String name, String problem) implements Outcome {}
 
+  /** A saved delivery that may have been written in place. */
+  private record Doubtful(Delivery delivery, long bytes, long delta) {}
+
+  private static final int MOST_DOUBTFUL = 16;
+
+  private final Queue<Doubtful> doubtful = new ArrayDeque<>();
   private final Inbox inbox;
   private final Path stateFile;
   private final Load options;
@@ -64,7 +73,11 @@ final class Intake {
   Outcome step() throws IOException {
     Optional<Delivery> unfinished = inbox.unfinished();
     if (unfinished.isPresent()) {
-      return load(unfinished.get());
+      return load(unfinished.get(), true);
+    }
+    Optional<Outcome> grown = findGrown();
+    if (grown.isPresent()) {
+      return grown.get();
     }
     Delivery next = inbox.first().orElse(null);
     if (next == null) {
@@ -74,23 +87,40 @@ final class Intake {
     if (obstacle.isPresent()) {
       return new HeldBack(obstacle.get());
     }
-    if (next.mayBeWrittenInPlace()) {
-      List<String> stamp = next.stamp();
-      pause.run();
-      if (!next.stamp().equals(stamp)) {
-        return stillWritten(next);
-      }
-      if (!inbox.first().equals(Optional.of(next))) {
-        return new Idle();
-      }
+    if (!next.mayBeWrittenInPlace()) {
+      return load(inbox.begin(next), false);
     }
-    return load(inbox.begin(next));
+    List<String> stamp = next.stamp();
+    pause.run();
+    if (next.isEmptyFolder()
+        || Files.exists(next.path()) && OpenFiles.hasWriter(next.path())
+        || !next.stamp().equals(stamp)) {
+      return stillWritten(next);
+    }
+    return inbox.first().equals(Optional.of(next)) ? load(inbox.begin(next), true) : new Idle();
   }
 
-  private Outcome load(Delivery delivery) throws IOException {
+  /** A writer that cannot be seen from here may only have paused. */
+  private Optional<Outcome> findGrown() throws IOException {
+    for (Doubtful earlier : doubtful) {
+      if (earlier.delivery.bytes() > earlier.bytes) {
+        String name = earlier.delivery.name();
+        String problem =
+            "%s has grown since delta %d saved its first %d bytes; check or revert that delta, and deliver the whole under a later name"
+                .formatted(name, earlier.delta, earlier.bytes);
+        inbox.setAside(earlier.delivery, problem);
+        doubtful.remove(earlier);
+        return Optional.of(new SetAside(name, problem, inbox.errorOf(name)));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Outcome load(Delivery delivery, boolean mayGrow) throws IOException {
     WatchState state = state();
     String name = delivery.name();
     List<String> stamp = delivery.stamp();
+    long bytes = delivery.bytes();
     long delta;
     try {
       delta =
@@ -103,7 +133,14 @@ final class Intake {
       return failed(delivery, stamp, new SQLException(e.getMessage(), e.state().code(), e));
     }
     state.after(name).write(stateFile);
-    inbox.finish(delivery);
+    Delivery saved = inbox.finish(delivery);
+    doubtful.removeIf(earlier -> earlier.delivery.equals(saved));
+    if (mayGrow) {
+      doubtful.add(new Doubtful(saved, bytes, delta));
+    }
+    if (doubtful.size() > MOST_DOUBTFUL) {
+      doubtful.remove();
+    }
     return new Saved(name, delta);
   }
 
@@ -146,7 +183,7 @@ final class Intake {
   private static Outcome stillWritten(Delivery delivery) {
     return new Delayed(
         delivery.name(),
-        "it is still being written; write a file under a name that begins with a dot, and rename it once it is whole");
+        "it seems to be still being written; write a file or a folder under a name that begins with a dot, and rename it once it is whole");
   }
 
   /** Bad data, a broken constraint or limit, a type that does not fit, or an unreadable file. */

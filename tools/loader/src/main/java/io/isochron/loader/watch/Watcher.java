@@ -125,7 +125,7 @@ public final class Watcher {
         }
         case Intake.SetAside(String name, String problem, Path error) -> {
           notes.accept(
-              "%s is set aside: %s%n  Later files wait. Rename a mended one into the folder under the same name, or delete %s to go on without it."
+              "%s is set aside: %s%n  Later files wait. Delete %s to go on without it, or if nothing of it was saved, rename a mended one into the folder under the same name."
                   .formatted(name, problem, error));
           rest();
         }

@@ -8,6 +8,7 @@ import io.isochron.config.TextFiles;
 import io.isochron.loader.input.Dialect;
 import io.isochron.loader.load.Load;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +25,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Against a ledger that commits each label once, as a cluster does. */
@@ -209,6 +212,49 @@ class IntakeTest {
   }
 
   @Test
+  @EnabledOnOs(OS.LINUX)
+  void whatIsWrittenInPlaceWaitsForItsWriter() throws IOException {
+    try (OutputStream out = Files.newOutputStream(folder.resolve("1"))) {
+      assertThat(step()).isInstanceOf(Intake.Delayed.class);
+      out.write('a');
+      assertThat(step()).isInstanceOf(Intake.Delayed.class);
+    }
+    Files.createDirectory(folder.resolve("2"));
+    assertThat(drain()).isInstanceOf(Intake.Delayed.class);
+    deliver("2/x", "b");
+    drain();
+    assertThat(ledger.values()).containsExactly("a", "b");
+  }
+
+  @Test
+  void aFileThatGrowsAfterItWasSavedStopsTheOthers() throws IOException {
+    Intake intake = new Intake(folder, options, this::save, () -> {});
+    Files.writeString(folder.resolve("1"), "a");
+    intake.step();
+    Files.writeString(folder.resolve("_loaded/1"), "b", APPEND);
+    deliver("2", "c");
+    assertThat(intake.step()).isInstanceOf(Intake.SetAside.class);
+    assertThat(folder.resolve("_failed/1.error")).content().contains("has grown");
+    assertThat(intake.step()).isInstanceOf(Intake.HeldBack.class);
+  }
+
+  @Test
+  void aBadDeliveryOfAnyNameCanBeMendedOrGivenUp() throws IOException {
+    String longest = "2".repeat(255);
+    deliver("1.error", "bad");
+    deliver(longest, "bad");
+    Files.createDirectory(folder.resolve("3"));
+    deliver("3/b.csv.part", "half");
+    deliver("4", "d");
+    Files.delete(((Intake.HeldBack) drain()).error());
+    assertThat(drain()).isInstanceOf(Intake.HeldBack.class);
+    deliver(longest, "mended");
+    Files.delete(((Intake.HeldBack) drain()).error());
+    drain();
+    assertThat(ledger.values()).containsExactly("mended", "d");
+  }
+
+  @Test
   void theClustersTroubleSetsNothingAside() throws IOException {
     deliver("1", "a");
     for (String state : List.of("08006", "42P01", "42501", "53100", "55P03", "28P01")) {
@@ -226,7 +272,7 @@ class IntakeTest {
     options = new Load("t", List.of(), Dialect.of(true), null, Duration.ZERO, 0, true, 0);
     Files.createDirectories(folder.resolve("2/day=5"));
     assertThat(step()).isInstanceOf(Intake.SetAside.class);
-    Files.createDirectory(folder.resolve("1"));
+    Files.createDirectories(folder.resolve("1/_temporary"));
     assertThat(step()).isInstanceOf(Intake.SetAside.class);
     assertThat(ledger).isEmpty();
   }
