@@ -159,6 +159,7 @@ class RecoveryTest extends OnRecoveredCluster {
       assertThat(first.rows(around.formatted(view)))
           .containsExactly(kept + ",write", (next - 1) + ",recover", next + ",write");
     }
+    second.refusal("0A000", "REVERT DELTA " + (next - 1));
     assertThat(first.commit("REVERT DELTA " + next)).isEqualTo(next + 1);
     first.run("ALTER TABLE t ARCHIVE HISTORY BEFORE DELTA " + (next + 1));
     awaitNoStages("row-1");

@@ -25,6 +25,9 @@ public record DeltaRecord(
   /** The kind of a delta that only changed rows as it was told to. */
   public static final String WRITE = "write";
 
+  /** The kind of the delta that ends a gap in the numbers. */
+  public static final String RECOVER = "recover";
+
   public DeltaRecord ofKind(String known) {
     return new DeltaRecord(
         delta, committedAt, write, label, user, tables, rowCount, fingerprint, known);

@@ -127,6 +127,11 @@ public final class Undo {
           "permission denied for delta %d; reverting it needs the rights SELECT and WRITE on each of its tables"
               .formatted(delta));
     }
+    if (DeltaRecord.RECOVER.equals(write.kind())) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "delta %d is a recovery of the catalog, and what that lost cannot be brought back"
+              .formatted(delta));
+    }
     if (write.rowCount() == 0 && !write.tables().isEmpty()) {
       throw SqlState.NOT_SUPPORTED.error(
           "delta %d created, altered or dropped \"%s\"; only changes to rows can be reverted"

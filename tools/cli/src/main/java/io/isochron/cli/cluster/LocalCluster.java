@@ -543,7 +543,15 @@ public final class LocalCluster {
       Futures.join(lost).forEach(member -> process(member).reap(System.nanoTime()));
     }
     down();
-    up();
+    try {
+      up();
+    } catch (IsochronException e) {
+      throw e.state()
+          .error(
+              "the catalog is recovered, but not every node has started; see to that, and run `cluster up`: "
+                  + e.getMessage(),
+              e);
+    }
   }
 
   private NodeProcess process(String node) {
