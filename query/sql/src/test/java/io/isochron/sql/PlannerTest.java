@@ -179,6 +179,7 @@ final class PlannerTest {
             List.of(
                 "select 1 from t where exists (select 1 from u where u.a = t.a and u.id <> t.b)",
                 "select 1 from t where a in (select a from u)",
+                "select (select day from u where u.id = t.b) from t",
                 "select count(*) filter (where exists (select 1 from u where u.a = t.a)) from t",
                 "select sum((select max(id) from u where u.a = t.a)) filter (where b > 1) from t",
                 "select sum((select max(id) from u where u.a = t.a)) over (order by id) from t",

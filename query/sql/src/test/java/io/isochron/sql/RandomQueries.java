@@ -143,6 +143,13 @@ final class RandomQueries {
       case 1 -> "(" + any(own) + " + " + any(outer.isEmpty() ? own : outer) + ")";
       case 2 -> "coalesce(" + any(own) + ", " + constant() + ")";
       case 3 -> "case when " + condition(own, outer, depth) + " then " + any(own) + " else 1 end";
+      case 9 -> {
+        String alias = "t" + aliases++;
+        yield depth <= 0
+            ? any(own)
+            : "(select %s.b from %s %s where %s.k = %s)"
+                .formatted(alias, any(TABLES), alias, alias, any(own));
+      }
       case 10, 11 -> {
         List<String> inner = new ArrayList<>();
         String source =

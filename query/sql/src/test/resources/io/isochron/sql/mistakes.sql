@@ -134,3 +134,5 @@ select sum(a) over (order by label range 1 preceding) from t
 select sum(a) over (order by day range interval '-1 day' preceding) from u
 select width_bucket(1.0, 2, 2, 3)
 select power(-2.0, 0.5)
+select (select label from t where t.a = u.a) from u
+select (select 12 / (id - 3) from t where t.id = u.id) from u

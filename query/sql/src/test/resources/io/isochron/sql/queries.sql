@@ -297,3 +297,5 @@ select sum(s * i) from (select i, sum(i) over (order by i * i % 1009 range betwe
 select width_bucket(value, 0, 200, 4), width_bucket(a::float8, 20, -7, 3), width_bucket(b, 1, 3, 2) from t
 select round(corr(a, b)::numeric, 10), round(covar_pop(a, b)::numeric, 10), round(covar_samp(a, value)::numeric, 6), round(regr_slope(a, b)::numeric, 10), round(regr_intercept(a, b)::numeric, 10), corr(a, 1), covar_samp(a, b) filter (where id = 1) from t
 select round(power(1.05, 30 / 365.0), 15), round(power(123.456, -2.5), 18), round(0.5 ^ 0.5, 15), round(power(1.0000001, 20000000), 12), round(power(-1.000001, 1000001), 12), round(0 ^ 0.5, 3), round(1e30 ^ 1.5)
+select id, (select status from t where t.id = u.reference), (select value * 2 from t where t.id = u.id and b > 1), (select flag from v where v.a = u.a), (select 1 from t where t.id = u.id) from u
+select id, case when a <> 20 then (select label from t where t.a = u.a) end, (select 12 / (id - 6) from t where t.id = u.id) from u

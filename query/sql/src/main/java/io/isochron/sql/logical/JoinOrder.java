@@ -106,6 +106,12 @@ final class JoinOrder {
     return new Input(place, node, columns, key(node), node instanceof Node.Filter, edges);
   }
 
+  /** Whether conditions name all of a node's keys, or it reads no table. */
+  static boolean hasFewRows(Node node) {
+    BitSet key = key(node);
+    return key == null ? node.equals(Node.ONE_ROW) : key.isEmpty();
+  }
+
   private static @Nullable BitSet key(Node node) {
     return switch (node) {
       case Node.Leaf(Plan.TableScan scan, List<Expr.Input> columns) -> {

@@ -1,11 +1,14 @@
 package io.isochron.sql.logical;
 
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.aggregate.SingleValue;
 import io.isochron.executor.plan.AggregateCall;
 import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
+import io.isochron.executor.plan.Plan;
 import io.isochron.executor.plan.Plan.JoinKind;
 import io.isochron.executor.plan.SortKey;
 import io.isochron.executor.plan.WindowCall;
@@ -30,12 +33,18 @@ final class Unnesting {
 
   private final Workspace workspace;
 
+  /** How many limits lie above the node that is being rewritten. */
+  private int limits;
+
   Unnesting(Workspace workspace) {
     this.workspace = workspace;
   }
 
   Node rewrite(Node original) {
+    int own = original instanceof Node.Limit limit && !Barrier.is(limit) ? 1 : 0;
+    limits += own;
     Node node = Nodes.mapInputs(original, this::rewrite);
+    limits -= own;
     if (node instanceof Node.Filter(Node input, List<Expr> conditions)) {
       Outer outer = new Outer(input);
       conditions.stream().filter(it -> !Nodes.hasSubquery(it)).forEach(outer::filter);
@@ -158,6 +167,12 @@ final class Unnesting {
       }
     }
 
+    private boolean mayRunOften(Workspace.Nested subquery) {
+      return limits == 0
+          && !JoinOrder.hasFewRows(node)
+          && Nodes.uses(subquery.arguments()).stream().allMatch(Nodes.columns(node)::get);
+    }
+
     /** Only the rows that pass a call's filter reach its values. */
     AggregateCall replace(AggregateCall call) {
       Expr filter = replace(call.filter(), false);
@@ -172,6 +187,9 @@ final class Unnesting {
       if (nested != null) {
         Totals totals =
             nested.value() == null ? mark(nested.node()) : total(nested.node(), nested.value());
+        if (totals == null && nested.value() != null && mayRunOften(nested)) {
+          totals = onlyRow(nested.node(), nested.value());
+        }
         Expr joined = totals == null ? null : join(totals, expr, guarded);
         return joined == null ? expr : joined;
       }
@@ -263,6 +281,37 @@ final class Unnesting {
         ? null
         : new Totals(
             split, List.of(count), Exprs.compare(Comparison.EQUAL, count.column(), count.column()));
+  }
+
+  /**
+   * The value of a subquery that finds at most one row of a table. For a few rows, as under a
+   * limit, running it for each costs less than this.
+   */
+  private @Nullable Totals onlyRow(Node subquery, Expr value) {
+    Split split =
+        subquery instanceof Node.Filter(Node.Leaf(Plan.TableScan _, _), List<Expr> conditions)
+                && conditions.stream().noneMatch(it -> Nodes.hasSubquery(it) || Nodes.acts(it))
+                && !Nodes.hasSubquery(value)
+                && !Nodes.acts(value)
+            ? split(subquery, false)
+            : null;
+    if (split == null) {
+      return null;
+    }
+    Definition<AggregateCall> count = workspace.count(Expr.Literal.TRUE);
+    DataType type = value.type();
+    Definition<AggregateCall> only =
+        new Definition<>(
+            workspace.newColumn(type),
+            new AggregateCall("min", List.of(value), false, Expr.Literal.TRUE, List.of(), type));
+    Expr several =
+        Exprs.compare(Comparison.GREATER, count.column(), Expr.Literal.of(DataType.BIGINT, 1));
+    IsochronException error = SingleValue.secondRow();
+    Expr raise = new Expr.Raise(error.state(), error.getMessage(), type);
+    return new Totals(
+        split,
+        List.of(count, only),
+        new Expr.Case(List.of(several), List.of(raise), only.column()));
   }
 
   /** The value of a subquery that aggregates all its rows into one. */
