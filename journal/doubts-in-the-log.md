@@ -30,7 +30,12 @@ A monotonic clock can be the wrong one, as on a paused virtual machine. A member
 `ClockDoubtsTest` moves clocks, restarts members, cuts links and changes leaders at random, among three and five members. In 2,000 seeds each, one wrong clock left no doubt, and
 while one clock was right every stamp that was over 1.5 s wrong was in doubt.
 
+## Slewing
+
+The first version caught a drift only in the time of day. But NTP slews the monotonic clock along with it, so two machines that follow a wrong server gave exactly the readings of
+one machine that runs at a wrong rate. Linux has a clock that is never slewed. Going by that alone would not do: a healthy oscillator is up to 100 parts in a million off, so three hours
+with a dead member would raise a doubt. So the members follow the slewed clock if it parts by under 1 ms a second, and otherwise take the slewing for small steps. Taking out only the excess left the true time 3 s outside the doubt after 50 minutes. This is tested in simulation only, as a test must not slew its machine.
+
 ## What no code can tell
 
-[Two cases](bugs/28-clock-steps.md) were known. There is a third. NTP slews the monotonic clock along with the time of day, so two machines that are slewed together
-give exactly the readings of one machine that runs at a wrong rate. Linux has a clock that is never slewed, but a healthy one is up to 100 parts in a million from the true rate, and Java does not offer it.
+[Two cases](bugs/28-clock-steps.md) were known. The third is two clocks that are slewed by less than that, which looks like two poor oscillators that are being corrected.

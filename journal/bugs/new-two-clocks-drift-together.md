@@ -8,4 +8,4 @@
 
 **Fix.** It is compared with the last time that every clock showed it, in [the catalog's rules](../doubts-in-the-log.md).
 
-**Test.** `ClockDoubtsTest.twoClocksThatDriftTogetherRaiseADoubt`, from 20 to 900 ms a second.
+**Test.** `ClockDoubtsTest.twoClocksThatDriftTogetherRaiseADoubt`, from 20 to 900 ms a second, and `slewingRaisesADoubtOnlyIfMostClocksTakeIt`. The first fails if each reading is compared only with the one before.

@@ -173,7 +173,7 @@ final class SimCluster {
     IdealLog.Member member = log.join(process, replica);
 
     List<String> others = members().stream().filter(name -> !name.equals(node.name())).toList();
-    ClusterClock agreed = new ClusterClock(endpoint, process, () -> Optional.of(others));
+    ClusterClock agreed = new ClusterClock(endpoint, process, () -> 0, () -> Optional.of(others));
     agreed.start();
     AgreedTime clock = plant.in(agreed, process);
     new CatalogServer(node.name(), replica, plant.in(member, node.name()), clock, process)

@@ -47,6 +47,7 @@ public final class Linux {
   private static final int READ_ONLY = 0;
   private static final int FADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
+  private static final int CLOCK_MONOTONIC_RAW = 4;
 
   /** Linked on first use, which takes some tens of milliseconds. */
   private static final class C {
@@ -61,6 +62,7 @@ public final class Linux {
     static final MethodHandle ADVISE = function("madvise", ADDRESS, JAVA_LONG, JAVA_INT);
     static final MethodHandle OPEN = function("open", ADDRESS, JAVA_INT);
     static final MethodHandle SLEEP = function("usleep", JAVA_INT);
+    static final MethodHandle GET_TIME = function("clock_gettime", JAVA_INT, ADDRESS);
     static final MethodHandle CLOSE = function("close", JAVA_INT);
     static final MethodHandle ADVISE_FILE =
         function("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
@@ -112,6 +114,29 @@ public final class Linux {
       boolean dropped = call(C.ADVISE_FILE, descriptor, 0L, 0L, FADV_DONTNEED);
       return call(C.CLOSE, descriptor) && dropped;
     }
+  }
+
+  /**
+   * How far the monotonic clock is ahead of the one that NTP never slews; 0 if it will not say. A
+   * reading can be interrupted, so this is the best of a few.
+   */
+  public static long slewNanos() {
+    long slew = 0;
+    long quickest = Long.MAX_VALUE;
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment time = arena.allocate(JAVA_LONG, 2);
+      for (int reading = 0; reading < 3; reading++) {
+        long before = System.nanoTime();
+        boolean isRead = call(C.GET_TIME, CLOCK_MONOTONIC_RAW, time);
+        long after = System.nanoTime();
+        if (isRead && after - before < quickest) {
+          quickest = after - before;
+          slew =
+              after - time.getAtIndex(JAVA_LONG, 0) * 1_000_000_000 - time.getAtIndex(JAVA_LONG, 1);
+        }
+      }
+    }
+    return slew;
   }
 
   /** How many threads on this machine are running or waiting for a core; 0 if it will not say. */

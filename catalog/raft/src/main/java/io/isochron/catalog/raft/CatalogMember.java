@@ -12,6 +12,7 @@ import io.isochron.catalog.wire.Piece;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
+import io.isochron.core.run.Linux;
 import io.isochron.core.run.Scheduler;
 import io.isochron.rpc.Method;
 import io.isochron.rpc.Network;
@@ -47,7 +48,9 @@ public final class CatalogMember implements AutoCloseable {
     exports = new Offers(scheduler);
     RaftFolder folder = new RaftFolder(settings.folder(), settings.name());
     lifecycle = new MemberLifecycle(settings, peers, folder, this::serveRun);
-    clock = new ClusterClock(network, scheduler, this::otherVoters);
+    clock =
+        new ClusterClock(
+            network, scheduler, Linux.IS_RUNNING ? Linux::slewNanos : () -> 0, this::otherVoters);
     format2Doubts = Format2Doubts.handOver(folder.own(), network, scheduler, this::allVoters);
   }
 

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,15 +68,25 @@ public final class ClusterClock implements AgreedTime {
 
   private final Network network;
   private final Scheduler scheduler;
+  private final UnslewedClock monotonic;
   private final RetryingTask comparing;
   private final AtomicReference<@Nullable Agreement> agreement = new AtomicReference<>();
   private volatile Consumer<ClockReading> listener = _ -> {};
 
-  /** Is given the other voters' addresses, or nothing while this member does not run Raft. */
+  /**
+   * Starts nothing.
+   *
+   * @param slewNanos how far the scheduler's monotonic clock is ahead of the machine's oscillator
+   * @param otherVoters their addresses, or nothing while this member does not run Raft
+   */
   public ClusterClock(
-      Network network, Scheduler scheduler, Supplier<Optional<Collection<String>>> otherVoters) {
+      Network network,
+      Scheduler scheduler,
+      LongSupplier slewNanos,
+      Supplier<Optional<Collection<String>>> otherVoters) {
     this.network = network;
     this.scheduler = scheduler;
+    monotonic = new UnslewedClock(scheduler::nanoTime, slewNanos);
     comparing =
         new RetryingTask(
             scheduler, "comparing clocks", () -> otherVoters.get().ifPresent(this::compare));
@@ -124,7 +135,7 @@ public final class ClusterClock implements AgreedTime {
 
   private Time time(@Nullable Agreement last) {
     Instant now = scheduler.now();
-    long nanos = scheduler.nanoTime();
+    long nanos = monotonic.nanoTime();
     if (last == null) {
       return new Time(now, null, null);
     }
@@ -137,9 +148,10 @@ public final class ClusterClock implements AgreedTime {
 
   /** Waits for no more than a majority unless the time has moved. The rest are heard afterwards. */
   private void compare(Collection<String> others) {
+    monotonic.correct();
     Agreement last = agreement.get();
     ClockRound round =
-        new ClockRound(scheduler.now().minusNanos(scheduler.nanoTime()), others.size() + 1);
+        new ClockRound(scheduler.now().minusNanos(monotonic.nanoTime()), others.size() + 1);
     CompletableFuture<Done> decided = new CompletableFuture<>();
     CompletableFuture<Done> ended = new CompletableFuture<>();
     AtomicInteger unanswered = new AtomicInteger(round.voters());
@@ -169,11 +181,11 @@ public final class ClusterClock implements AgreedTime {
   }
 
   private void ask(String address, ClockRound round, Runnable then) {
-    long sent = scheduler.nanoTime();
+    long sent = monotonic.nanoTime();
     Futures.when(
         network.call(address, CatalogMethods.CLOCK, Done.DONE, TIMEOUT),
         time -> {
-          long received = scheduler.nanoTime();
+          long received = monotonic.nanoTime();
           // A member that was paused meanwhile has learned too little.
           if (received - sent <= TIMEOUT.toNanos()) {
             round.hear(time, sent, received);
@@ -184,7 +196,7 @@ public final class ClusterClock implements AgreedTime {
   }
 
   private void agree(ClockRound round, Instant agreed) {
-    Steady fresh = new Steady(agreed.plusNanos(scheduler.nanoTime()), Origin.exactly(agreed));
+    Steady fresh = new Steady(agreed.plusNanos(monotonic.nanoTime()), Origin.exactly(agreed));
     Duration before = error();
     agreement.updateAndGet(
         last -> {

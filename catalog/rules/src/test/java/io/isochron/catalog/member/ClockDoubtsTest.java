@@ -207,6 +207,36 @@ class ClockDoubtsTest {
         });
   }
 
+  @ParameterizedTest(name = "{0} clocks, by {1} microseconds a second")
+  @CsvSource({"2, 83000, true", "2, -5000, true", "1, 83000, false", "1, -500, false"})
+  void slewingRaisesADoubtOnlyIfMostClocksTakeIt(int clocks, int micros, boolean isDoubted) {
+    members.play(
+        truth -> {
+          for (int tick = 0; tick < 12_000; tick++) {
+            members.slew(NAMES.subList(0, clocks), Duration.ofNanos(250L * micros));
+            truth.sleep(Duration.ofMillis(250));
+          }
+          Made made = log(truth);
+          assertThat(made).matches(isDoubted ? this::isDoubted : this::isBelieved);
+          assertThat(isWithin(made, ClusterClock.TOLERANCE.multipliedBy(2)))
+              .isNotEqualTo(isDoubted);
+        });
+  }
+
+  /** The oscillators are slow, and NTP rightly makes up for it. */
+  @Test
+  void correctingTheOscillatorsRaisesNoDoubtThoughAMemberIsDead() {
+    members.play(
+        truth -> {
+          members.processes.get("c").kill();
+          for (int tick = 0; tick < 12_000; tick++) {
+            members.slew(MOST, Duration.ofNanos(125_000));
+            truth.sleep(Duration.ofMillis(250));
+          }
+          assertThat(log(truth)).matches(this::isBelieved);
+        });
+  }
+
   @Test
   void clocksThatAllDriftTogetherAreBelievedThoughOneThenGoesWrong() {
     members.play(

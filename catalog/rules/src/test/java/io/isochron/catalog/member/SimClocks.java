@@ -14,6 +14,8 @@ import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.sim.SimNetwork;
 import io.isochron.testkit.sim.SimProcess;
 import io.isochron.testkit.sim.SimWorld;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -22,6 +24,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Catalog members with clocks that a test moves, and one log whose leader it chooses. */
 final class SimClocks {
@@ -34,6 +37,7 @@ final class SimClocks {
   List<String> voters;
   String leader;
 
+  private final Map<String, Long> slews = new TreeMap<>();
   private final Replica replica;
   private long index;
 
@@ -119,6 +123,28 @@ final class SimClocks {
     names.forEach(name -> processes.get(name).stepClock(by));
   }
 
+  /** Moves both the time of day and the monotonic clock, as NTP does. */
+  void slew(List<String> names, Duration by) {
+    step(names, by);
+    names.forEach(name -> slews.merge(name, by.toNanos(), Long::sum));
+  }
+
+  private static Scheduler slewed(SimProcess process, LongSupplier slew) {
+    return (Scheduler)
+        Proxy.newProxyInstance(
+            Scheduler.class.getClassLoader(),
+            new Class<?>[] {Scheduler.class},
+            (_, method, arguments) -> {
+              try {
+                return method.getName().equals("nanoTime")
+                    ? process.nanoTime() + slew.getAsLong()
+                    : method.invoke(process, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+  }
+
   void play(Consumer<Scheduler> test) {
     world.run(
         Duration.ofHours(1),
@@ -142,7 +168,8 @@ final class SimClocks {
     ClusterClock clock =
         new ClusterClock(
             door,
-            process,
+            slewed(process, () -> slews.getOrDefault(name, 0L)),
+            () -> slews.getOrDefault(name, 0L),
             () -> Optional.of(voters.stream().filter(it -> !it.equals(name)).toList()));
     SimDisk disk = disks.computeIfAbsent(name, _ -> new SimDisk(1));
     new CatalogServer(name, replica, new Log(name), clock, process)
