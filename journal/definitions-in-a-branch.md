@@ -21,6 +21,9 @@ difference from the committed state (`Diffs`). So a new kind of definition needs
 their commits in order, and its second seed failed: a definition that sets what is already set differs in nothing, took no lock, and was outlasted by
 another's change. A `REVOKE` could have been. Those kinds now name their target. 1,500 seeds pass.
 
+At first every change of columns took its table as a change of rows does. So `CREATE TAG before; ALTER TABLE ... ADD` could never pass on a table with small
+writes all the time: the table had always changed since the tag. Adding or renaming rests on no row, so that check now waits for a later change or drop.
+
 Tags take no lock on their tables, since a backup tags them all and would collide with every migration. An uncommitted tag holds
 its tables' floors at once, and a commit that purges checks for tags again.
 

@@ -113,6 +113,25 @@ class MigrationsTest extends GatewayTest {
   }
 
   @Test
+  void aBusyTableGainsAColumnThoughItsRowsCannotThenBeChanged() throws SQLException {
+    one.run("BEGIN; CREATE TAG #_before FOR TABLE #");
+    two.run("UPDATE # SET n = 0");
+    one.run("ALTER TABLE # ADD x INT DEFAULT 1; ALTER TABLE # RENAME name TO title; SAVEPOINT s");
+    assertThat(one.rows()).isEqualTo("1,a,10,1;2,b,20,1");
+    for (String refused : List.of("UPDATE # SET x = n", "ALTER TABLE # DROP n", "DROP TABLE #")) {
+      one.refuses(SqlState.ROLLED_BACK, refused);
+      one.run("ROLLBACK TO s");
+    }
+    one.run(CREATE + "; " + upsert(1, 30_000) + "; COMMIT");
+    assertEverywhere("SELECT title, n, x FROM # ORDER BY id", "a,0,1;b,0,1");
+
+    one.run("BEGIN; TABLE #");
+    two.run("ALTER TABLE # DROP n");
+    one.run("ALTER TABLE # ADD n INT");
+    one.refuses(SqlState.ROLLED_BACK, "TABLE #");
+  }
+
+  @Test
   void aPreparedStatementFollowsItsTransactionsDefinitions() throws SQLException {
     two.connection().setAutoCommit(false);
     try (PreparedStatement insert =

@@ -18,6 +18,7 @@ import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.StagedChunk;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -60,6 +61,10 @@ public final class Write {
   private final String user;
   private final Duration maxWait;
   private final Set<Integer> tables;
+
+  /** Those that it took whether or not they had changed since its transaction's delta. */
+  private final Set<Integer> unchecked = new TreeSet<>();
+
   private @Nullable String label;
   private @Nullable Long readDelta;
   private boolean shared;
@@ -173,15 +178,24 @@ public final class Write {
     }
     readDelta = claim.readDelta() == null ? readDelta : claim.readDelta();
     boolean newLabel = lacksLabel(claim.label());
-    if (newLabel || !tables.containsAll(claim.tables()) || claim.shared() && !shared) {
+    boolean checks = claim.readDelta() != null && !Collections.disjoint(unchecked, claim.tables());
+    if (newLabel || checks || !tables.containsAll(claim.tables()) || claim.shared() && !shared) {
       claims++;
       writes.leases().submitUnsaved(new Command.Extend(id, claim), maxWait);
       tables.addAll(claim.tables());
+      if (checks) {
+        claim.tables().forEach(unchecked::remove);
+      }
       label = newLabel ? claim.label() : label;
       if (claim.shared() && !shared) {
         share();
       }
     }
+  }
+
+  /** It has taken a table without the check of a {@link Command.Claim#readDelta}, so far. */
+  public void deferCheck(int table) {
+    unchecked.add(table);
   }
 
   /** Tells the catalog what has been staged so far, since other connections learn of it there. */
@@ -485,7 +499,7 @@ public final class Write {
     if (!open.streams().isEmpty()) {
       throw stillRunning();
     }
-    if (readDelta != null) {
+    if (shared && readDelta != null) {
       // The tables that other connections took must not have changed since this one's delta either.
       extend(new Command.Claim(open.tables(), readDelta, null, shared));
     }

@@ -102,7 +102,7 @@ public final class Alterations {
   private void add(ColumnDefinition column) {
     String defaultValue = Definitions.storedDefault(column, session.settings().zone());
     if (column.notNull() && defaultValue == null && !has(column.name())) {
-      session.definitions().lock(List.of(table), view);
+      session.definitions().lockToAlter(table, view);
       if (hasRows()) {
         throw SqlState.NOT_NULL_VIOLATION.error(
             "column \"%s\" of relation \"%s\" contains null values"
@@ -156,7 +156,11 @@ public final class Alterations {
   }
 
   private void change(ColumnChange change) {
-    session.definitions().lock(List.of(table), view);
+    if (change instanceof ColumnChange.Drop) {
+      session.definitions().lockToDrop(List.of(table), view);
+    } else {
+      session.definitions().lockToAlter(table, view);
+    }
     Definitions.submit(
         session, new Command.ChangeColumns(table.id(), change, session.user(), null));
   }

@@ -113,7 +113,7 @@ public final class Definitions {
             commands.add(
                 new Command.DropTable(
                     id, statement.purge(), statement.cascade(), session.user(), null)));
-    session.definitions().lock(living, view);
+    session.definitions().lockToDrop(living, view);
     session.definitions().submit(commands, absent);
     return new Result.Completed(tag);
   }

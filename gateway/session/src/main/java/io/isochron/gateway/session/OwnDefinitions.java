@@ -138,16 +138,32 @@ public final class OwnDefinitions {
     }
   }
 
-  /** Takes living tables that are about to be dropped, or to get other columns. */
-  public void lock(List<Table> tables, CatalogView view) {
+  /**
+   * Takes living tables that are about to be dropped, or to lose a column. Refuses if one has rows
+   * that the transaction's reads have missed.
+   */
+  public void lockToDrop(List<Table> tables, CatalogView view) {
     tables.forEach(view::requireUntagged);
-    Transaction transaction = session.transaction();
     List<Integer> stored =
         tables.stream().filter(it -> view.stored(it) != null).map(Table::id).toList();
     if (!stored.isEmpty()) {
-      transaction.lock(stored, session.settings());
+      session.transaction().lock(stored, session.settings());
     }
-    // Rows that still wait in the gateway would be packed under the new columns.
+    flush(tables, view);
+  }
+
+  /** Takes a table that is about to gain or rename a column. */
+  public void lockToAlter(Table table, CatalogView view) {
+    view.requireUntagged(table);
+    if (view.stored(table) != null) {
+      session.transaction().lockAsItIs(table.id(), session.settings());
+    }
+    flush(List.of(table), view);
+  }
+
+  /** Rows that still wait in the gateway would be packed under the new columns. */
+  private void flush(List<Table> tables, CatalogView view) {
+    Transaction transaction = session.transaction();
     if (tables.stream()
         .anyMatch(it -> transaction.hasChanged(it.id(), session.settings(), view.committed()))) {
       transaction.defining(false, session.settings()).flush();

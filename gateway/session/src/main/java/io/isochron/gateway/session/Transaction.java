@@ -553,9 +553,28 @@ public final class Transaction {
     return write;
   }
 
+  /**
+   * Takes a table for a definition that rests on none of its rows, even if they have changed since
+   * this transaction's delta. A later change to those rows is still refused then.
+   */
+  void lockAsItIs(int table, Settings settings) {
+    takeLock();
+    if (write == null || !write.lacking(List.of(table)).isEmpty()) {
+      Write holder = claim(List.of(table), null, false, settings);
+      if (snapshot != null) {
+        holder.deferCheck(table);
+      }
+    }
+  }
+
   private Write claim(List<Integer> tables, boolean shared, Settings settings) {
+    return claim(tables, snapshot, shared, settings);
+  }
+
+  private Write claim(
+      List<Integer> tables, @Nullable Long readDelta, boolean shared, Settings settings) {
     Command.Claim claim =
-        new Command.Claim(tables, snapshot, settings.ifSet(Setting.LABEL), shared);
+        new Command.Claim(tables, readDelta, settings.ifSet(Setting.LABEL), shared);
     if (write == null) {
       Command.Open open = new Command.Open(user, claim, !explicit && !shared);
       write = inTurn(tables, settings, () -> cluster.writes().open(open, settings.maxWait()));
