@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
@@ -58,7 +59,9 @@ public sealed interface Destination extends Closeable {
       }
       return Replacement.of(target);
     }
-    return isDescriptor(file) || !Files.isRegularFile(file)
+    // This also refuses a loop of links, which isDescriptor would follow for ever.
+    boolean regular = Files.readAttributes(file, BasicFileAttributes.class).isRegularFile();
+    return isDescriptor(file) || !regular
         ? new Stream(Files.newOutputStream(file, APPEND), true)
         : Replacement.of(file.toRealPath());
   }
