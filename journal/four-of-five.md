@@ -47,10 +47,11 @@ on now notes that on its disk, and takes no part in a fence until it has passed 
 `torture --case power-cuts` gives each node an ext4 image, and sets it back to what had reached the device. Shutting the file system down by its `ioctl` would be quicker, but a mistake in the path
 would shut down the machine's own. A copy of the image is safe, and is repeated if the device was written meanwhile.
 
-Two runs, of 2 and 8 minutes, broke no promise in 16 cuts. Eleven or twelve nodes and the clients shared four cores of a machine whose load was 100 to 150, so the times are upper bounds. They count from the start of the processes.
+Two runs, of 2 and 8 minutes, broke no promise. Eleven or twelve nodes and the clients shared four cores of a machine whose load was 100 to 150, so the times are upper bounds. They count from the start of the processes.
 
 | Fault | Writes were back after |
 | --- | --- |
 | All nodes cut; one member stays away, and another has an old disk | 16.6, 26.5, 28.5 and 31.0 s |
+| The same, in three later runs with no other work on those cores | 15.3, 15.7 and 15.7 s |
 | Two members cut beside a paused leader, one with an old disk | 13.0, 13.2, 13.6 and 24.7 s |
 | The leader cut beside a dead member | 0.3 to 0.6 s |
