@@ -254,6 +254,18 @@ class DefinitionsTest extends GatewayTest {
     two.run("DROP INDEX #_n; DROP USER #_bob; DROP TABLE #_old");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"TAG %s #_tag", "INDEX %s #_n", "VIEW %s #_view", "TABLE %s #_new"})
+  void aDropIfExistsThatHasWaitedFindsItsThingGone(String thing) throws Exception {
+    one.run(
+        CREATE
+            + "; CREATE TAG #_tag FOR TABLE #; CREATE INDEX #_n ON # (n); CREATE VIEW #_view AS TABLE #");
+    one.run("BEGIN; DROP " + thing.formatted(""));
+    var other = meanwhile("DROP " + thing.formatted("IF EXISTS"));
+    one.run("COMMIT");
+    assertThat(other.join()).isNull();
+  }
+
   @Test
   void definitionsThatWaitForAWriteDoNotHoldItUp() throws SQLException {
     one.run(CREATE);
