@@ -38,7 +38,7 @@ requests under one lock, behind 16 others.
 | --- | --- |
 | Callers share a look at the lease, and a renewal, as in a group commit. Three small applies run at a time | Still failed: with history archived every few seconds, purges held the lock and the server |
 | A server's copy drops history at most once a minute, and a small copy is scanned without a sample | The emptied server had its copies back in 40 s. Other waits took up to 109 s, and the last one failed: a round over the copies took 30 s, a copy lagged by two, and an open waited a third |
-| Small applies queue in the host, 16 at a time, before they choose their changes or take a thread | Not yet run to its end |
+| Small applies queue in the host, 16 at a time, before they choose their changes or take a thread | Passed, with no wait over 75 s, at a load of 110 on the machine's 32 cores |
 
 ## Tarantool
 
@@ -64,4 +64,4 @@ and never ran its check. Each now has a branch that the planner cannot see throu
 
 Translating expressions would bring each server's rounding, overflow and errors. So only a GROUP BY of plain columns with counts and exact sums goes down, and comes back as the
 states that the executor would have saved. The gateway merges those as usual, and any overflow is still its own. ClickHouse's `sum` wraps around silently, so it sums in 128 bits, and
-gets no column of over 18 digits. Filters are sent only as hints, and the hints are not exact, so a query with a WHERE is still aggregated on the node.
+gets no column of over 18 digits. Nor may such a column be a key: a model tester crashed 18.16 by grouping by two. Filters are sent only as hints, and the hints are not exact, so a query with a WHERE is still aggregated on the node.

@@ -27,6 +27,9 @@ record GroupQuery(Table table, Head head, Aggregation wanted) {
   boolean isSafe() {
     return head.bytes() <= MOST_TABLE_BYTES
         && head.layout().types(wanted)
+        // An old server crashes when it reads such a key back from among others, unaligned.
+        && wanted.keys().stream()
+            .noneMatch(id -> column(id).type().form() == WireType.Form.WIDE_DECIMAL)
         && wanted.measures().stream()
             .noneMatch(it -> it.summed() && type(it.column()).holdsBytes());
   }

@@ -241,7 +241,7 @@ abstract class ClickHouseContract extends ServerContract {
   @ResourceLock(Showcase.NAME)
   void theServerGroupsCountsAndSumsExactly() {
     try (Showcase table = new Showcase(client("isochron_summed"))) {
-      table.checkAggregates(() -> backUp("isochron_summed"));
+      table.checkAggregates(() -> backUp("isochron_summed"), "wide");
     } finally {
       server().run("DROP TABLE IF EXISTS kestrel." + Sql.name(Showcase.NAME));
     }

@@ -29,6 +29,6 @@ class DebianClickHouseTest extends ClickHouseContract {
     return List.of(
         "Int32\tNullable(UInt8)\tNullable(Decimal(5, 2))\tNullable(Int32)\tNullable(Int64)\tNullable(UUID)\tNullable(String)",
         "1\t-32768\t-9223372036854775808\t-999.99\t-9999999999999999999999999999.9999999999\t0.1"
-            + "\t-1\t-1\tf0112233-4455-6677-8899-aabbccddeeff\té\\'");
+            + "\t-1\t-1\tf0112233-4455-6677-e899-aabbccddeeff\té\\'");
   }
 }

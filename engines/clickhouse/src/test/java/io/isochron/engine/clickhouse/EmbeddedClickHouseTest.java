@@ -29,6 +29,6 @@ class EmbeddedClickHouseTest extends ClickHouseContract {
     return List.of(
         "Int32\tNullable(Bool)\tNullable(Decimal(5, 2))\tNullable(Date32)\tNullable(DateTime64(6, \\'UTC\\'))\tNullable(UUID)\tNullable(String)",
         "true\t-32768\t-9223372036854775808\t-999.99\t-9999999999999999999999999999.9999999999\t0.1"
-            + "\t1969-12-31\t1969-12-31 23:59:59.999999\tf0112233-4455-6677-8899-aabbccddeeff\té\\'");
+            + "\t1969-12-31\t1969-12-31 23:59:59.999999\tf0112233-4455-6677-e899-aabbccddeeff\té\\'");
   }
 }

@@ -244,7 +244,7 @@ class PostgresContractTest extends ServerContract {
     String schema = "isochron_shown";
     String values =
         "t,-32768,-9223372036854775808,-999.99,-9999999999999999999999999999.9999999999,0.1,"
-            + "1969-12-31,\"1969-12-31 23:59:59.999999\",f0112233-4455-6677-8899-aabbccddeeff,é')";
+            + "1969-12-31,\"1969-12-31 23:59:59.999999\",f0112233-4455-6677-e899-aabbccddeeff,é')";
     try (Showcase table = new Showcase(plugin().client(ServerUrl.parse(url()), schema))) {
       assertThat(shown("shown::text", 1))
           .containsExactlyInAnyOrder("(full,-7," + values, "(\"\",-7" + ",".repeat(10) + ")");

@@ -1,6 +1,6 @@
 -- The body of a table's stored function. NAME(delta[, limit[, place]]) returns the rows at a delta,
 -- each as a map, and after so many the place at which to go on. store.lua describes the spaces.
-local decimal, ffi, fiber, uuid = require('decimal'), require('ffi'), require('fiber'), require('uuid')
+local decimal, ffi, fiber = require('decimal'), require('ffi'), require('fiber')
 local definition = require('msgpack').decode(DEFINITION:fromhex())
 local progress, table_id, shape, spaces, keys, values = unpack(definition)
 local TUPLES_A_TURN = 200
@@ -27,7 +27,8 @@ end
 
 local function of_bytes(column, bytes)
   if column[3] == 'UUID' then
-    return uuid.frombin(bytes, 'b')
+    -- Tarantool's own type refuses some, and a client then cannot decode the reply.
+    return (bytes:hex():gsub('(........)(....)(....)(....)', '%1-%2-%3-%4-', 1))
   elseif column[3] ~= 'DECIMAL' then
     return bytes
   end

@@ -166,7 +166,7 @@ class TarantoolContractTest extends ServerContract {
   void aFunctionHasATablesOwnNamesAndTypesAndAnswersExactlyOrFails() {
     String values =
         "true -32768 -9223372036854775808LL -999.99 -9999999999999999999999999999.9999999999 0.1"
-            + " -1 -1 f0112233-4455-6677-8899-aabbccddeeff é'";
+            + " -1 -1 f0112233-4455-6677-e899-aabbccddeeff é'";
     try (Showcase table = new Showcase(client(url(), "isochron_shown"))) {
       assertThat(shown(1))
           .containsExactlyInAnyOrder("full -7 " + values, " -7" + " null".repeat(10));
@@ -179,8 +179,9 @@ class TarantoolContractTest extends ServerContract {
   private static List<String> shown(long delta) {
     return server.run(
         """
+        local function as_sent(rows) return (require('msgpack').decode(require('msgpack').encode(rows))) end
         local name, lines = ('%s'):fromhex(), {}
-        for _, row in ipairs(box.func[name]:call({%s})) do
+        for _, row in ipairs(as_sent(box.func[name]:call({%s}))) do
           local fields = {}
           for _, column in ipairs({'lane', 'n', 'yes', 'small', 'delta', 'cents', 'wide', 'real', 'day', 'moment', 'id', name}) do
             table.insert(fields, row[column] == nil and 'null' or tostring(row[column]))

@@ -53,7 +53,7 @@ public final class Showcase implements AutoCloseable {
           number("real", DataType.DOUBLE, Double.doubleToLongBits(0.1)),
           number("day", DataType.DATE, -1),
           number("moment", DataType.TIMESTAMP, -1),
-          bytes("id", DataType.UUID, HexFormat.of().parseHex("f0112233445566778899aabbccddeeff")),
+          bytes("id", DataType.UUID, HexFormat.of().parseHex("f011223344556677e899aabbccddeeff")),
           bytes(NAME, DataType.TEXT, "é'".getBytes(UTF_8)));
 
   private final ServerEngine engine;
@@ -89,7 +89,7 @@ public final class Showcase implements AutoCloseable {
   }
 
   /** Checks the server's own groups and sums of every type, from delta 1 on, and their refusal. */
-  public void checkAggregates(Supplier<Runnable> backUp) {
+  public void checkAggregates(Supplier<Runnable> backUp, String... unfitKeys) {
     Copy copy = copies.getFirst();
     Runnable setBack = backUp.get();
     Batch twin = change("twin", ColumnIds.UPSERT);
@@ -103,8 +103,15 @@ public final class Showcase implements AutoCloseable {
       int id = columns.get(2 + i).id();
       Aggregation byValue =
           new Aggregation(
-              List.of(id, columns.get(1).id()),
-              List.of(rows, new Aggregation.Measure(id, false), rows));
+              List.of(id, columns.get(1).id(), columns.get(2).id()),
+              List.of(
+                  rows,
+                  new Aggregation.Measure(id, false),
+                  new Aggregation.Measure(columns.get(1).id(), true)));
+      if (List.of(unfitKeys).contains(VALUES.get(i).name)) {
+        assertThat(copy.aggregate(2, byValue)).isNull();
+        continue;
+      }
       Aggregation.Totals found = requireNonNull(copy.aggregate(2, byValue));
       int some = found.keys().getFirst().isNull(0) ? 1 : 0;
       assertThat(found.groups()).isEqualTo(2);
