@@ -76,3 +76,9 @@ other scan, so only joins that no key bounds are sampled, from one shard. In the
 
 The planner unnested subqueries in filters and select lists, and had no case for groups or windows. It has now, unless a sort below
 feeds a call that sees its order. 3,000 rows took 192,128 shard scans.
+
+## Frames that slide
+
+A sliding frame was added up afresh for each row, since sums of doubles and minima cannot take a row back. Once large windows ran at all, that showed:
+100,000 rows with a frame of 13,000 took over 20 s. Subtracting would serve only exact sums, and a segment tree needs the whole partition
+in memory. Two stacks serve every aggregate that can be merged, and replaced the special case of frames that run to the end.

@@ -152,6 +152,25 @@ class ExchangeTest {
     }
   }
 
+  /** Work is checked for cancellation every so many rows, so the checks count it. */
+  @Test
+  void aFrameThatSlidesCostsTheSameWhateverItsWidth() {
+    Plan many = new Plan.Series(integer(1), integer(60_000), integer(1));
+    Expr n = column(many, 0);
+    WindowCall.Frame frame = new WindowCall.Frame(WindowCall.Unit.ROWS, -6000L, 7000L);
+    WindowCall sum = Functions.window("sum", List.of(n), Sql.TRUE, frame);
+    Plan window = new Plan.Window(many, List.of(), List.of(SortKey.ascending(n)), List.of(sum));
+    FakeCluster cluster = new FakeCluster();
+    cluster.checksUntilCancelled = 1000;
+    List<String> expected = new ArrayList<>();
+    for (long i = 1; i <= 60_000; i++) {
+      long low = Math.max(1, i - 6000);
+      long high = Math.min(60_000, i + 7000);
+      expected.add(i + "|" + (low + high) * (high - low + 1) / 2);
+    }
+    assertThat(cluster.run(window)).isEqualTo(expected);
+  }
+
   /** {@link FakeCluster#run} checks that no file or scan is left. */
   @Test
   void aQueryThatIsCancelledAtAnyPointLeavesNothingBehind() {

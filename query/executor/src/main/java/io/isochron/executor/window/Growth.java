@@ -12,12 +12,14 @@ final class Growth implements AutoCloseable {
 
   private final Task task;
   private final Memory.Share share;
+  private final Memory.Share states;
   private long unpaidBytes;
   private long uncheckedRows;
 
   Growth(Task task) {
     this.task = task;
     share = task.memory().share("a window");
+    states = task.memory().share("a window");
   }
 
   /** Counts a vector's last value. */
@@ -27,7 +29,7 @@ final class Growth implements AutoCloseable {
     }
   }
 
-  void grew(long bytes) {
+  private void grew(long bytes) {
     unpaidBytes += bytes;
     if (unpaidBytes > STEP) {
       task.checkCancelled();
@@ -45,10 +47,20 @@ final class Growth implements AutoCloseable {
     }
   }
 
+  /** Pays for what is kept from one batch to the next. */
+  Memory.Share states() {
+    return states;
+  }
+
   /** The results so far have been handed on. */
-  @Override
-  public void close() {
+  void beginBatch() {
     unpaidBytes = 0;
     share.close();
+  }
+
+  @Override
+  public void close() {
+    share.close();
+    states.close();
   }
 }

@@ -90,7 +90,7 @@ final class WindowRows implements RowCursor {
     if (failure != null) {
       throw failure;
     }
-    growth.close();
+    growth.beginBatch();
     if (batch == sorted.batches()) {
       return null;
     }
