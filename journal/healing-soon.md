@@ -31,3 +31,13 @@ Not built: moving shards off a node that fills by its own growth.
 
 - A source that gave 53200 was asked again for ever. A scan of plain versions computes nothing, so its memory depends on the engine and the node, and it now goes on at the next copy. Queries do not: their 53200 would recur, at the cost of running four times.
 - A copy whose shard's last change was older than the retained history could not catch up after a long rebuild, and was rebuilt again. It now remembers until which delta the shard lay still, and catches up from there.
+
+## What it gave
+
+All on four cores of a crowded host, so rough. The wait of 10 s is most of each figure.
+
+| Run | Every engine was whole after |
+| --- | --- |
+| `torture --case zone-lost`, six losses of a zone with its disks. Writes were back in 0.5 to 0.6 s | 14 to 16 s |
+| The main job at a fiftieth of its rows on four loopback machines, one frozen in mid-write; three runs | 22 to 26 s |
+| The same at a tenth, where a usual delta took 17 to 26 s | 57 s |

@@ -37,3 +37,6 @@ Only a load's first try is impatient, so a mistake costs one restart, of a load 
 
 The second try met one more wait: the holder that takes a silent sealer's place gave that one a second's start. The gateway now names the nodes that have left its chunks unanswered for a second, and they get none.
 The work so far is still lost, so a machine that fails late in a long write costs that write's time again.
+
+With the rule in use, on ten local nodes and a host six times overloaded, a load of a million rows took 1.5 s. With the leader, a gateway and half of the engine nodes frozen 0.9 s into it, three loads took 5.5, 5.4 and 8.1 s, and the load after
+the last 1.9 s. The third did not start over, and where it waited was not traced. The goal of at most 2 s more has not been shown, and nothing was timed on an idle machine.
