@@ -12,12 +12,13 @@ import java.util.function.Predicate;
  * zone has a majority itself. A commit must then wait for a member outside that zone too.
  *
  * @param members those that have started; one that has not is still catching up
+ * @param spares those that are marked so, which are left out of {@code members}
  */
-public record LogZones(List<Node> members) {
+public record LogZones(List<Node> members, List<Node> spares) {
   private record Memo(Map<String, Node> nodes, LogZones zones) {}
 
   /** Every node asks for every commit, and a cluster may have a thousand nodes. */
-  private static volatile Memo last = new Memo(Map.of(), new LogZones(List.of()));
+  private static volatile Memo last = new Memo(Map.of(), new LogZones(List.of(), List.of()));
 
   @SuppressWarnings("ReferenceEquality") // States share their nodes until one changes.
   public static LogZones of(CatalogState state) {
@@ -31,9 +32,20 @@ public record LogZones(List<Node> members) {
         members.add(node);
       }
     }
-    LogZones zones = new LogZones(members);
+    LogZones zones =
+        new LogZones(members, state.nodes().values().stream().filter(Node::spare).toList());
     last = new Memo(state.nodes(), zones);
     return zones;
+  }
+
+  /** While a member and a spare change places, both are marked as spares, and either may vote. */
+  public LogZones withSparesThat(Predicate<Node> vote) {
+    if (spares.isEmpty() || spares.getFirst().zone().isEmpty()) {
+      return this;
+    }
+    List<Node> all = new ArrayList<>(members);
+    spares.stream().filter(vote).forEach(all::add);
+    return new LogZones(all, List.of());
   }
 
   /** Whether a commit may carry its rows, which then have no disks but the members'. */

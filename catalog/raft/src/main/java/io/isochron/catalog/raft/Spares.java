@@ -138,8 +138,8 @@ final class Spares {
   }
 
   /**
-   * The first of the spares that share least with the voters that stay. None gives its machine or
-   * zone a majority that the catalog could do without before, since the member may return.
+   * The first of the spares that share least with the voters that stay. None adds a vote to a
+   * machine or zone that then has a majority, since the member may return.
    */
   static Optional<Node> best(List<Node> spares, List<Node> voters, String member) {
     List<Node> staying = voters.stream().filter(it -> !it.name().equals(member)).toList();
@@ -151,7 +151,8 @@ final class Spares {
                     .noneMatch(
                         domain ->
                             2 * (sharing(spare, staying, domain) + 1) > voters.size()
-                                && 2 * sharing(spare, voters, domain) <= voters.size()))
+                                && sharing(spare, staying, domain)
+                                    == sharing(spare, voters, domain)))
         .min(
             Comparator.comparingLong((Node spare) -> sharing(spare, staying, Node::machine))
                 .thenComparingLong(spare -> sharing(spare, staying, Node::zone)));

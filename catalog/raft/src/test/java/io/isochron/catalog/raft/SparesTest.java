@@ -5,6 +5,7 @@ import static io.isochron.catalog.raft.Members.without;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Catalog;
+import io.isochron.catalog.LogZones;
 import io.isochron.catalog.state.Node;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -85,6 +86,19 @@ class SparesTest {
     }
   }
 
+  @Test
+  void aCommitWaitsForASecondZoneWhileItsMemberThereChangesPlaces() {
+    Node leaving = in("b", "b1").asSpare(true);
+    LogZones marked =
+        new LogZones(
+            List.of(in("a", "a1"), in("a", "a2")), List.of(leaving, in("b", "b2").asSpare(true)));
+    LogZones voting = marked.withSparesThat(leaving::equals);
+    assertThat(voting.areEnough(holder -> holder.zone().equals("a"))).isFalse();
+    assertThat(voting.areEnough(holder -> !holder.name().equals("a2"))).isTrue();
+    assertThat(marked.withSparesThat(_ -> false).areEnough(holder -> holder.zone().equals("a")))
+        .isTrue();
+  }
+
   private static Node in(String zone, String name) {
     return Node.of(name, Node.CATALOG, name, name).inZone(zone);
   }
@@ -98,6 +112,10 @@ class SparesTest {
     assertThat(Spares.best(spares.subList(0, 2), voters, "a1").map(Node::name)).contains("c2");
     assertThat(Spares.best(spares.subList(0, 1), voters, "a1")).isEqualTo(Optional.empty());
     assertThat(Spares.best(spares.subList(0, 1), voters, "b1").map(Node::name)).contains("b3");
+
+    List<Node> lopsided = List.of(in("a", "a1"), in("a", "a2"), in("b", "b1"));
+    assertThat(Spares.best(List.of(in("a", "a3")), lopsided, "b1")).isEmpty();
+    assertThat(Spares.best(List.of(in("a", "a3")), lopsided, "a1")).isPresent();
 
     List<Node> three = List.of(in("", "x"), in("", "y"), in("", "z"));
     List<Node> besideX = List.of(Node.of("x2", Node.CATALOG, "x2", "x"));

@@ -130,7 +130,16 @@ public final class CatalogServer {
   }
 
   private boolean isInEnoughZones(long index) {
-    return LogZones.of(replica.state()).areEnough(member -> log.isOnDiskOf(member.name(), index));
+    return LogZones.of(replica.state())
+        .withSparesThat(spare -> mayVote(spare.name()))
+        .areEnough(member -> log.isOnDiskOf(member.name(), index));
+  }
+
+  private boolean mayVote(String member) {
+    Standing.Lead lead = log.lead(log.term());
+    return lead == null
+        || lead.voters().current().contains(member)
+        || lead.voters().former().contains(member);
   }
 
   /** An idle catalog, too, must remember a move of the clocks. The stamp does not follow it. */
