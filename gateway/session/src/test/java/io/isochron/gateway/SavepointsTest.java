@@ -112,6 +112,12 @@ class SavepointsTest extends GatewayTest {
   }
 
   @Test
+  void readOnlyEndsWithItsSavepointAndOtherSettingsStay() throws SQLException {
+    one.run("BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; SET engine = 'row'; RELEASE s");
+    assertThat(one.run("DELETE FROM # WHERE id = 1; SHOW engine")).isEqualTo("row");
+  }
+
+  @Test
   void aLabelAndARestoreGoBackWithTheRows() throws SQLException {
     one.run("UPDATE # SET n = 0");
     one.run("BEGIN; LOCK TABLE #; SAVEPOINT s; SET LOCAL label = '#'");

@@ -15,7 +15,12 @@ public final class Savepoints {
   private static final int BYTES = 512;
 
   private record Savepoint(
-      String name, long number, Runnable restoreSettings, long cursors, Transaction.Mark work) {}
+      String name,
+      long number,
+      boolean readOnly,
+      Runnable restoreSettings,
+      long cursors,
+      Transaction.Mark work) {}
 
   private final Transaction transaction;
   private final SessionSettings settings;
@@ -38,6 +43,7 @@ public final class Savepoints {
           new Savepoint(
               name,
               ++count,
+              settings.current().isReadOnly(),
               settings.savepoint(),
               transaction.cursors().declared(),
               transaction.mark()));
@@ -60,7 +66,9 @@ public final class Savepoints {
   }
 
   public void release(String name) {
-    forgetFrom(place(name));
+    int place = place(name);
+    settings.restoreReadOnly(oldestFirst.get(place).readOnly);
+    forgetFrom(place);
   }
 
   public void rollBackTo(String name) {

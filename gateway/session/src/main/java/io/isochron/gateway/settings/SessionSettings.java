@@ -114,6 +114,13 @@ public final class SessionSettings {
     };
   }
 
+  /** Unlike other settings, this mode ends with the savepoint under which it was set. */
+  public void restoreReadOnly(boolean readOnly) {
+    if (current.isReadOnly() != readOnly) {
+      current = current.with(Setting.READ_ONLY, Boolean.toString(readOnly));
+    }
+  }
+
   public void commit() {
     afterRollback = afterCommit;
     current = afterCommit;
