@@ -52,6 +52,9 @@ made the engines' ordered scans cheaper. So each is credited only with the proce
 | A function of a date is computed once a value | `java.time` was 56% of the node's samples | Revenue by month, nodes | 5.7 | 3.5 |
 | A node gives up grouping when under 4% of its first 16,000 rows repeat | Closing a scan does not stop it, so all 64 shards grouped in vain | Billed twice, nodes | 2.0 | 0.4 |
 
+With those, the 25 reports took 34 s. DuckDB's 18 s was taken a quarter of an hour earlier, under a like load.
+Killing a column node in the largest join gave the same rows.
+
 Sixteen reports at once all finished, in 25 s, with up to 1 GB of scratch files; a small aggregate took 0.2 s meanwhile.
 
 ## What went wrong

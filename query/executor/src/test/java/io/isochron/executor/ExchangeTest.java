@@ -122,6 +122,13 @@ class ExchangeTest {
   }
 
   @Test
+  void fewGroupsComeInKeyOrderThoughTheyMetInPartitions() {
+    Plan few = Plan.Aggregate.distinct(select(scan, call("%", id, integer(40))));
+    assertThat(spilling(0, Pools.of(SMALL, 3)).run(few))
+        .isEqualTo(IntStream.range(0, 40).mapToObj(Integer::toString).toList());
+  }
+
+  @Test
   void shardsWithTooManyGroupsSendTheirRowsInstead() {
     Plan groups = new Plan.Aggregate(scan, List.of(key), List.of(aggregate("sum", amount)));
     FakeCluster roomy = spilling(0, Pools.of(SMALL, 3));
