@@ -57,6 +57,8 @@ each store needs for them. The view checks both. A server that is set back then 
 Views of 18.16 take no parameter. Rows with `sys_from` and `sys_to` could not fail for a delta that is missing, so the view reads the delta from a setting that no SELECT uses.
 Its dates stay numbers there, since its own types silently lose 1969 and microseconds.
 
+In Tarantool the definition was at first in the function's body. Once an administrator had granted it to a reader, the node could not replace it, so it now lies in a space.
+
 The first views gave no rows, and no error, in the moment before a new table's first stores were published. PostgreSQL and ClickHouse 18.16 both proved that such a view is empty,
 and never ran its check. Each now has a branch that the planner cannot see through.
 
@@ -65,3 +67,10 @@ and never ran its check. Each now has a branch that the planner cannot see throu
 Translating expressions would bring each server's rounding, overflow and errors. So only a GROUP BY of plain columns with counts and exact sums goes down, and comes back as the
 states that the executor would have saved. The gateway merges those as usual, and any overflow is still its own. ClickHouse's `sum` wraps around silently, so it sums in 128 bits, and
 gets no column of over 18 digits. Nor may such a column be a key: a model tester crashed 18.16 by grouping by two. Filters are sent only as hints, and the hints are not exact, so a query with a WHERE is still aggregated on the node.
+
+By itself this took the report from 1.4-2.4 s to 1.0-1.2 s in ClickHouse 18.16, where both ways are mostly the sort, and from 0.7-1.2 s to 0.2-0.3 s in PostgreSQL.
+
+## What is still slow
+
+A delta takes ClickHouse 2.1 to 3.4 times a bare insert, against a goal of 1.5. That was not profiled. Our time includes the encoding and the lease, and each row carries its encoded key, five system
+columns and a NULL flag for each value. PostgreSQL's apply was not changed. It deletes and re-inserts each replaced row; a table of changes that are only added, as here, would spare that, but needs a migration.

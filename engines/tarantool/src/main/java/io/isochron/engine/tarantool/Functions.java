@@ -11,10 +11,7 @@ import io.isochron.engine.server.TableView;
 import io.isochron.engine.server.Views;
 import java.util.List;
 
-/**
- * For each table, a stored function of its name, whose body is {@code view.lua}. Its comment has
- * its stamp.
- */
+/** For each table, a stored function of its name, whose body is {@code view.lua}. */
 record Functions(Requests requests, String prefix) implements Views {
   private static final byte[] BODY = Requests.source("view.lua");
 
@@ -41,7 +38,8 @@ record Functions(Requests requests, String prefix) implements Views {
             .toList();
     List<String> spaces = view.parts().stream().map(it -> prefix + it.generation()).toList();
     List<?> definition = List.of(progress(), view.id(), view.stamp().shape(), spaces, keys, values);
-    requests.write("define", view.name(), prefix, view.stamp().toString(), BODY, definition);
+    requests.write(
+        "define", prefix, view.id(), view.stamp().toString(), view.name(), definition, BODY);
   }
 
   private static List<Object> describe(Column column) {
@@ -62,7 +60,7 @@ record Functions(Requests requests, String prefix) implements Views {
 
   @Override
   public void withdraw(TableView.Stamp view) {
-    requests.write("withdraw", prefix + view, progress(), view.id());
+    requests.write("withdraw", prefix, progress(), view.id());
   }
 
   @Override

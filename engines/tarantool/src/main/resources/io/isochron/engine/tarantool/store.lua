@@ -244,38 +244,32 @@ function writes.purge(name, new_floor, from, most)
   end)
 end
 
--- The stored functions whose comments begin so.
-local function functions(label)
-  return box.space._vfunc:pairs():filter(function(it)
-    return (it[17] or ''):startswith(label)
-  end)
-end
-
+-- The space PREFIX_views has {table id, stamp, name, definition} for each table's function.
 function reads.views(prefix)
-  return functions(prefix):map(function(it) return it[17]:sub(#prefix + 1) end):totable()
+  local space = box.space[prefix .. 'views']
+  return space and space:pairs():map(function(view) return view[2] end):totable() or {}
 end
 
--- The definition goes into the body in hexadecimal, so that no name in it is ever read as Lua.
--- A function is never changed in place, so its grants are given again.
-function writes.define(name, prefix, stamp, body, definition)
+-- A function reads its definition from there, and so stays: only its grantor may take a grant back.
+-- Names go into its body in hexadecimal, so that none is ever read as Lua.
+function writes.define(prefix, id, stamp, name, definition, body)
   local old = box.space._vfunc.index.name:get(name)
-  local grants = old and box.space._vpriv.index.object:select({'function', old[1]}) or {}
-  if old and not (old[17] or ''):startswith(prefix) then
+  if old and old[17] ~= prefix then
     error(('it has another function "%s"; drop that'):format(name), 0)
-  elseif old then
-    box.schema.func.drop(name)
+  elseif not old then
+    body = ("function(...) return (function(VIEWS, NAME)\n%s\nend)(('%s'):fromhex(), ('%s'):fromhex())(...) end")
+        :format(body, (prefix .. 'views'):hex(), name:hex())
+    box.schema.func.create(name, {body = body, comment = prefix, setuid = true})
   end
-  body = ("function(...) return (function(DEFINITION)\n%s\nend)('%s')(...) end")
-      :format(body, require('msgpack').encode(definition):hex())
-  box.schema.func.create(name, {body = body, comment = prefix .. stamp, setuid = true})
-  for _, grant in ipairs(grants) do
-    box.space._priv:replace(grant:update({{'=', 1, box.session.euid()}, {'=', 4, box.func[name].id}}))
-  end
+  by_number(prefix .. 'views'):replace({id, stamp, name, definition})
 end
 
-function writes.withdraw(comment, progress, id)
-  for _, old in ipairs(functions(comment):totable()) do
-    box.schema.func.drop(old[3])
+-- A function with grants is left, and fails for want of a definition.
+function writes.withdraw(prefix, progress, id)
+  local view = by_number(prefix .. 'views'):delete(id)
+  local old = view and box.space._vfunc.index.name:get(view[3])
+  if old and old[17] == prefix and box.space._priv.index.object:count({'function', old[1]}) == 0 then
+    box.schema.func.drop(view[3])
   end
   by_number(progress):delete(id)
 end

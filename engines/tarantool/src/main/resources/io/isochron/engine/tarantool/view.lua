@@ -1,7 +1,9 @@
 -- The body of a table's stored function. NAME(delta[, limit[, place]]) returns the rows at a delta,
 -- each as a map, and after so many the place at which to go on. store.lua describes the spaces.
 local decimal, ffi, fiber = require('decimal'), require('ffi'), require('fiber')
-local definition = require('msgpack').decode(DEFINITION:fromhex())
+local views = box.space[VIEWS]
+local view = views and views:pairs():filter(function(it) return it[3] == NAME end):nth(1)
+local definition = view and view[4] or error('that table is no longer in this server', 0)
 local progress, table_id, shape, spaces, keys, values = unpack(definition)
 local TUPLES_A_TURN = 200
 local REFUSAL = 'a shard in this server has not applied delta %s, or no longer holds it'

@@ -170,6 +170,10 @@ class TarantoolContractTest extends ServerContract {
     try (Showcase table = new Showcase(client(url(), "isochron_shown"))) {
       assertThat(shown(1))
           .containsExactlyInAnyOrder("full -7 " + values, " -7" + " null".repeat(10));
+      // Only its grantor can take this back, so the node can no longer drop the function.
+      server.run(
+          "box.schema.user.create('analyst') box.schema.user.grant('analyst', 'execute', 'function', ('%s'):fromhex())"
+              .formatted(HexFormat.of().formatHex(Showcase.NAME.getBytes(UTF_8))));
       table.replaceColumnsByDefaults();
       assertThat(shown(2)).containsExactlyInAnyOrder("full -7 " + values, " -7 " + values);
       table.checkRefusals(TarantoolContractTest::shown, () -> backUp("isochron_shown_t1"));
