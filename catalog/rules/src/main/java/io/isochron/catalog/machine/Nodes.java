@@ -37,6 +37,7 @@ final class Nodes {
       draft.backlog = draft.backlog.withHeap(node, start.heapBytes());
     }
     draft.recorder.timeIsKnown();
+    draft.lineage = draft.lineage.runningAt(draft.stamp);
   }
 
   private static void beginRun(Draft draft, Node node, boolean up) {

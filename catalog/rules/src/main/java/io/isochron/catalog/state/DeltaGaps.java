@@ -30,7 +30,7 @@ public record DeltaGaps(List<Gap> gaps) {
    *     of those up to {@code kept} count too, but another leader may have given out their numbers.
    * @param next the delta that ends the gap, which changes no table
    * @param from that delta's stamp, which is about that of the last entry that was kept
-   * @param until the stamp of the first entry after that delta, once there is one
+   * @param until when the first node started after that delta, once one has
    */
   public record Gap(long confirmed, long kept, long next, Instant from, @Nullable Instant until) {
     private long length() {

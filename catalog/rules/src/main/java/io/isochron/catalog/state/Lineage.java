@@ -60,9 +60,13 @@ public record Lineage(List<Stretch> stretches, @Since(3) DeltaGaps gaps) {
   }
 
   public Lineage plus(Stretch next) {
-    return new Lineage(
-        TreePVector.from(stretches).plus(next),
-        next.recovery ? gaps : gaps.endedAt(next.stampedAt));
+    return new Lineage(TreePVector.from(stretches).plus(next), gaps);
+  }
+
+  /** This, once a node has started at a time. A term's first entry may carry no true time. */
+  public Lineage runningAt(Instant time) {
+    DeltaGaps ended = gaps.endedAt(time);
+    return ended.equals(gaps) ? this : new Lineage(stretches, ended);
   }
 
   public Lineage plus(DeltaGaps.Gap gap) {
