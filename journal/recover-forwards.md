@@ -62,6 +62,11 @@ It strands one member, often the leader, amid every other fault, and recovers fr
 
 The engine contract found that a mean of deltas, summed as doubles, can round below the least of them. The row and memory engines then merged one run for ever.
 
+On real processes, a read at the time of a lost delta was answered. The lost time had been taken to end with the next term's first entry, which is a reading of
+the clocks and has no true stamp. It now ends at the first start of a node.
+
+Not measured: what numbers near 2⁵¹ cost in the engines' packed columns, where a block has versions from both sides of a gap.
+
 ## What the engines have applied
 
 The plan asked only the nodes' memory. Opening every copy without a catalog is slow, and impossible while a server is away. So a node
