@@ -61,6 +61,12 @@ class IndexesTest extends GatewayTest {
   }
 
   @Test
+  void aMissingColumnIsRefusedThoughTheIndexExists() throws SQLException {
+    one.run("CREATE INDEX #_i ON #_p (state)");
+    one.refuses(SqlState.UNDEFINED_COLUMN, "CREATE INDEX IF NOT EXISTS #_i ON #_p (missing)");
+  }
+
+  @Test
   void anIndexThatGoesWithItsColumnLeavesAnEvent() throws SQLException {
     one.run("CREATE INDEX #_gone ON #_p (state, weight); CREATE INDEX #_kept ON #_p (state)");
     one.run("ALTER TABLE #_p DROP COLUMN weight");

@@ -26,6 +26,8 @@ public final class IndexDefinitions {
     CatalogState state = session.fresh();
     Table table =
         ReadRules.table(state, ReadRules.storedName(statement.table()), state.lastDelta());
+    // A missing column is an error even where IF NOT EXISTS would skip the index.
+    statement.columns().forEach(table::column);
     String name = statement.name() != null ? statement.name() : freeName(state, table, statement);
     try {
       if (keyedBy(state, name).isPresent()) {
