@@ -162,8 +162,14 @@ final class Dispatch {
 
   /** Runs a part of a write. */
   <T> CompletableFuture<T> writing(Supplier<T> work) {
-    session.transaction().beginsWriting();
-    return blocking(work);
+    var transaction = session.transaction();
+    transaction.beginsWriting();
+    return blocking(
+        () -> {
+          T result = work.get();
+          transaction.endsWriting();
+          return result;
+        });
   }
 
   <T> CompletableFuture<T> blocking(Supplier<T> work) {

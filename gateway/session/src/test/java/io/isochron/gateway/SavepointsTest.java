@@ -279,4 +279,16 @@ class SavepointsTest extends GatewayTest {
             .map(it -> it.getKey() + "," + it.getValue())
             .collect(Collectors.joining(";")));
   }
+
+  @Test
+  void aCommitOnlyRollsBackIfTheRefusedStatementWasAllTheWork() throws SQLException {
+    String refused = "UPDATE # SET n = 0 WHERE CURRENT OF c";
+    one.run("BEGIN");
+    one.refuses(SqlState.NOT_SUPPORTED, refused);
+    one.run("COMMIT");
+    one.run("BEGIN; DELETE FROM # WHERE id = 1");
+    one.refuses(SqlState.NOT_SUPPORTED, refused);
+    one.refuses(SqlState.FAILED_TRANSACTION, "COMMIT");
+    assertThat(one.rows()).isEqualTo("1,a,10;2,b,20");
+  }
 }

@@ -56,6 +56,10 @@ public final class Transaction {
   private boolean explicit;
   private boolean failed;
   private boolean meansToWrite;
+
+  /** Whether the running statement opens the write, so that its failure loses no other's work. */
+  private boolean opensWrite;
+
   private boolean changesRows;
 
   /** Whether it has read a table, under either isolation. */
@@ -111,6 +115,12 @@ public final class Transaction {
   /** A statement begins that changes or defines something. */
   public void beginsWriting() {
     meansToWrite = true;
+    opensWrite = !holdsWrite();
+  }
+
+  /** That statement has succeeded. */
+  public void endsWriting() {
+    opensWrite = false;
   }
 
   boolean meansToWrite() {
@@ -123,9 +133,10 @@ public final class Transaction {
 
   /** From now on it can only roll back, and so can the write that the connection has joined. */
   void fail(IsochronException error) {
-    if (!failed && holdsWrite() && Refusals.isUnlikePostgres(error)) {
+    if (!failed && holdsWrite() && !opensWrite && Refusals.isUnlikePostgres(error)) {
       unexpected = error;
     }
+    opensWrite = false;
     failed = true;
     joined.answerFor(scopes.current());
   }
