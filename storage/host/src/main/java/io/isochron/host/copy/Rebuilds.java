@@ -118,7 +118,11 @@ public final class Rebuilds {
       throw SqlState.UNAVAILABLE.error("it has been moved elsewhere");
     }
     long delta = table.shards().get(id.shard()).released();
-    PeerVersions.Reach reach = sources.reachOfNewCopy(id, table);
+    // A backup's files hold only the hot versions, whatever older ones a peer claims.
+    PeerVersions.Reach reach =
+        seeds.exists(id)
+            ? new PeerVersions.Reach(table.droppable(id.shard()), _ -> true)
+            : sources.reachOfNewCopy(id, table);
     Snapshot snapshot = new Snapshot(delta, reach.floor(), table.schemaAt(delta));
     try {
       Copy copy = restore(id, table, snapshot, disputed, reach.suppliers());

@@ -90,7 +90,7 @@ public final class RestoreFiles {
     return existed;
   }
 
-  private boolean exists(CopyId id) {
+  boolean exists(CopyId id) {
     return host.list().contains(FOLDER) && host.folder(FOLDER).list().contains(id.toString());
   }
 
