@@ -111,7 +111,7 @@ final class Dispatch {
       case Statement.Unlisten _ -> done(new Result.Completed("UNLISTEN"));
       case Statement.CreateTable create -> define(last, () -> Definitions.create(session, create));
       case Statement.DropTable drop -> define(last, () -> Definitions.drop(session, drop));
-      case Statement.AlterTable alter -> define(last, () -> Alterations.run(session, alter));
+      case Statement.AlterTable alter -> writing(() -> Alterations.run(session, alter, last));
       case Statement.CreateView create ->
           define(last, () -> ViewDefinitions.create(session, create));
       case Statement.DropView drop -> define(last, () -> ViewDefinitions.drop(session, drop));

@@ -86,7 +86,7 @@ final class StatementsTest {
   @Test
   void statementsAboutHistoryKeepTheirDeltas() {
     assertThat(parse("alter table t truncate history before delta 7"))
-        .isEqualTo(new AlterTable(T, false, new Alteration.TruncateHistory(7)));
+        .isEqualTo(new AlterTable(T, false, List.of(new Alteration.TruncateHistory(7))));
     assertThat(parse("check table t as of delta 7"))
         .isEqualTo(new Statement.CheckTable(T, new Operand.Literal("7")));
     assertThat(parse("create tag q4 as of delta 7 for table t"))

@@ -106,6 +106,7 @@ class AccessTest extends OnCluster {
       keeper GRANT SELECT ON t TO reader
       keeper REVOKE SELECT ON t FROM anyone
       keeper ALTER TABLE t OWNER TO keeper
+      keeper ALTER TABLE t OWNER TO keeper, RESET (hot_history)
       keeper DROP TABLE gone PURGE
       keeper DROP TABLE t
       chief  GRANT CREATE ON SCHEMA public TO reader
@@ -125,7 +126,7 @@ class AccessTest extends OnCluster {
       for (Statement statement : Statements.parse(line.getLast().replace('#', '1'))) {
         tried.add(statement.getClass());
         if (statement instanceof Statement.AlterTable alter) {
-          tried.add(alter.alteration().getClass());
+          alter.alterations().forEach(change -> tried.add(change.getClass()));
         }
       }
     }

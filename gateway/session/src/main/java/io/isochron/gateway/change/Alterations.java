@@ -6,6 +6,7 @@ import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.coordinator.write.StagedRows;
@@ -44,8 +45,24 @@ public final class Alterations {
     this.table = table;
   }
 
-  public static Result run(SessionState session, Statement.AlterTable statement) {
-    switch (statement.alteration()) {
+  /**
+   * Runs each change as a definition of its own, which sees those before it. An error fails the
+   * transaction, and so takes them all back.
+   *
+   * @param last whether the transaction ends with this statement
+   */
+  public static Result run(SessionState session, Statement.AlterTable statement, boolean last) {
+    for (var rest = statement.alterations().iterator(); rest.hasNext(); ) {
+      Alteration next = rest.next();
+      var _ =
+          session.definitions().run(() -> run(session, statement, next), last && !rest.hasNext());
+    }
+    return new Result.Completed(TAG);
+  }
+
+  private static Result run(
+      SessionState session, Statement.AlterTable statement, Alteration alteration) {
+    switch (alteration) {
       case Alteration.AddColumn _, Alteration.DropColumn _, Alteration.RenameColumn _ ->
           session.definitions().takeLabel();
       case Alteration.ArchiveHistory _ -> requireAlone(session.transaction());
@@ -58,7 +75,7 @@ public final class Alterations {
     if (!statement.ifExists() || state.table(name, state.lastDelta()).isPresent()) {
       Table table = ReadRules.latest(state, statement.table());
       session.rights(state).require(Right.OWNER, table);
-      new Alterations(session, view, table).run(statement.alteration());
+      new Alterations(session, view, table).run(alteration);
     }
     return new Result.Completed(TAG);
   }
@@ -84,6 +101,8 @@ public final class Alterations {
       }
       case Alteration.RenameColumn(String from, String to) ->
           change(new ColumnChange.Rename(from, to));
+      case Alteration.SetOwner(String owner) ->
+          Granting.setOwner(session, view.state(), Securable.table(table.id()), owner);
       case Alteration.SetOptions(Map<String, String> options) -> changeOptions(options, List.of());
       case Alteration.ResetOptions(List<String> options) -> changeOptions(Map.of(), options);
       case Alteration.ArchiveHistory(long horizon) ->

@@ -44,10 +44,13 @@ public final class Granting {
     Optional<Securable> thing = find(state, statement.name());
     if (thing.isPresent() || !statement.ifExists()) {
       Securable found = thing.orElseThrow(() -> ReadRules.undefined(statement.name().toString()));
-      Definitions.submit(
-          session, new Command.SetOwner(found, statement.owner(), names(state, List.of(found))));
+      setOwner(session, state, found, statement.owner());
     }
     return new Result.Completed(tag);
+  }
+
+  static void setOwner(SessionState session, CatalogState state, Securable thing, String owner) {
+    Definitions.submit(session, new Command.SetOwner(thing, owner, names(state, List.of(thing))));
   }
 
   private static Map<Securable, String> names(CatalogState state, List<Securable> things) {

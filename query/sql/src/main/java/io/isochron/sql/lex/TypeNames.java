@@ -81,6 +81,27 @@ public final class TypeNames {
         && tokens.peek(close + 1).kind() == Token.Kind.STRING;
   }
 
+  /** Reads a type that a table can store. */
+  public static DataType readForColumn(Tokens tokens) {
+    DataType type = read(tokens);
+    if (type.equals(DataType.NUMERIC) || type.equals(DataType.INTERVAL)) {
+      throw tokens.unsupported(
+          type.equals(DataType.NUMERIC)
+              ? "a numeric column without a precision"
+              : "an interval column");
+    }
+    if (type.isArray()) {
+      throw tokens.unsupported("an array column");
+    }
+    return type;
+  }
+
+  public static void requireFitForKey(DataType type) {
+    if (type.equals(DataType.DOUBLE)) {
+      throw SqlState.NOT_SUPPORTED.error("a double precision column cannot be in a primary key");
+    }
+  }
+
   public static DataType read(Tokens tokens) {
     tokens.accept("pg_catalog", ".");
     DataType type = modified(base(tokens), tokens);

@@ -5,6 +5,30 @@ import java.util.Map;
 
 /** What an ALTER TABLE does. */
 public sealed interface Alteration {
+  /** The changes of one statement run pass by pass, as in PostgreSQL, however they are listed. */
+  enum Pass {
+    DROP,
+    SET_TYPE,
+    ADD_COLUMN,
+    OTHER
+  }
+
+  default Pass pass() {
+    return switch (this) {
+      case DropColumn _ -> Pass.DROP;
+      case AddColumn _ -> Pass.ADD_COLUMN;
+      default -> Pass.OTHER;
+    };
+  }
+
+  /** Whether it must be the only change of its statement. */
+  default boolean standsAlone() {
+    return this instanceof RenameColumn || this instanceof ArchiveHistory;
+  }
+
+  /** {@code OWNER TO} among other changes. */
+  record SetOwner(String owner) implements Alteration {}
+
   record AddColumn(ColumnDefinition column, boolean ifNotExists) implements Alteration {}
 
   record DropColumn(String column, boolean ifExists, boolean cascade) implements Alteration {}

@@ -75,7 +75,8 @@ public sealed interface Statement {
   record DropTable(List<TableName> tables, boolean ifExists, boolean cascade, boolean purge)
       implements Statement {}
 
-  record AlterTable(TableName table, boolean ifExists, Alteration alteration)
+  /** ALTER TABLE, with its changes in the order in which they run. */
+  record AlterTable(TableName table, boolean ifExists, List<Alteration> alterations)
       implements Statement {}
 
   /** CREATE VIEW. The columns name the query's first few. */

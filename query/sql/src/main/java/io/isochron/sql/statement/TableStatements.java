@@ -18,6 +18,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -199,9 +200,7 @@ public final class TableStatements {
             "column \"" + name + "\" named in key does not exist");
       }
       ColumnDefinition column = columns.get(index);
-      if (column.type().equals(DataType.DOUBLE)) {
-        throw SqlState.NOT_SUPPORTED.error("a double precision column cannot be in a primary key");
-      }
+      TypeNames.requireFitForKey(column.type());
       keyed.set(index, new ColumnDefinition(name, column.type(), true, column.defaultValue()));
     }
     return keyed;
@@ -220,16 +219,7 @@ public final class TableStatements {
   /** Reads a column, and adds to {@code keys} if it calls itself the key. */
   private ColumnDefinition column(List<List<String>> keys) {
     String name = columnName();
-    DataType type = TypeNames.read(tokens);
-    if (type.equals(DataType.NUMERIC) || type.equals(DataType.INTERVAL)) {
-      throw tokens.unsupported(
-          type.equals(DataType.NUMERIC)
-              ? "a numeric column without a precision"
-              : "an interval column");
-    }
-    if (type.isArray()) {
-      throw tokens.unsupported("an array column");
-    }
+    DataType type = TypeNames.readForColumn(tokens);
     boolean notNull = false;
     String defaultValue = null;
     while (true) {
@@ -317,17 +307,25 @@ public final class TableStatements {
   private Statement alter() {
     boolean ifExists = tokens.accept("if", "exists");
     TableName table = table();
-    Statement statement =
-        tokens.accept("owner", "to")
-            ? new Statement.SetOwner(table, ifExists, tokens.name())
-            : new Statement.AlterTable(table, ifExists, alteration());
-    if (tokens.at(",")) {
-      throw tokens.unsupported("more than one change in an ALTER TABLE");
+    List<Alteration> alterations = new ArrayList<>();
+    do {
+      Token first = tokens.peek();
+      alterations.add(alteration());
+      if (alterations.size() > 1 && alterations.getLast().standsAlone()) {
+        throw tokens.lexer().syntaxError(first);
+      }
+    } while (!alterations.getLast().standsAlone() && tokens.accept(","));
+    if (alterations.size() == 1 && alterations.getFirst() instanceof Alteration.SetOwner set) {
+      return new Statement.SetOwner(table, ifExists, set.owner()); // It may name a view.
     }
-    return statement;
+    alterations.sort(Comparator.comparing(Alteration::pass));
+    return new Statement.AlterTable(table, ifExists, List.copyOf(alterations));
   }
 
   private Alteration alteration() {
+    if (tokens.accept("owner", "to")) {
+      return new Alteration.SetOwner(tokens.name());
+    }
     if (tokens.accept("add")) {
       tokens.accept("column");
       boolean ifNotExists = tokens.accept("if", "not", "exists");
