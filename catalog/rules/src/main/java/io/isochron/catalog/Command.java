@@ -274,6 +274,11 @@ public sealed interface Command {
   /** Drops those of the views that exist, and with {@code cascade} those that read them. */
   record DropViews(List<String> names, boolean cascade) implements Definition {}
 
+  record CreateSchema(String name, String owner) implements Definition {}
+
+  /** Drops a schema that is empty. */
+  record DropSchema(String name) implements Definition {}
+
   record CreateUser(String name, boolean superuser, User.@Nullable Verifier verifier)
       implements Definition {}
 

@@ -1,5 +1,7 @@
 package io.isochron.gateway;
 
+import io.isochron.gateway.change.SchemaDefinitions;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.isochron.gateway.change.Alterations;
@@ -115,6 +117,9 @@ final class Dispatch {
       case Statement.CreateView create ->
           define(last, () -> ViewDefinitions.create(session, create));
       case Statement.DropView drop -> define(last, () -> ViewDefinitions.drop(session, drop));
+      case Statement.CreateSchema it -> define(last, () -> SchemaDefinitions.create(session, it));
+      case Statement.SetSchemaOwner it -> define(last, () -> SchemaDefinitions.give(session, it));
+      case Statement.DropSchemas it -> define(last, () -> SchemaDefinitions.drop(session, it));
       case Statement.CreateTag create -> define(last, () -> Tags.create(session, create));
       case Statement.CreateIndex create ->
           define(last, () -> IndexDefinitions.create(session, create));

@@ -34,6 +34,8 @@ public enum SessionFunction {
   CURRENT_USER(TEXT),
   CURRENT_DATABASE(TEXT),
   CURRENT_SCHEMA(TEXT),
+  /** The text of an array. */
+  CURRENT_SCHEMAS(TEXT, BOOLEAN),
   PG_BACKEND_PID(INTEGER),
   /** Pools call it to reset a connection, which can hold no such locks. */
   PG_ADVISORY_UNLOCK_ALL(TEXT);

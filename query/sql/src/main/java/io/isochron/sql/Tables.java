@@ -60,7 +60,20 @@ public interface Tables {
   }
 
   /** What a name can mean. */
-  sealed interface Relation {}
+  sealed interface Relation {
+    /** With its schema and a dot before it, unless that is {@code public}. */
+    String name();
+
+    /** Its schema, if it goes by its own name in a query; else null. */
+    default @Nullable String schemaAs(String alias) {
+      if (name().equals(alias)) {
+        return "public";
+      }
+      return name().endsWith("." + alias)
+          ? name().substring(0, name().length() - alias.length() - 1)
+          : null;
+    }
+  }
 
   record Stored(int id, String name, Schema schema) implements Relation {}
 

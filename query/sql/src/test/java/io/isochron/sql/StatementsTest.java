@@ -53,7 +53,7 @@ final class StatementsTest {
                 "COPY t (a, sys_op) FROM STDIN WITH DELIMITER AS ';' CSV HEADER FORCE NOT NULL a, b"))
         .isEqualTo(
             parse(
-                "copy public.t (a, sys_op) from stdin (format csv, header, delimiter ';', force_not_null (a, b))"))
+                "copy t (a, sys_op) from stdin (format csv, header, delimiter ';', force_not_null (a, b))"))
         .extracting(it -> ((Statement.CopyIn) it).options().get("format"))
         .isEqualTo(List.of("csv"));
   }

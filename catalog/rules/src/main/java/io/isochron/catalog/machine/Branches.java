@@ -178,8 +178,9 @@ public final class Branches {
             "\"%s\" has been created meanwhile; try again".formatted(name));
       }
     }
+    List<String> creatable = seen.rights(write.user()).creatableSchemas();
     return names.stream()
-        .filter(_ -> seen.rights(write.user()).has(Right.CREATE, Securable.SCHEMA))
+        .filter(name -> creatable.contains(seen.access().schemaOf(name)))
         .map(name -> new NameLock(NameLock.Kind.RELATION, name, NameLock.Mode.EXCLUSIVE))
         .toList();
   }
@@ -347,8 +348,7 @@ public final class Branches {
       Access access = draft.access;
       User dated = new User(user.name(), draft.stamp, user.superuser(), user.verifier());
       draft.access =
-          new Access(
-              true, Draft.persistent(access.users()).plus(user.name(), dated), access.grants());
+          access.withUsers(Draft.persistent(access.users()).plus(user.name(), dated));
     }
   }
 }

@@ -72,6 +72,8 @@ final class Deeds {
                   .distinct()
                   .map(name -> Deed.of("drop_index", name, "on " + before.indexed(name).name()));
           case Command.DropViews _ -> Stream.empty();
+          case Command.CreateSchema it -> one("create_schema", it.name(), "for " + it.owner());
+          case Command.DropSchema it -> one("drop_schema", it.name(), "with the rights on it");
           case Command.CreateUser it ->
               one("create_user", it.name(), account(it.superuser(), true, it.verifier()));
           case Command.AlterUser it ->

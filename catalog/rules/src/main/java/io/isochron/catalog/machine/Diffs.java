@@ -58,7 +58,8 @@ final class Diffs {
         changed(committed.access().users(), wanted.access().users()),
         removed(committed.access().users(), wanted.access().users()),
         grants,
-        removed(committed.access().grants(), wanted.access().grants()));
+        removed(committed.access().grants(), wanted.access().grants()),
+        changed(committed.access().schemas(), wanted.access().schemas()));
   }
 
   /** Whether a table has been dropped, or has lost or gained columns or lost history. */
@@ -125,7 +126,8 @@ final class Diffs {
             Draft.persistent(access.users()).minusAll(edits.droppedUsers()).plusAll(edits.users()),
             Draft.persistent(access.grants())
                 .minusAll(edits.droppedGrants())
-                .plusAll(edits.grants()));
+                .plusAll(edits.grants()),
+ Draft.persistent(access.schemas()).plusAll(edits.schemas()));
   }
 
   private static void apply(Draft draft, Branch branch, int id, TableEdit edit) {

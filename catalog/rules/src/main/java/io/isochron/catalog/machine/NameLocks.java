@@ -1,5 +1,7 @@
 package io.isochron.catalog.machine;
 
+import static io.isochron.catalog.state.NameLock.Kind.SCHEMA;
+
 import static io.isochron.catalog.state.NameLock.Kind.RELATION;
 import static io.isochron.catalog.state.NameLock.Kind.TAG;
 import static io.isochron.catalog.state.NameLock.Kind.USER;
@@ -53,6 +55,7 @@ public final class NameLocks {
     needed.addTags();
     needed.addUsers();
     needed.addGrants();
+    needed.addSchemas();
     return needed.locks;
   }
 
@@ -104,7 +107,20 @@ public final class NameLocks {
   }
 
   private void alter(Securable thing) {
-    add(RELATION, after.nameOf(thing), ALTER);
+    add(thing.kind() == Securable.Kind.SCHEMA ? SCHEMA : RELATION, after.nameOf(thing), ALTER);
+  }
+
+  /** Comes last. A name's schema may be one that another write is creating. */
+  private void addSchemas() {
+    for (NameLock lock : List.copyOf(locks)) {
+      int dot = lock.name().indexOf('.');
+      if (lock.kind() == RELATION && dot > 0) {
+        add(SCHEMA, lock.name().substring(0, dot), USE);
+      }
+    }
+    Diffs.changed(before.access().schemas(), after.access().schemas())
+        .keySet()
+        .forEach(name -> add(SCHEMA, name, EXCLUSIVE));
   }
 
   private void addTables() {

@@ -101,7 +101,9 @@ final class Ownership {
         rights.addAll(right.parts());
       }
     }
-    if (thing.kind() == Securable.Kind.VIEW) {
+    if (thing.equals(Securable.SCHEMA)) {
+      rights.remove(Right.USAGE);
+    } else if (thing.kind() == Securable.Kind.VIEW) {
       rights.removeAll(Right.CHANGES);
     } else if (rights.containsAll(Right.CHANGES)) {
       rights.removeAll(Right.CHANGES);
@@ -115,6 +117,6 @@ final class Ownership {
   }
 
   private static void set(Draft draft, Map<Securable, Grants> grants) {
-    draft.access = new Access(draft.access.shared(), draft.access.users(), grants);
+    draft.access = draft.access.withGrants(grants);
   }
 }

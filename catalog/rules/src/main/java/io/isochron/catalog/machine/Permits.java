@@ -23,7 +23,14 @@ final class Permits {
     requireSameUser(draft, as.user(), as.knownAt());
     Rights rights = draft.before.rights(as.user());
     switch (as.command()) {
-      case Command.CreateTable _ -> rights.require(Right.CREATE, Securable.SCHEMA);
+      case Command.CreateSchema it -> {
+        rights.require(Right.CREATE, Securable.SCHEMA);
+        if (!it.owner().equals(as.user())) {
+          rights.requireSuperuser("create a schema for another user");
+        }
+      }
+      case Command.DropSchema it -> rights.require(Right.OWNER, draft.access.schema(it.name()));
+      case Command.CreateTable it -> rights.requireCreatable(it.name());
       case Command.DropTable drop -> rights.require(Right.OWNER, draft.table(drop.table()));
       case Command.ChangeColumns it -> rights.require(Right.OWNER, draft.table(it.table()));
       case Command.SetEngines set -> rights.require(Right.OWNER, draft.table(set.table()));
@@ -45,7 +52,7 @@ final class Permits {
       case Command.DropIndexes drop ->
           drop.names().forEach(name -> rights.require(Right.OWNER, draft.before.indexed(name)));
       case Command.CreateView create -> {
-        rights.require(Right.CREATE, Securable.SCHEMA);
+        rights.requireCreatable(create.view().name());
         views(draft, List.of(create.view().name()))
             .forEach(old -> rights.require(Right.OWNER, Securable.view(old.id())));
       }

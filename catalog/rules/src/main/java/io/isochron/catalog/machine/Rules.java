@@ -114,6 +114,8 @@ public final class Rules {
       case Command.DropIndexes drop -> Indexes.drop(draft, drop);
       case Command.CreateView create -> Views.create(draft, create);
       case Command.DropViews drop -> Views.drop(draft, drop);
+      case Command.CreateSchema create -> Namespaces.create(draft, create);
+      case Command.DropSchema drop -> Namespaces.drop(draft, drop);
       case Command.CreateUser create -> Users.create(draft, create);
       case Command.AlterUser alter -> Users.alter(draft, alter);
       case Command.DropUsers drop -> Users.drop(draft, drop);

@@ -63,7 +63,7 @@ final class Users {
       boolean owns = grants.owner().equals(name);
       if (owns && !isDroppedTable(draft, thing)) {
         throw stillOwns(
-            name, "relation", draft.before.nameOf(thing), "drop it or change its owner");
+            name, thing.kind() == Securable.Kind.SCHEMA ? "schema" : "relation", draft.before.nameOf(thing), "drop it or change its owner");
       }
       if (owns || grants.given().containsKey(name)) {
         Ownership.put(
@@ -74,7 +74,7 @@ final class Users {
       }
     }
     draft.access =
-        new Access(true, Draft.persistent(draft.access.users()).minus(name), draft.access.grants());
+        draft.access.withUsers(Draft.persistent(draft.access.users()).minus(name));
   }
 
   private static boolean isDroppedTable(Draft draft, Securable thing) {
@@ -98,9 +98,6 @@ final class Users {
 
   private static void put(Draft draft, User user) {
     draft.access =
-        new Access(
-            true,
-            Draft.persistent(draft.access.users()).plus(user.name(), user),
-            draft.access.grants());
+        draft.access.withUsers(Draft.persistent(draft.access.users()).plus(user.name(), user));
   }
 }

@@ -65,6 +65,7 @@ final class Writes {
     String label = claim.label();
     if ((label != null || claim.shared())
         && !rights.writesAnything()
+        && rights.creatableSchemas().isEmpty()
         && (label == null || draft.labelled(label).filter(rights::sees).isEmpty())) {
       rights.require(Right.CREATE, Securable.SCHEMA);
     }
@@ -381,7 +382,7 @@ final class Writes {
   /** Locks keep a definition's other rights, since those are on the things that it changes. */
   private static boolean hasLostPower(Rights before, Rights now) {
     return before.isSuperuser() && !now.isSuperuser()
-        || before.has(Right.CREATE, Securable.SCHEMA) && !now.has(Right.CREATE, Securable.SCHEMA);
+        || !now.isSuperuser() && !now.creatableSchemas().containsAll(before.creatableSchemas());
   }
 
   /** A run that holds anything counts as up, so that its death is noticed and frees it again. */

@@ -181,6 +181,14 @@ public record CatalogState(
         || findIndexed(name).isPresent();
   }
 
+  /** The stored names of the things that keep their schemas from being dropped. */
+  public Stream<String> namesInSchemas() {
+    return Stream.of(
+            tables.values().stream().filter(it -> it.droppedAt() == 0).map(Table::name),
+            views.keySet().stream())
+        .flatMap(names -> names);
+  }
+
   /** Whether every read of a table by a user gives the same here as in another state. */
   @SuppressWarnings("ReferenceEquality") // States share the parts that did not change.
   public boolean readsAs(CatalogState other) {
@@ -205,7 +213,7 @@ public record CatalogState(
   /** The same, or nothing if it is gone. */
   public Optional<String> findName(Securable thing) {
     return switch (thing.kind()) {
-      case SCHEMA -> Optional.of("public");
+      case SCHEMA -> access.schemaNames().filter(name -> access.schema(name).equals(thing)).findAny();
       case TABLE -> Optional.ofNullable(tables.get(thing.id())).map(Table::name);
       case VIEW ->
           views.values().stream().filter(it -> it.id() == thing.id()).map(View::name).findAny();

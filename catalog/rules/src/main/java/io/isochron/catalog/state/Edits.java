@@ -21,11 +21,12 @@ public record Edits(
     Map<String, User> users,
     List<String> droppedUsers,
     Map<Securable, Grants> grants,
-    List<Securable> droppedGrants) {
+    List<Securable> droppedGrants,
+    Map<String, Namespace> schemas) {
   public static final Edits NONE =
       new Edits(
           0, Map.of(), Map.of(), List.of(), Map.of(), List.of(), Map.of(), List.of(), Map.of(),
-          List.of());
+          List.of(), Map.of());
 
   /** Whether a table outlives the commit. */
   public enum Fate {

@@ -6,7 +6,8 @@ public record NameLock(Kind kind, String name, Mode mode) {
   public enum Kind {
     RELATION,
     TAG,
-    USER
+    USER,
+    SCHEMA
   }
 
   /** What the write does with the thing, weakest first. */

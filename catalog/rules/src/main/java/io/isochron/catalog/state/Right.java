@@ -10,12 +10,14 @@ public enum Right {
   WRITE,
   /** To do anything with a table or a view, and to give and take rights on it. */
   OWNER,
-  /** To create tables and views in the schema. */
+  /** To create tables and views in a schema. */
   CREATE,
   INSERT,
   UPDATE,
   DELETE,
-  TRUNCATE;
+  TRUNCATE,
+  /** To name the things in a schema. Every user may in {@code public}. */
+  USAGE;
 
   /** The ways to change a table's rows. */
   public static final List<Right> CHANGES = List.of(INSERT, UPDATE, DELETE, TRUNCATE);

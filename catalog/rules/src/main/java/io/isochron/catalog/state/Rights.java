@@ -46,6 +46,17 @@ public final class Rights {
     require(right, Securable.table(table.id()));
   }
 
+  /** Refuses unless the schema of a stored name exists, and the user may create things there. */
+  public void requireCreatable(String storedName) {
+    require(Right.CREATE, state.access().schema(state.access().schemaOf(storedName)));
+  }
+
+  /** The names of the schemas in which the user may create things. */
+  public List<String> creatableSchemas() {
+    Access access = state.access();
+    return access.schemaNames().filter(it -> has(Right.CREATE, access.schema(it))).toList();
+  }
+
   /** The ways in which the user may change a table's rows. */
   public List<Right> changes(int table) {
     return Right.CHANGES.stream().filter(it -> has(it, Securable.table(table))).toList();

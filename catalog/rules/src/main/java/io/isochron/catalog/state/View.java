@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param tags the delta of each that its query names
  * @param schemas in place of those at {@code madeAt}, the columns of the tables that its own
  *     transaction had created or altered, by id
+ * @param homes the schema of each name that its query leaves bare, unless that is {@code public}
  */
 public record View(
     int id,
@@ -36,7 +37,8 @@ public record View(
     @Since(2) List<Integer> pastTables,
     @Since(2) @Nullable String zone,
     @Since(2) Map<String, Long> tags,
-    @Since(3) Map<Integer, Schema> schemas) {
+    @Since(3) Map<Integer, Schema> schemas,
+    @Since(3) Map<String, String> homes) {
   /** A view over tables as they were at {@code madeAt}. */
   public View(
       int id,
@@ -50,7 +52,7 @@ public record View(
       List<Integer> pastTables,
       @Nullable String zone,
       Map<String, Long> tags) {
-    this(id, name, query, columns, madeAt, tables, used, views, pastTables, zone, tags, Map.of());
+    this(id, name, query, columns, madeAt, tables, used, views, pastTables, zone, tags, Map.of(), Map.of());
   }
 
   /** The columns that its query means by one of its tables. */

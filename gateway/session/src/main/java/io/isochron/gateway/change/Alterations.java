@@ -70,10 +70,10 @@ public final class Alterations {
     }
     CatalogView view = session.catalogView();
     CatalogState state = view.state();
-    String name = ReadRules.storedName(statement.table());
+    String name = session.searchPath().find(state, statement.table());
 
     if (!statement.ifExists() || state.table(name, state.lastDelta()).isPresent()) {
-      Table table = ReadRules.latest(state, statement.table());
+      Table table = ReadRules.latest(state, session.searchPath(), statement.table());
       session.rights(state).require(Right.OWNER, table);
       new Alterations(session, view, table).run(alteration);
     }

@@ -1,5 +1,7 @@
 package io.isochron.gateway.change;
 
+import io.isochron.gateway.read.SearchPath;
+
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Right;
@@ -86,7 +88,7 @@ public final class Changes {
     }
     if (!transaction.holdsWrite() && session.cluster().writes().isInTouch()) {
       try {
-        transaction.lock(List.of(ReadRules.latest(catalog.state(), name).id()), settings);
+        transaction.lock(List.of(ReadRules.latest(catalog.state(), session.searchPath(), name).id()), settings);
         var _ = session.rights(catalog.state());
         return catalog.state();
       } catch (IsochronException e) {
@@ -119,7 +121,7 @@ public final class Changes {
 
   private static List<Integer> latestIds(SessionState session, List<TableName> names) {
     CatalogState state = session.fresh();
-    return names.stream().map(name -> ReadRules.latest(state, name).id()).distinct().toList();
+    return names.stream().map(name -> ReadRules.latest(state, session.searchPath(), name).id()).distinct().toList();
   }
 
   /** Runs a change and commits it. Without the lock, the state may be out of date. */
@@ -301,10 +303,11 @@ public final class Changes {
       Parameters parameters,
       Function<Tables, CompiledPlan> planner) {
     Transaction.requireWritable(session.settings());
+    Snapshot unlocked = new Snapshot(session, parameters);
     List<TableName> names =
-        planner.apply(new Snapshot(session, parameters)).planned().resolved().entrySet().stream()
+        planner.apply(unlocked).planned().resolved().entrySet().stream()
             .filter(it -> it.getKey().isLatest() && it.getValue() instanceof Tables.Stored)
-            .map(it -> it.getKey().name())
+            .map(it -> SearchPath.qualified(unlocked.state(), it.getValue().name()))
             .toList();
     if (!alone && !names.isEmpty()) {
       lockLatest(session, names, waiting(session, statement.nowait()));

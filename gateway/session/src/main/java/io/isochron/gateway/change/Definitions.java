@@ -48,13 +48,11 @@ public final class Definitions {
 
   public static Result create(SessionState session, Statement.CreateTable statement) {
     String tag = "CREATE TABLE";
-    if (statement.table().schema() != null) {
-      throw SqlState.NOT_SUPPORTED.error("tables can be created only in the schema public");
-    }
+    String name = session.searchPath().place(session.fresh(), statement.table());
     requireKnown(statement.options().keySet());
     Command.Definition create =
         new Command.CreateTable(
-            statement.table().name(),
+            name,
             schema(statement, session.settings().zone()),
             engines(session.cluster(), statement.options()),
             HistoryStatements.age(statement.options(), HistoryStatements.HOT),
@@ -81,9 +79,10 @@ public final class Definitions {
     List<Table> living = new ArrayList<>();
     List<String> absent = new ArrayList<>();
     for (TableName name : statement.tables()) {
+      String stored = session.searchPath().find(state, name);
       // PURGE also reaches a table that has been dropped without it.
       Optional<Table> last =
-          ReadRules.everNamed(state, name)
+          ReadRules.everNamed(state, stored)
               .filter(table -> statement.purge() || table.droppedAt() == 0)
               .reduce((_, later) -> later);
       if (last.isEmpty() && !statement.ifExists()) {
@@ -92,8 +91,8 @@ public final class Definitions {
       last.ifPresent(table -> session.rights(state).require(Right.OWNER, table));
       last.ifPresent(table -> ids.add(table.id()));
       last.filter(table -> table.droppedAt() == 0).ifPresent(living::add);
-      if (!state.hasRelation(name.name())) {
-        absent.add(name.name());
+      if (!state.hasRelation(stored)) {
+        absent.add(stored);
       }
     }
 

@@ -1,5 +1,9 @@
 package io.isochron.gateway.change;
 
+import java.util.function.Predicate;
+
+import io.isochron.catalog.state.Namespace;
+
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Right;
@@ -30,7 +34,7 @@ public final class Granting {
     List<Right> rights =
         statement.privileges().stream().flatMap(it -> rights(it, statement)).distinct().toList();
     CatalogState state = session.fresh();
-    List<Securable> things = things(statement, state, session.rights(state)).distinct().toList();
+    List<Securable> things = things(statement, state, session).distinct().toList();
     List<String> users = statement.users().stream().distinct().toList();
     Definitions.submit(
         session,
@@ -41,7 +45,7 @@ public final class Granting {
   public static Result setOwner(SessionState session, Statement.SetOwner statement) {
     String tag = "ALTER TABLE";
     CatalogState state = session.fresh();
-    Optional<Securable> thing = find(state, statement.name());
+    Optional<Securable> thing = find(state, session.searchPath().find(state, statement.name()));
     if (thing.isPresent() || !statement.ifExists()) {
       Securable found = thing.orElseThrow(() -> ReadRules.undefined(statement.name().toString()));
       setOwner(session, state, found, statement.owner());
@@ -66,12 +70,12 @@ public final class Granting {
       throw SqlState.INVALID_GRANT.error(
           "invalid privilege type %s for %s".formatted(privilege, onSchema ? "schema" : "table"));
     }
-    if (privilege == Privilege.USAGE && statement.revoke()) {
+    if (privilege == Privilege.USAGE && statement.revoke() && statement.on() instanceof Granted.Schema(List<String> names) && names.contains(Namespace.PUBLIC)) {
       throw SqlState.NOT_SUPPORTED.error(
-          "every user has USAGE of the schema; revoke the rights on its tables");
+          "every user has USAGE of the schema public; revoke the rights on its tables");
     }
     return switch (privilege) {
-      case USAGE -> Stream.empty();
+      case USAGE -> Stream.of(Right.USAGE);
       case CREATE -> Stream.of(Right.CREATE);
       case SELECT -> Stream.of(Right.SELECT);
       case WRITE -> Stream.of(Right.WRITE);
@@ -81,46 +85,54 @@ public final class Granting {
       case TRUNCATE -> Stream.of(Right.TRUNCATE);
       case OWNER -> Stream.of(Right.OWNER);
       case ALL ->
-          statement.revoke()
-              ? Stream.of(Right.SELECT, Right.WRITE, Right.OWNER, Right.CREATE)
-              : onSchema ? Stream.of(Right.CREATE) : Stream.of(Right.SELECT, Right.WRITE);
+          Stream.concat(
+              onSchema ? Stream.of(Right.CREATE, Right.USAGE) : Stream.of(Right.SELECT, Right.WRITE),
+              statement.revoke() ? Stream.of(Right.OWNER) : Stream.empty());
     };
   }
 
   /** A revoke also reaches the dropped tables of a name, since their old deltas stay readable. */
   private static Stream<Securable> things(
-      Statement.Grant statement, CatalogState state, Rights rights) {
+      Statement.Grant statement, CatalogState state, SessionState session) {
+    Rights rights = session.rights(state);
     return switch (statement.on()) {
-      case Granted.Schema _ -> Stream.of(Securable.SCHEMA);
-      case Granted.AllTables _ ->
-          Stream.concat(
-                  state.tables().values().stream()
-                      .filter(table -> statement.revoke() || table.droppedAt() == 0)
-                      .map(table -> Securable.table(table.id())),
-                  state.views().values().stream().map(view -> Securable.view(view.id())))
-              .filter(thing -> rights.has(Right.OWNER, thing));
+      case Granted.Schema(List<String> names) -> names.stream().map(state.access()::schema);
+      case Granted.AllTables(List<String> schemas) -> {
+        schemas.forEach(state.access()::schema);
+        Predicate<String> isMeant = name -> schemas.contains(state.access().schemaOf(name));
+        yield Stream.concat(
+                state.tables().values().stream()
+                    .filter(table -> statement.revoke() || table.droppedAt() == 0)
+                    .filter(table -> isMeant.test(table.name()))
+                    .map(table -> Securable.table(table.id())),
+                state.views().values().stream()
+                    .filter(view -> isMeant.test(view.name()))
+                    .map(view -> Securable.view(view.id())))
+            .filter(thing -> rights.has(Right.OWNER, thing));
+      }
       case Granted.Named(List<TableName> names) ->
           names.stream()
+              .map(name -> session.searchPath().find(state, name))
               .flatMap(
                   name ->
                       Stream.concat(
                           Stream.of(
                               find(state, name)
-                                  .orElseThrow(() -> ReadRules.undefined(name.toString()))),
+                                  .orElseThrow(() -> ReadRules.undefined(name))),
                           tablesEverNamed(state, name)
                               .filter(it -> statement.revoke() && rights.has(Right.OWNER, it))));
     };
   }
 
   /** The view of this name, or else the last table that had it, even if that is dropped. */
-  private static Optional<Securable> find(CatalogState state, TableName name) {
-    View view = state.views().get(ReadRules.storedName(name));
+  private static Optional<Securable> find(CatalogState state, String name) {
+    View view = state.views().get(name);
     return view != null
         ? Optional.of(Securable.view(view.id()))
         : tablesEverNamed(state, name).reduce((_, later) -> later);
   }
 
-  private static Stream<Securable> tablesEverNamed(CatalogState state, TableName name) {
+  private static Stream<Securable> tablesEverNamed(CatalogState state, String name) {
     return ReadRules.everNamed(state, name).map(Table::id).map(Securable::table);
   }
 }

@@ -1,5 +1,9 @@
 package io.isochron.gateway.change;
 
+import io.isochron.sql.statement.TableName;
+
+import io.isochron.catalog.state.Namespace;
+
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Index;
@@ -25,10 +29,12 @@ public final class IndexDefinitions {
     String tag = "CREATE INDEX";
     CatalogState state = session.fresh();
     Table table =
-        ReadRules.table(state, ReadRules.storedName(statement.table()), state.lastDelta());
+        ReadRules.table(state, session.searchPath().find(state, statement.table()), state.lastDelta());
     // A missing column is an error even where IF NOT EXISTS would skip the index.
     statement.columns().forEach(table::column);
-    String name = statement.name() != null ? statement.name() : freeName(state, table, statement);
+    String schema = state.access().schemaOf(table.name());
+    String bare = statement.name() != null ? statement.name() : freeName(state, table, statement);
+    String name = session.searchPath().place(state, new TableName(schema, bare));
     try {
       if (keyedBy(state, name).isPresent()) {
         throw SqlState.DUPLICATE_TABLE.error("relation \"%s\" already exists".formatted(name));
@@ -62,9 +68,11 @@ public final class IndexDefinitions {
   /** As PostgreSQL names an index. */
   private static String freeName(CatalogState state, Table table, Statement.CreateIndex index) {
     String columns = String.join("_", index.columns());
-    String name = IndexNames.of(table.name(), columns, "idx");
-    for (int number = 1; state.hasRelation(name); number++) {
-      name = IndexNames.of(table.name(), columns, "idx" + number);
+    String schema = state.access().schemaOf(table.name());
+    String bare = state.access().bareName(table.name());
+    String name = IndexNames.of(bare, columns, "idx");
+    for (int number = 1; state.hasRelation(Namespace.storedName(schema, name)); number++) {
+      name = IndexNames.of(bare, columns, "idx" + number);
     }
     return name;
   }
@@ -89,8 +97,14 @@ public final class IndexDefinitions {
   /** The table whose primary key's index has this name. */
   private static Optional<Table> keyedBy(CatalogState state, String name) {
     return state.tables().values().stream()
-        .filter(table -> table.droppedAt() == 0 && IndexNames.ofKey(table.name()).equals(name))
+        .filter(table -> table.droppedAt() == 0 && keyName(state, table).equals(name))
         .findFirst();
+  }
+
+  private static String keyName(CatalogState state, Table table) {
+    return Namespace.storedName(
+        state.access().schemaOf(table.name()),
+        IndexNames.ofKey(state.access().bareName(table.name())));
   }
 
   public static Result drop(SessionState session, Statement.DropIndexes statement) {
@@ -98,7 +112,7 @@ public final class IndexDefinitions {
     CatalogState state = session.fresh();
     List<String> names =
         statement.names().stream()
-            .map(ReadRules::storedName)
+            .map(name -> session.searchPath().find(state, name))
             .filter(name -> isIndex(state, name) || !statement.ifExists())
             .toList();
     if (!names.isEmpty()) {

@@ -98,7 +98,7 @@ public final class LoneChange {
     Transaction.requireWritable(settings);
     if (session.transaction().isBlank(settings)) {
       CatalogState locked = Changes.take(session, statement.table());
-      session.transaction().watchReads(ReadRules.latest(locked, statement.table()));
+      session.transaction().watchReads(ReadRules.latest(locked, session.searchPath(), statement.table()));
       return Changes.runHolding(session, statement, locked, parameters, planner);
     }
     return Changes.run(session, statement, parameters, planner);
@@ -124,7 +124,7 @@ public final class LoneChange {
             session
                     .transaction()
                     .expectByKey(
-                        ReadRules.latest(locked, statement.table()), tries < 2 * MOST_TRIES)
+                        ReadRules.latest(locked, session.searchPath(), statement.table()), tries < 2 * MOST_TRIES)
                 ::quicklyRead;
         Snapshot snapshot = new Snapshot(session, parameters).knowing(locked);
         return Changes.runAndCommit(session, statement, locked, snapshot, parameters, planner);
@@ -157,7 +157,7 @@ public final class LoneChange {
   /** Returns null if a longer write holds the table, or the user has only some of WRITE. */
   private @Nullable Result runUnlocked(boolean guessing) {
     CatalogState known = guessing ? session.cluster().catalog().state() : session.fresh();
-    Table table = ReadRules.latest(known, statement.table());
+    Table table = ReadRules.latest(known, session.searchPath(), statement.table());
     if (session.cluster().writes().queues().isHeldForLong(table.id())
         || !known.rights(session.user()).has(Right.WRITE, Securable.table(table.id()))) {
       return null;

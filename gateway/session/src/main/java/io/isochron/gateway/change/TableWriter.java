@@ -57,7 +57,8 @@ final class TableWriter {
   /** Takes the table. The caller must end with {@link #finish} or {@link #fail}. */
   TableWriter(SessionState session, TableName name, CatalogState fresh) {
     Settings settings = session.settings();
-    int id = ReadRules.latest(fresh, name).id();
+    Table named = ReadRules.latest(fresh, session.searchPath(), name);
+    int id = named.id();
     this.session = session;
     stream = session.transaction().stream(id, settings);
     overlay = session.transaction().overlay();
@@ -69,7 +70,7 @@ final class TableWriter {
             ? CatalogView.of(fresh)
             : session.definitions().over(session.cluster().catalog().state());
     Table table = locked.state().tables().get(id);
-    if (table == null || table.droppedAt() != 0 || !table.name().equals(name.name())) {
+    if (table == null || table.droppedAt() != 0 || !table.name().equals(named.name())) {
       stream.fail();
       throw SqlState.ROLLED_BACK.error("the write was rolled back, and its table has gone");
     }

@@ -1,5 +1,7 @@
 package io.isochron.gateway.change;
 
+import io.isochron.gateway.read.SearchPath;
+
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.DeltaRecord;
@@ -76,7 +78,7 @@ public final class Undo {
   public static Result restore(SessionState session, Statement.Restore statement) {
     Undo undo = new Undo(session);
     long delta = undo.snapshot.deltaOf(statement.delta());
-    Table table = undo.stillLiving(ReadRules.storedName(statement.table()), delta);
+    Table table = undo.stillLiving(session.searchPath().find(undo.state, statement.table()), delta);
     if (statement.delta() instanceof Operand.Tag(String tag)
         && !undo.state.tag(tag).tables().contains(table.id())) {
       throw SqlState.INVALID_PARAMETER.error(
@@ -169,7 +171,7 @@ public final class Undo {
    * Undoes a table's deltas after one and up to another, and returns how many rows that changes.
    */
   private long stage(Table table, long after, long through) {
-    TableWriter writer = new TableWriter(session, new TableName(null, table.name()), state);
+    TableWriter writer = new TableWriter(session, SearchPath.qualified(state, table.name()), state);
     try {
       TableAccess history = writer.since(after);
       Schema then = history.table().schemaAt(after);

@@ -1,5 +1,7 @@
 package io.isochron.gateway.change;
 
+import io.isochron.catalog.state.Namespace;
+
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
@@ -38,14 +40,12 @@ public final class ViewDefinitions {
 
   public static Result create(SessionState session, Statement.CreateView statement) {
     String what = "CREATE VIEW";
-    if (statement.view().schema() != null) {
-      throw SqlState.NOT_SUPPORTED.error("views can be created only in the schema public");
-    }
     if (statement.query().source().text().length() > MAX_CHARACTERS) {
       throw SqlState.LIMIT_EXCEEDED.error(
           "a view's query can have at most " + MAX_CHARACTERS + " characters; split it up");
     }
     Snapshot snapshot = new Snapshot(session, Parameters.NONE);
+    String stored = session.searchPath().place(snapshot.state(), statement.view());
     ZoneId zone = session.settings().zone();
     Planned.Select query;
     try (Expansions views =
@@ -58,6 +58,7 @@ public final class ViewDefinitions {
     Map<String, Integer> tables = new TreeMap<>();
     Map<String, Integer> views = new TreeMap<>();
     Map<String, Long> tags = new TreeMap<>();
+    Map<String, String> homes = new TreeMap<>();
     Set<Integer> pastTables = new TreeSet<>();
     query
         .resolved()
@@ -65,6 +66,10 @@ public final class ViewDefinitions {
             (reference, relation) -> {
               if (reference.view() != null) {
                 return;
+              }
+              String home = snapshot.state().access().schemaOf(relation.name());
+              if (reference.name().schema() == null && !home.equals(Namespace.PUBLIC)) {
+                homes.put(reference.name().name(), home);
               }
               for (Operand argument : reference.arguments()) {
                 if (argument instanceof Operand.Tag(String tag)) {
@@ -83,7 +88,7 @@ public final class ViewDefinitions {
     View view =
         new View(
             0,
-            statement.view().name(),
+            stored,
             statement.query().source().text().strip(),
             columns(statement.columns(), query),
             snapshot.committed().lastDelta(),
@@ -92,7 +97,7 @@ public final class ViewDefinitions {
             views,
             List.copyOf(pastTables),
             zone.getId(),
-            tags);
+            tags, Map.of(), homes);
     Map<String, List<Column>> planned = new TreeMap<>();
     views
         .keySet()
@@ -119,7 +124,7 @@ public final class ViewDefinitions {
     List<String> names = new ArrayList<>();
     List<String> absent = new ArrayList<>();
     for (TableName view : statement.views()) {
-      String name = ReadRules.storedName(view);
+      String name = session.searchPath().find(state, view);
       if (state.views().containsKey(name)) {
         names.add(name);
       } else if (state.table(name, state.lastDelta()).isPresent()) {

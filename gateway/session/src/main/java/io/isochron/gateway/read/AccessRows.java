@@ -29,7 +29,7 @@ record AccessRows(CatalogState state, Rights rights) {
 
   Stream<List<@Nullable Object>> grants() {
     return Stream.of(
-            rows(Securable.SCHEMA, "public", 0),
+            state.access().schemaNames().flatMap(it -> rows(state.access().schema(it), it, 0)),
             state.tables().values().stream()
                 .flatMap(it -> rows(Securable.table(it.id()), it.name(), it.droppedAt())),
             state.views().values().stream()

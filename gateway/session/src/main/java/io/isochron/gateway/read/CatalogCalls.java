@@ -1,5 +1,7 @@
 package io.isochron.gateway.read;
 
+import static io.isochron.sql.statement.Statement.identifier;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -30,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The functions of {@code pg_catalog}, for one statement. */
 record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
-  private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
 
   /** The first argument is not NULL. */
   @Nullable Object answer(CatalogFunction function, Rows in, int row) {
@@ -57,25 +58,25 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
               .orElse(null);
       case REGTYPEIN -> PgTypes.oid(parse(text, TypeNames::read));
       case REGNAMESPACEIN ->
-          Optional.ofNullable(CatalogObjects.SCHEMAS.get(parse(text, Tokens::name)))
+          Optional.ofNullable(objects.get().schemas().get(parse(text, Tokens::name)))
               .orElseThrow(
                   () -> SqlState.UNDEFINED_OBJECT.error("schema \"" + text + "\" does not exist"));
       case REGCLASSOUT ->
           objects
               .get()
               .find(oid)
-              .map(it -> (it.isVisible() ? "" : it.schema() + ".") + quoted(it.name()))
+              .map(objects.get()::sqlName)
               .orElse(Long.toString(oid));
       case REGTYPEOUT -> typeName(oid, 0).orElse(Long.toString(oid));
       case REGNAMESPACEOUT ->
-          CatalogObjects.SCHEMAS.entrySet().stream()
+          objects.get().schemas().entrySet().stream()
               .filter(it -> it.getValue() == oid)
               .map(Map.Entry::getKey)
               .findAny()
               .orElse(Long.toString(oid));
-      case QUOTE_IDENT -> quoted(text);
+      case QUOTE_IDENT -> identifier(text);
       case FORMAT_TYPE -> typeName(oid, number(in, 1, row)).orElse("???");
-      case PG_TABLE_IS_VISIBLE -> objects.get().find(oid).map(Entry::isVisible).orElse(null);
+      case PG_TABLE_IS_VISIBLE -> objects.get().find(oid).map(objects.get()::isVisible).orElse(null);
       case PG_TYPE_IS_VISIBLE -> true;
       case PG_GET_USERBYID -> objects.get().roleName(oid).orElse("unknown (OID=" + oid + ")");
       case PG_GET_EXPR -> text;
@@ -142,29 +143,22 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
   /** One column's name, or for column 0 the whole statement. */
   private static String index(Entry index, long column) {
     if (column == 0) {
-      return "CREATE %sINDEX %s ON public.%s USING btree %s"
+      return "CREATE %sINDEX %s ON %s.%s USING btree %s"
           .formatted(
               index.isPrimaryKey() ? "UNIQUE " : "",
-              quoted(index.name()),
-              quoted(requireNonNull(index.definition())),
+              identifier(index.name()),
+              identifier(index.schema()),
+              identifier(requireNonNull(index.definition())),
               columnList(index));
     }
     return column < 0 || column > index.columns().size()
         ? ""
-        : quoted(index.columns().get((int) column - 1).name());
+        : identifier(index.columns().get((int) column - 1).name());
   }
 
   private static String columnList(Entry index) {
     return index.columns().stream()
-        .map(it -> quoted(it.name()))
+        .map(it -> identifier(it.name()))
         .collect(Collectors.joining(", ", "(", ")"));
-  }
-
-  private static String quoted(String name) {
-    return PLAIN_NAME.matcher(name).matches()
-            && !Keywords.RESERVED.contains(name)
-            && !Keywords.QUOTED.contains(name)
-        ? name
-        : Statement.quoted(name);
   }
 }

@@ -1,5 +1,7 @@
 package io.isochron.gateway.read;
 
+import io.isochron.sql.statement.Statement;
+
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.Access;
@@ -27,9 +29,13 @@ import org.jspecify.annotations.Nullable;
  * clients know them by.
  */
 final class CatalogObjects {
-  static final Map<String, Long> SCHEMAS =
-      new TreeMap<>(
-          Map.of("pg_catalog", 11L, "public", 2200L, "information_schema", 2201L, "sys", 2202L));
+  static final Map<String, Long> BUILT_IN_SCHEMAS =
+      Map.of("pg_catalog", 11L, "information_schema", 2201L, "sys", 2202L);
+
+  private static final long PUBLIC = 2200;
+
+  /** The other schemas are numbered from here, by their ids. */
+  private static final long FIRST_SCHEMA = 2_100_000_000;
 
   private static final long ADMIN = 10;
 
@@ -64,11 +70,6 @@ final class CatalogObjects {
     boolean isPrimaryKey() {
       return kind.equals("i") && oid < FIRST_INDEX;
     }
-
-    /** Whether its name needs no schema. */
-    boolean isVisible() {
-      return schema.equals("public") || schema.equals("pg_catalog") && name.startsWith("pg_");
-    }
   }
 
   private final Access access;
@@ -77,9 +78,17 @@ final class CatalogObjects {
   private final Map<Long, Entry> byOid = new TreeMap<>();
   private final Map<TableName, Entry> byName = new HashMap<>();
 
-  CatalogObjects(CatalogState state, Rights rights) {
+  private final Map<String, Long> schemas = new TreeMap<>(BUILT_IN_SCHEMAS);
+  private final List<String> path;
+
+  CatalogObjects(CatalogState state, Rights rights, SearchPath searchPath) {
     this.rights = rights;
     access = state.access();
+    path = searchPath.schemas(state);
+    for (String name : access.schemaNames().toList()) {
+      int id = access.schema(name).id();
+      schemas.put(name, id == 0 ? PUBLIC : FIRST_SCHEMA + id);
+    }
     access
         .users()
         .keySet()
@@ -109,8 +118,8 @@ final class CatalogObjects {
         add(
             new Entry(
                 oid(view.id()) + 2,
-                "public",
-                view.name(),
+                access.schemaOf(view.name()),
+ access.bareName(view.name()),
                 "v",
                 access.on(thing).owner(),
                 view.columns(),
@@ -127,24 +136,24 @@ final class CatalogObjects {
     add(
         new Entry(
             oid,
-            "public",
-            table.name(),
+            access.schemaOf(table.name()),
+ access.bareName(table.name()),
             "r",
             owner,
             columns,
             places(table, table.schema().keyIds()),
             null));
-    addIndex(oid + 1, IndexNames.ofKey(table.name()), table, table.schema().keyIds(), owner);
+    addIndex(oid + 1, IndexNames.ofKey(access.bareName(table.name())), table, table.schema().keyIds(), owner);
     for (int nth = 0; nth < table.indexes().size(); nth++) {
       Index index = table.indexes().get(nth);
       long own = FIRST_INDEX + (long) Index.MOST_A_TABLE * table.id() + nth;
-      addIndex(own, index.name(), table, index.columns(), owner);
+      addIndex(own, access.bareName(index.name()), table, index.columns(), owner);
     }
   }
 
   private void addIndex(long oid, String name, Table table, List<Integer> ids, String owner) {
     List<Column> columns = ids.stream().map(table.schema()::column).toList();
-    add(new Entry(oid, "public", name, "i", owner, columns, places(table, ids), table.name()));
+    add(new Entry(oid, access.schemaOf(table.name()), name, "i", owner, columns, places(table, ids), access.bareName(table.name())));
   }
 
   private static List<Integer> places(Table table, List<Integer> ids) {
@@ -155,7 +164,7 @@ final class CatalogObjects {
   /** The table of an index. */
   Optional<Entry> indexed(Entry entry) {
     return entry.kind.equals("i")
-        ? find(new TableName(null, requireNonNull(entry.definition)))
+        ? find(new TableName(entry.schema, requireNonNull(entry.definition)))
         : Optional.empty();
   }
 
@@ -166,7 +175,7 @@ final class CatalogObjects {
   private void add(Entry entry) {
     byOid.put(entry.oid, entry);
     byName.merge(
-        new TableName(entry.isVisible() ? null : entry.schema, entry.name),
+        new TableName(entry.schema, entry.name),
         entry,
         (one, other) -> other.kind.equals("i") ? one : other);
   }
@@ -195,7 +204,32 @@ final class CatalogObjects {
   }
 
   Optional<Entry> find(TableName name) {
-    boolean bare = "pg_catalog".equals(name.schema()) && name.name().startsWith("pg_");
-    return Optional.ofNullable(byName.get(bare ? new TableName(null, name.name()) : name));
+    List<String> searched =
+        name.schema() != null
+            ? List.of(name.schema())
+            : name.name().startsWith("pg_") ? List.of("pg_catalog") : path;
+    return searched.stream()
+        .flatMap(schema -> Stream.ofNullable(byName.get(new TableName(schema, name.name()))))
+        .findFirst();
+  }
+
+  /** Whether an entry's name needs no schema. */
+  boolean isVisible(Entry entry) {
+    return find(new TableName(null, entry.name)).filter(it -> it.schema.equals(entry.schema)).isPresent();
+  }
+
+  /** An entry's name as SQL text, with its schema if it needs that. */
+  String sqlName(Entry entry) {
+    return (isVisible(entry) ? "" : Statement.identifier(entry.schema) + ".")
+        + Statement.identifier(entry.name);
+  }
+
+  /** Their oids, by name. */
+  Map<String, Long> schemas() {
+    return schemas;
+  }
+
+  long ownerOfSchema(String name) {
+    return access.findSchema(name).map(it -> roleOid(access.on(it).owner())).orElse(ADMIN);
   }
 }

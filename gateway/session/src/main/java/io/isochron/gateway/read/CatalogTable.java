@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** The facts from which {@code catalogs.sql} makes PostgreSQL's catalogs. They show the present. */
 @SuppressWarnings("ImmutableEnumChecker") // The lists of columns are immutable.
 enum CatalogTable {
-  SCHEMAS("oid name", BIGINT, TEXT),
+  SCHEMAS("oid name owner", BIGINT, TEXT, BIGINT),
   RELATIONS(
       "oid schema name kind width key owner indexed",
       BIGINT,
@@ -79,8 +79,8 @@ enum CatalogTable {
     Stream<List<@Nullable Object>> rows =
         switch (this) {
           case SCHEMAS ->
-              CatalogObjects.SCHEMAS.entrySet().stream()
-                  .map(it -> Cells.row(it.getValue(), it.getKey()));
+              objects.get().schemas().entrySet().stream()
+                  .map(it -> Cells.row(it.getValue(), it.getKey(), objects.get().ownerOfSchema(it.getKey())));
           case RELATIONS -> objects.get().all().map(it -> row(it, objects.get()));
           case ROLES ->
               objects
@@ -109,7 +109,7 @@ enum CatalogTable {
     String key = it.key().stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
     return Cells.row(
         it.oid(),
-        CatalogObjects.SCHEMAS.get(it.schema()),
+        objects.schemas().get(it.schema()),
         it.name(),
         it.kind(),
         it.columns().size(),

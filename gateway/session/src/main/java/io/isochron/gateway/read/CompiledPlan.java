@@ -1,5 +1,7 @@
 package io.isochron.gateway.read;
 
+import io.isochron.sql.statement.TableName;
+
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.LightQuery;
 import io.isochron.executor.Query;
@@ -110,6 +112,11 @@ public record CompiledPlan(
             && List.of(DataType.INTEGER, DataType.BIGINT, DataType.TEXT).contains(cast.type())
         ? cast.operand()
         : selected;
+  }
+
+  /** The name as it was written, in a plan that names one table. */
+  TableName soleName() {
+    return planned.resolved().keySet().iterator().next().name();
   }
 
   public boolean readsTables() {

@@ -1,5 +1,7 @@
 package io.isochron.gateway.read;
 
+import io.isochron.sql.statement.TableName;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.isochron.catalog.state.CatalogState;
@@ -26,12 +28,14 @@ abstract class EarlyRead<T> {
   record Found<T>(long statementDelta, T rows) {}
 
   final SessionState session;
+  private final TableName written;
   private final TableRef planned;
   private final @Nullable Long fixedDelta;
   private final OptionalLong namedDelta;
 
-  EarlyRead(SessionState session, TableRef planned, OptionalLong namedDelta) {
+  EarlyRead(SessionState session, TableName written, TableRef planned, OptionalLong namedDelta) {
     this.session = session;
+    this.written = written;
     this.planned = planned;
     this.namedDelta = namedDelta;
     fixedDelta = session.fixedDelta();
@@ -128,6 +132,7 @@ abstract class EarlyRead<T> {
             && delta >= table.floor()
             && table.existsAt(delta)
             && table.name().equals(planned.name())
+            && session.searchPath().stillMeans(state, written, table.name())
             && table.schemaAt(delta).equals(planned.schema())
         ? table
         : null;

@@ -1,5 +1,7 @@
 package io.isochron.gateway.read;
 
+import io.isochron.sql.statement.TableName;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.isochron.catalog.state.Table;
@@ -30,8 +32,8 @@ public final class KeyLookup extends EarlyRead<StoredRow> {
   private final long began;
 
   private KeyLookup(
-      SessionState session, PointRead read, Parameters parameters, Vector[] keyParts) {
-    super(session, read.table(), read.delta(parameters::get));
+      SessionState session, TableName name, PointRead read, Parameters parameters, Vector[] keyParts) {
+    super(session, name, read.table(), read.delta(parameters::get));
     this.read = read;
     this.keyParts = keyParts;
     key = read.encode(keyParts);
@@ -50,7 +52,7 @@ public final class KeyLookup extends EarlyRead<StoredRow> {
     if (read == null || keyParts == null) {
       return LightRead.run(session, plan, parameters, general);
     }
-    KeyLookup lookup = new KeyLookup(session, read, parameters, keyParts);
+    KeyLookup lookup = new KeyLookup(session, plan.soleName(), read, parameters, keyParts);
     return lookup
         .run()
         .exceptionallyCompose(KeyLookup::unlessTooLarge)

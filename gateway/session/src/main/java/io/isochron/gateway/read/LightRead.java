@@ -1,5 +1,7 @@
 package io.isochron.gateway.read;
 
+import io.isochron.sql.statement.TableName;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.isochron.catalog.state.Table;
@@ -24,10 +26,11 @@ import java.util.function.ToIntFunction;
 final class LightRead extends EarlyRead<Optional<List<KeyedRow>>> {
   private final FewRows wanted;
 
-  private LightRead(SessionState session, LightQuery query, LightQuery.Input input) {
+  private LightRead(SessionState session, TableName name, LightQuery query, LightQuery.Input input) {
     long[] arguments = input.arguments();
     super(
         session,
+ name,
         query.table(),
         arguments.length == 0 ? OptionalLong.empty() : OptionalLong.of(arguments[0]));
     wanted = input.rows();
@@ -54,7 +57,7 @@ final class LightRead extends EarlyRead<Optional<List<KeyedRow>>> {
     if (input == null || known == null || !way(session, known, input.rows()).isPossible()) {
       return general.get();
     }
-    return new LightRead(session, query, input)
+    return new LightRead(session, plan.soleName(), query, input)
         .run()
         .thenCompose(
             found -> {

@@ -238,7 +238,7 @@ public final class Queries {
   }
 
   public Result check(Statement.CheckTable statement) {
-    String name = ReadRules.storedName(statement.table());
+    String name = session.searchPath().find(snapshot.state(), statement.table());
     if (statement.delta() == null && snapshot.readsAltered(name) || snapshot.changesEngines(name)) {
       throw CatalogView.uncommitted(
           "CHECK TABLE compares the engines, but \"%s\" has changes of this transaction"

@@ -29,28 +29,21 @@ public final class ReadRules {
   }
 
   /** The table that has a name now. */
-  public static Table latest(CatalogState state, TableName name) {
-    if (state.views().containsKey(name.toString()) || BuiltIns.find(name) != null) {
+  public static Table latest(CatalogState state, SearchPath path, TableName name) {
+    String stored = path.find(state, name);
+    if (state.views().containsKey(stored) || BuiltIns.find(name) != null) {
       throw isView(name);
     }
-    return table(state, storedName(name), state.lastDelta());
+    return table(state, stored, state.lastDelta());
   }
 
-  /** The tables that have had a name and are not purged, oldest first. */
-  public static Stream<Table> everNamed(CatalogState state, TableName name) {
-    return state.tableIds().getOrDefault(storedName(name), List.of()).stream()
+  /** The tables that have had a stored name and are not purged, oldest first. */
+  public static Stream<Table> everNamed(CatalogState state, String name) {
+    return state.tableIds().getOrDefault(name, List.of()).stream()
         .flatMap(id -> Stream.ofNullable(state.tables().get(id)));
   }
 
-  /** The catalog's name for a user's table. Refuses any other schema. */
-  public static String storedName(TableName name) {
-    if (name.schema() == null) {
-      return name.name();
-    }
-    throw BuiltIns.find(name) != null ? isView(name) : undefined(name.toString());
-  }
-
-  private static IsochronException isView(TableName name) {
+  static IsochronException isView(TableName name) {
     return SqlState.WRONG_OBJECT_TYPE.error(
         "\"" + name + "\" is a view, which can only be queried");
   }

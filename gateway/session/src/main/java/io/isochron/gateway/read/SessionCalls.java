@@ -1,5 +1,9 @@
 package io.isochron.gateway.read;
 
+import java.util.stream.Collectors;
+
+import java.util.stream.Stream;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -37,7 +41,7 @@ final class SessionCalls {
   /** Made once, so that all of a statement sees the same. */
   CatalogObjects objects() {
     if (objects == null) {
-      objects = new CatalogObjects(snapshot.state(), snapshot.rights());
+      objects = new CatalogObjects(snapshot.state(), snapshot.rights(), session.searchPath());
     }
     return objects;
   }
@@ -90,10 +94,21 @@ final class SessionCalls {
       case NOW -> session.transaction().startedAt();
       case CURRENT_USER -> session.user();
       case CURRENT_DATABASE -> session.database();
-      case CURRENT_SCHEMA -> "public";
+      case CURRENT_SCHEMA -> schemas(false).findFirst().orElse(null);
+      case CURRENT_SCHEMAS ->
+          schemas(number(in, 0, row) == 1)
+              .map(it -> '"' + it.replaceAll("[\"\\\\]", "\\\\$0") + '"')
+              .collect(Collectors.joining(",", "{", "}"));
       case PG_BACKEND_PID -> session.processId();
       case PG_ADVISORY_UNLOCK_ALL -> "";
     };
+  }
+
+  private Stream<String> schemas(boolean withImplicit) {
+    SearchPath path = session.searchPath();
+    boolean withCatalog = withImplicit || path.listed().indexOf("pg_catalog") == 0;
+    return Stream.concat(
+        Stream.of("pg_catalog").filter(_ -> withCatalog), path.schemas(snapshot.state()).stream());
   }
 
   private boolean cancelWrite(long id, Settings settings) {

@@ -1,5 +1,9 @@
 package io.isochron.gateway.read;
 
+import io.isochron.catalog.state.Namespace;
+
+import static java.util.Objects.requireNonNullElse;
+
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Catalog;
@@ -270,6 +274,7 @@ public final class Snapshot implements Tables {
   public Relation resolve(Reference reference) {
     Relation builtIn = BuiltIns.find(reference.name());
     if (builtIn != null) {
+      session.searchPath().requireOwnDatabase(reference.name());
       requireLatest();
       return builtIn;
     }
@@ -278,7 +283,7 @@ public final class Snapshot implements Tables {
     if (joined != null && reference.written()) {
       var _ = Write.requireOpen(committed(), joined); // The table may have gone with it.
     }
-    String name = ReadRules.storedName(reference.name());
+    String name = storedName(reference);
     var view = state().views().get(name);
     if (view != null && meansView(reference, name)) {
       require(reference, Securable.view(view.id()));
@@ -290,6 +295,17 @@ public final class Snapshot implements Tables {
     requireSameTable(reference, span);
     require(reference, Securable.table(span.table.id()));
     return new Stored(span.table.id(), span.table.name(), span.table.schemaAt(span.last));
+  }
+
+  /** In a view, a name stays in the schema in which its writer found it. */
+  private String storedName(Reference reference) {
+    TableName name = reference.name();
+    var holder = holder(reference);
+    if (holder == null) {
+      return session.searchPath().find(state(), name);
+    }
+    String home = holder.homes().getOrDefault(name.name(), Namespace.PUBLIC);
+    return SearchPath.inSchema(state(), requireNonNullElse(name.schema(), home), name.name());
   }
 
   /** The user's view whose query holds a reference, if one does. */
@@ -455,9 +471,9 @@ public final class Snapshot implements Tables {
   }
 
   Span span(Reference reference) {
-    String name = ReadRules.storedName(reference.name());
+    String name = storedName(reference);
     if (parameters == null && reference.hasParameter()) {
-      return guesses.of(reference, everMeant(reference.name()));
+      return guesses.of(reference, everMeant(name));
     }
     DataType type =
         reference.period() == TableRef.Period.AS_OF_TIME ? DataType.TIMESTAMPTZ : DataType.BIGINT;
@@ -472,7 +488,7 @@ public final class Snapshot implements Tables {
   }
 
   /** Each set of columns of each table that has had a name, newest first. */
-  private List<Span> everMeant(TableName name) {
+  private List<Span> everMeant(String name) {
     List<Span> all =
         ReadRules.everNamed(state(), name)
             .flatMap(
@@ -480,7 +496,7 @@ public final class Snapshot implements Tables {
                     table.schemas().stream().map(it -> new Span(table, it.since(), it.since())))
             .toList();
     if (all.isEmpty()) {
-      throw ReadRules.undefined(name.name());
+      throw ReadRules.undefined(name);
     }
     return all.reversed();
   }

@@ -1,5 +1,7 @@
 package io.isochron.gateway.session;
 
+import io.isochron.gateway.read.SearchPath;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.isochron.catalog.state.CatalogState;
@@ -79,6 +81,10 @@ public final class SessionState {
 
   public Account memory() {
     return client.memory();
+  }
+
+  public SearchPath searchPath() {
+    return new SearchPath(settings().searchPath(), user(), database());
   }
 
   public String database() {

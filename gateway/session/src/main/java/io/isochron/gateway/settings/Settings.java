@@ -1,5 +1,7 @@
 package io.isochron.gateway.settings;
 
+import java.util.List;
+
 import io.isochron.coordinator.read.ReadOptions;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -20,6 +22,7 @@ public final class Settings {
   private final Duration idleTimeout;
   private final Duration lockTimeout;
   private final ZoneId zone;
+  private final List<String> searchPath;
 
   private Settings(Map<Setting, String> changed) {
     this.changed = changed;
@@ -31,6 +34,7 @@ public final class Settings {
     idleTimeout = span(Setting.IDLE_IN_TRANSACTION);
     lockTimeout = span(Setting.LOCK_TIMEOUT);
     zone = SettingValues.parseZone(get(Setting.TIME_ZONE));
+    searchPath = SchemaList.names(get(Setting.SEARCH_PATH));
   }
 
   /** Those of a new connection. */
@@ -107,6 +111,10 @@ public final class Settings {
   /** Zero is no limit. */
   public Duration idleTimeout() {
     return idleTimeout;
+  }
+
+  public List<String> searchPath() {
+    return searchPath;
   }
 
   public ZoneId zone() {

@@ -203,8 +203,7 @@ final class CallBinder {
       return Functions.call("current_schemas", withImplicit);
     }
     Expr names =
-        Exprs.when(
-            withImplicit, List.of(Exprs.untyped("{pg_catalog,public}")), Exprs.untyped("{public}"));
+session(SessionFunction.CURRENT_SCHEMAS, withImplicit);
     return Exprs.cast(names, DataType.arrayOf(DataType.TEXT));
   }
 

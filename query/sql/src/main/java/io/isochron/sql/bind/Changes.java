@@ -278,7 +278,7 @@ public final class Changes {
   }
 
   private FromBinder.From named(FromBinder.From rows) {
-    return alias.equals(table.name()) ? rows.inSchema("public") : rows;
+    return rows.inSchema(table.schemaAs(alias));
   }
 
   private Planned.Change update() {

@@ -1,5 +1,7 @@
 package io.isochron.sql.bind;
 
+import org.jspecify.annotations.Nullable;
+
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
@@ -41,7 +43,7 @@ final class FromBinder {
     }
 
     /** One table or view, which may now be named with its schema too. */
-    From inSchema(String schema) {
+    From inSchema(@Nullable String schema) {
       Range only = ranges.getFirst();
       return of(node, new Range(schema, only.name(), only.columns(), only.hidden(), only.key()));
     }

@@ -76,7 +76,7 @@ final class OnConflict {
     From present =
         new TableBinder(queries)
             .stored(alias, TableRef.current(table.id(), table.name(), table.schema()));
-    present = alias.equals(table.name()) ? present.inSchema("public") : present;
+    present = present.inSchema(table.schemaAs(alias));
     List<Expr> offered = excluded.everything().values();
     List<Expr> held = present.everything().values();
     List<Column> columns = table.schema().columns();

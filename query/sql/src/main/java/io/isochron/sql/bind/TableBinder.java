@@ -92,9 +92,8 @@ final class TableBinder {
 
   /** A table's name, written as one or, for {@code changes()}, as a string. */
   private TableName name(SqlNode node) {
-    if (node instanceof SqlIdentifier id && !id.isStar() && id.names.size() <= 2) {
-      String schema = id.isSimple() ? "public" : id.names.getFirst();
-      return new TableName(schema.equals("public") ? null : schema, id.names.getLast());
+    if (node instanceof SqlIdentifier id && !id.isStar()) {
+      return TableName.of(id.names);
     }
     Token string = syntax.value(node);
     if (string != null && string.kind() == Token.Kind.STRING) {
@@ -158,10 +157,9 @@ final class TableBinder {
       queries.binding.uses().watch(table, from.columns());
     }
     if (reference.isLatest()) {
-      from = Views.asSeen(from, relation, queries.seen.get(name.toString()), queries.binding);
+      from = Views.asSeen(from, relation, queries.seen.get(relation.name()), queries.binding);
     }
-    return from.inSchema(
-        requireNonNullElse(name.schema(), name.name().startsWith("pg_") ? "pg_catalog" : "public"));
+    return from.inSchema(relation.schemaAs(name.name()));
   }
 
   /** An instant in a form that means the same to every reader. */

@@ -1,5 +1,9 @@
 package io.isochron.sql.statement;
 
+import io.isochron.sql.lex.Token;
+
+import java.util.function.Supplier;
+
 import io.isochron.core.error.SqlState;
 import io.isochron.sql.lex.Tokens;
 import java.util.Locale;
@@ -137,6 +141,10 @@ final class SessionStatements {
       String zone = tokens.acceptAny("local", "default") ? null : tokens.value();
       return new Statement.SetSetting("timezone", zone, local);
     }
+    if (tokens.at("schema") && tokens.peek(1).kind() == Token.Kind.STRING) {
+      tokens.expect("schema");
+      return new Statement.SetSetting("search_path", Statement.identifier(tokens.string()), local);
+    }
     if (tokens.accept("names")) {
       return new Statement.SetSetting("client_encoding", tokens.value(), local);
     }
@@ -144,7 +152,9 @@ final class SessionStatements {
     if (!tokens.accept("to")) {
       tokens.expect("=");
     }
-    String value = tokens.accept("default") ? null : String.join(", ", tokens.list(tokens::value));
+    Supplier<String> item =
+        name.equals("search_path") ? () -> Statement.identifier(tokens.value()) : tokens::value;
+    String value = tokens.accept("default") ? null : String.join(", ", tokens.list(item));
     return new Statement.SetSetting(name, value, local);
   }
 

@@ -1,5 +1,7 @@
 package io.isochron.sql.statement;
 
+import io.isochron.sql.lex.Keywords;
+
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +87,15 @@ public sealed interface Statement {
 
   record DropView(List<TableName> views, boolean ifExists, boolean cascade) implements Statement {}
 
+  /** CREATE SCHEMA. With no owner it is the session's user's, and with no name it has its owner's. */
+  record CreateSchema(@Nullable String name, boolean ifNotExists, @Nullable String owner)
+      implements Statement {}
+
+  /** ALTER SCHEMA with OWNER TO, to the session's user if the owner is null. */
+  record SetSchemaOwner(String name, @Nullable String owner) implements Statement {}
+
+  record DropSchemas(List<String> names, boolean ifExists, boolean cascade) implements Statement {}
+
   record LockTables(List<TableName> tables, boolean nowait) implements Statement {}
 
   /** CHECK TABLE, at the session's delta if none is named. */
@@ -139,13 +150,13 @@ public sealed interface Statement {
     ALL
   }
 
-  /** What a grant is on. The schema is always {@code public}. */
+  /** What a grant is on. */
   sealed interface Granted {
     record Named(List<TableName> names) implements Granted {}
 
-    record AllTables() implements Granted {}
+    record AllTables(List<String> schemas) implements Granted {}
 
-    record Schema() implements Granted {}
+    record Schema(List<String> names) implements Granted {}
   }
 
   /** GRANT or REVOKE. */
@@ -209,6 +220,15 @@ public sealed interface Statement {
 
   /** UNLISTEN, which pools send to reset a connection. Nothing can be listened to. */
   record Unlisten() implements Statement {}
+
+  /** A name as PostgreSQL writes it, in quotes only if it needs them. */
+  static String identifier(String name) {
+    return name.matches("[a-z_][a-z0-9_]*")
+            && !Keywords.RESERVED.contains(name)
+            && !Keywords.QUOTED.contains(name)
+        ? name
+        : quoted(name);
+  }
 
   /** A name as SQL text that means exactly that name. */
   static String quoted(String name) {

@@ -83,11 +83,11 @@ public final class Statements {
 
   /** Reads the name of a table. */
   public static TableName tableName(Tokens tokens) {
-    String first = tokens.name();
-    if (!tokens.accept(".")) {
-      return new TableName(null, first);
+    List<String> parts = new ArrayList<>(List.of(tokens.name()));
+    while (tokens.accept(".")) {
+      parts.add(tokens.label());
     }
-    return new TableName(first.equals("public") ? null : first, tokens.label());
+    return TableName.of(parts);
   }
 
   /** Reads a statement that changes rows up to the end of its table's name. */
@@ -130,6 +130,9 @@ public final class Statements {
     }
     if (statement == null) {
       statement = ViewStatements.read(tokens, this::query);
+    }
+    if (statement == null) {
+      statement = SchemaStatements.read(tokens);
     }
     if (statement == null) {
       statement = CursorStatements.read(tokens, this::query);

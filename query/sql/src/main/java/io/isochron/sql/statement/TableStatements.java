@@ -103,7 +103,7 @@ public final class TableStatements {
   /** Reads the name of a table or a view that is being made. */
   static TableName newName(Tokens tokens) {
     TableName name = Statements.tableName(tokens);
-    if (name.schema() == null && name.name().startsWith("pg_")) {
+    if (!"pg_catalog".equals(name.schema()) && name.name().startsWith("pg_")) {
       throw SqlState.DUPLICATE_TABLE.error("names that begin with pg_ are the system's");
     }
     return name;

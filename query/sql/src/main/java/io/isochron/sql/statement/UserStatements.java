@@ -100,13 +100,11 @@ final class UserStatements {
     boolean allTables = tokens.accept("all", "tables", "in", "schema");
     boolean named = tokens.peek(1).isName() && !tokens.peek(1).isAny(Set.of("to", "from"));
     if (allTables || named && tokens.accept("schema")) {
-      if (!tokens.name().equals("public")) {
-        throw tokens.unsupported("a right on a schema other than public");
-      }
-      return allTables ? new Statement.Granted.AllTables() : new Statement.Granted.Schema();
+      List<String> schemas = tokens.list(tokens::name);
+      return allTables ? new Statement.Granted.AllTables(schemas) : new Statement.Granted.Schema(schemas);
     }
     if (named && tokens.peek().isAny(OTHER_OBJECTS)) {
-      throw tokens.unsupported("a right on anything but tables, views and the schema");
+      throw tokens.unsupported("a right on anything but tables, views and schemas");
     }
     tokens.accept("table");
     return new Statement.Granted.Named(tokens.list(() -> Statements.tableName(tokens)));

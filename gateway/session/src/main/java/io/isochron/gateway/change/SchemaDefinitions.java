@@ -1,0 +1,88 @@
+package io.isochron.gateway.change;
+
+import io.isochron.core.error.SqlState;
+
+import io.isochron.core.error.IsochronException;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Table;
+import io.isochron.gateway.session.CatalogView;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.pgwire.Result;
+import io.isochron.sql.statement.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** CREATE, ALTER and DROP SCHEMA. They block. */
+public final class SchemaDefinitions {
+  private SchemaDefinitions() {}
+
+  public static Result create(SessionState session, Statement.CreateSchema statement) {
+    String owner = requireNonNullElse(statement.owner(), session.user());
+    try {
+      Definitions.submit(
+          session, new Command.CreateSchema(requireNonNullElse(statement.name(), owner), owner));
+    } catch (IsochronException e) {
+      if (!statement.ifNotExists() || e.state() != SqlState.DUPLICATE_SCHEMA) {
+        throw e;
+      }
+    }
+    return new Result.Completed("CREATE SCHEMA");
+  }
+
+  public static Result give(SessionState session, Statement.SetSchemaOwner statement) {
+    Securable schema = session.fresh().access().schema(statement.name());
+    String owner = requireNonNullElse(statement.owner(), session.user());
+    Definitions.submit(
+        session, new Command.SetOwner(schema, owner, Map.of(schema, statement.name())));
+    return new Result.Completed("ALTER SCHEMA");
+  }
+
+  /** CASCADE drops tables without PURGE, so their old deltas stay readable. */
+  public static Result drop(SessionState session, Statement.DropSchemas statement) {
+    session.definitions().takeLabel();
+    CatalogView view = session.catalogView();
+    CatalogState state = view.state();
+    List<String> schemas =
+        statement.names().stream()
+            .filter(it -> !statement.ifExists() || state.access().findSchema(it).isPresent())
+            .distinct()
+            .toList();
+    schemas.forEach(it -> session.rights(state).require(Right.OWNER, state.access().schema(it)));
+
+    List<Command.Definition> commands = new ArrayList<>();
+    if (statement.cascade()) {
+      commands.addAll(emptying(session, view, it -> schemas.contains(state.access().schemaOf(it))));
+    }
+    schemas.forEach(it -> commands.add(new Command.DropSchema(it)));
+    session.definitions().submit(commands);
+    return new Result.Completed("DROP SCHEMA");
+  }
+
+  private static List<Command.Definition> emptying(
+      SessionState session, CatalogView view, Predicate<String> isInside) {
+    CatalogState state = view.state();
+    List<Command.Definition> commands = new ArrayList<>();
+    List<String> views = state.views().keySet().stream().filter(isInside).toList();
+    if (!views.isEmpty()) {
+      commands.add(new Command.DropViews(views, true));
+    }
+    List<Table> tables =
+        state.tables().values().stream()
+            .filter(it -> it.droppedAt() == 0 && isInside.test(it.name()))
+            .toList();
+    for (Table table : tables) {
+      session.rights(state).require(Right.OWNER, table);
+      commands.add(new Command.DropTable(table.id(), false, true, session.user(), null));
+    }
+    session.definitions().lockToDrop(tables, view);
+    return commands;
+  }
+}

@@ -1,0 +1,141 @@
+package io.isochron.gateway.read;
+
+import io.isochron.catalog.state.Access;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Namespace;
+import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Securable;
+import io.isochron.core.error.SqlState;
+import io.isochron.sql.statement.TableName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Turns the names that one session writes into the catalog's {@linkplain Namespace stored names}.
+ *
+ * @param listed the items of {@code search_path}
+ */
+public record SearchPath(List<String> listed, String user, String database) {
+  /** A name that means a stored one on any path. */
+  public static TableName qualified(CatalogState state, String stored) {
+    return new TableName(state.access().schemaOf(stored), state.access().bareName(stored));
+  }
+
+  /** The listed schemas that exist and that the user may use. */
+  List<String> schemas(CatalogState state) {
+    List<String> schemas = new ArrayList<>(listed.size());
+    for (String item : listed) {
+      String schema = item.equals("$user") ? user : item;
+      if (mayUse(state, schema) && !schemas.contains(schema)) {
+        schemas.add(schema);
+      }
+    }
+    return schemas;
+  }
+
+  private boolean mayUse(CatalogState state, String schema) {
+    return schema.equals(Namespace.PUBLIC)
+        || state
+            .access()
+            .findSchema(schema)
+            .filter(it -> state.rights(user).has(Right.USAGE, it))
+            .isPresent();
+  }
+
+  /**
+   * The stored name of the relation that a name means, or else of the dropped table. If there is
+   * neither, it is one that nothing has.
+   */
+  public String find(CatalogState state, TableName name) {
+    return find(state, name, state::hasRelation);
+  }
+
+  /** The same for things of another kind. */
+  public String find(CatalogState state, TableName name, Predicate<String> exists) {
+    requireOwnDatabase(name);
+    String schema = name.schema();
+    if (schema == null) {
+      return inSchema(state, schemaOfBare(state, name.name(), exists), name.name());
+    } else if (BuiltIns.find(name) != null) {
+      throw ReadRules.isView(name);
+    }
+    state
+        .access()
+        .findSchema(schema)
+        .filter(it -> !it.equals(Securable.SCHEMA))
+        .ifPresent(it -> state.rights(user).require(Right.USAGE, it));
+    return inSchema(state, schema, name.name());
+  }
+
+  /** With an empty path, a schema that holds nothing of a user's. */
+  private String schemaOfBare(CatalogState state, String name, Predicate<String> exists) {
+    List<String> schemas = schemas(state);
+    if (schemas.size() < 2) {
+      return schemas.isEmpty() ? "pg_catalog" : schemas.getFirst();
+    }
+    for (Predicate<String> known : List.of(exists, state.tableIds()::containsKey)) {
+      for (String schema : schemas) {
+        if (known.test(Namespace.storedName(schema, name))) {
+          return schema;
+        }
+      }
+    }
+    return schemas.getFirst();
+  }
+
+  /** Refuses a name that only looks like that of a thing in another schema. */
+  static String inSchema(CatalogState state, String schema, String name) {
+    String stored = Namespace.storedName(schema, name);
+    if (!state.access().schemaOf(stored).equals(schema)
+        && (state.hasRelation(stored) || state.tableIds().containsKey(stored))) {
+      throw ReadRules.undefined(schema + "." + name);
+    }
+    return stored;
+  }
+
+  /** Whether a name that has meant a table, perhaps to another session, does so here. Quick. */
+  boolean stillMeans(CatalogState state, TableName name, String stored) {
+    Access access = state.access();
+    if (name.schema() != null) {
+      return isOwnDatabase(name) && mayUse(state, name.schema());
+    } else if (access.schemas().isEmpty()) {
+      return listed.contains(Namespace.PUBLIC);
+    }
+    return schemaOfBare(state, name.name(), state::hasRelation).equals(access.schemaOf(stored));
+  }
+
+  /** The stored name of a thing that is being created. */
+  public String place(CatalogState state, TableName name) {
+    requireOwnDatabase(name);
+    List<String> schemas = name.schema() == null ? schemas(state) : List.of(name.schema());
+    if (schemas.isEmpty()) {
+      throw SqlState.UNDEFINED_SCHEMA.error(
+          "no schema has been selected to create in; name one, or SET search_path");
+    }
+    String schema = schemas.getFirst();
+    if (CatalogObjects.BUILT_IN_SCHEMAS.containsKey(schema)) {
+      throw SqlState.NOT_SUPPORTED.error("nothing can be created in the schema " + schema);
+    }
+    var _ = state.access().schema(schema);
+    String stored = Namespace.storedName(schema, name.name());
+    if (!state.access().schemaOf(stored).equals(schema)) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "\"%s\" would seem to be in the schema %s; choose another name"
+              .formatted(stored, state.access().schemaOf(stored)));
+    }
+    return stored;
+  }
+
+  private boolean isOwnDatabase(TableName name) {
+    return name.database() == null || name.database().equals(database);
+  }
+
+  void requireOwnDatabase(TableName name) {
+    if (!isOwnDatabase(name)) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "cross-database references are not implemented: \"%s.%s.%s\""
+              .formatted(name.database(), name.schema(), name.name()));
+    }
+  }
+}
