@@ -1,7 +1,5 @@
 package io.isochron.gateway;
 
-import io.isochron.gateway.change.SchemaDefinitions;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.isochron.gateway.change.Alterations;
@@ -11,6 +9,7 @@ import io.isochron.gateway.change.Definitions;
 import io.isochron.gateway.change.Granting;
 import io.isochron.gateway.change.IndexDefinitions;
 import io.isochron.gateway.change.LoneChange;
+import io.isochron.gateway.change.SchemaDefinitions;
 import io.isochron.gateway.change.Tags;
 import io.isochron.gateway.change.Undo;
 import io.isochron.gateway.change.UserDefinitions;

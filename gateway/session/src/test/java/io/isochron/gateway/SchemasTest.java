@@ -1,21 +1,13 @@
 package io.isochron.gateway;
 
-import static io.isochron.core.error.SqlState.NOT_SUPPORTED;
-
-import static io.isochron.core.error.SqlState.TABLE_BUSY;
-
-import static io.isochron.core.error.SqlState.DUPLICATE_SCHEMA;
-
 import static io.isochron.core.error.SqlState.DEPENDED_ON;
-
+import static io.isochron.core.error.SqlState.DUPLICATE_SCHEMA;
 import static io.isochron.core.error.SqlState.NOT_PERMITTED;
-
+import static io.isochron.core.error.SqlState.NOT_SUPPORTED;
+import static io.isochron.core.error.SqlState.TABLE_BUSY;
 import static io.isochron.core.error.SqlState.UNDEFINED_OBJECT;
-
 import static io.isochron.core.error.SqlState.UNDEFINED_SCHEMA;
-
 import static io.isochron.core.error.SqlState.UNDEFINED_TABLE;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
@@ -83,7 +75,8 @@ class SchemasTest extends WithUsers {
   void aViewKeepsTheTablesThatItsWriterMeant() throws SQLException {
     one.run("CREATE VIEW #_plain AS " + BY_KEY);
     one.run("SET search_path = #_s, public");
-    one.run("CREATE VIEW public.#_both AS SELECT a.name || b.name FROM # a JOIN public.# b USING (id)");
+    one.run(
+        "CREATE VIEW public.#_both AS SELECT a.name || b.name FROM # a JOIN public.# b USING (id)");
     assertThat(one.run("TABLE #_plain")).isEqualTo("a");
     two.run("ALTER TABLE #_s.# RENAME name TO title");
     assertThat(two.run("TABLE #_both")).isEqualTo("othera");

@@ -11,8 +11,6 @@ import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.Edits;
 import io.isochron.catalog.state.NameLock;
 import io.isochron.catalog.state.OpenWrite;
-import io.isochron.catalog.state.Right;
-import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.User;
 import io.isochron.core.bytes.Codec;
@@ -347,8 +345,7 @@ public final class Branches {
     if (old == null || !old.createdAt().equals(user.createdAt())) {
       Access access = draft.access;
       User dated = new User(user.name(), draft.stamp, user.superuser(), user.verifier());
-      draft.access =
-          access.withUsers(Draft.persistent(access.users()).plus(user.name(), dated));
+      draft.access = access.withUsers(Draft.persistent(access.users()).plus(user.name(), dated));
     }
   }
 }

@@ -127,7 +127,7 @@ final class Diffs {
             Draft.persistent(access.grants())
                 .minusAll(edits.droppedGrants())
                 .plusAll(edits.grants()),
- Draft.persistent(access.schemas()).plusAll(edits.schemas()));
+            Draft.persistent(access.schemas()).plusAll(edits.schemas()));
   }
 
   private static void apply(Draft draft, Branch branch, int id, TableEdit edit) {

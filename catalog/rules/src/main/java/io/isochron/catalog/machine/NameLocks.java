@@ -1,8 +1,7 @@
 package io.isochron.catalog.machine;
 
-import static io.isochron.catalog.state.NameLock.Kind.SCHEMA;
-
 import static io.isochron.catalog.state.NameLock.Kind.RELATION;
+import static io.isochron.catalog.state.NameLock.Kind.SCHEMA;
 import static io.isochron.catalog.state.NameLock.Kind.TAG;
 import static io.isochron.catalog.state.NameLock.Kind.USER;
 import static io.isochron.catalog.state.NameLock.Mode.ALTER;

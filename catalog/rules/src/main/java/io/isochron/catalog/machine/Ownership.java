@@ -3,7 +3,6 @@ package io.isochron.catalog.machine;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
-import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.Grants;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;

@@ -1,7 +1,6 @@
 package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Command;
-import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.Grants;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Tag;
@@ -63,7 +62,10 @@ final class Users {
       boolean owns = grants.owner().equals(name);
       if (owns && !isDroppedTable(draft, thing)) {
         throw stillOwns(
-            name, thing.kind() == Securable.Kind.SCHEMA ? "schema" : "relation", draft.before.nameOf(thing), "drop it or change its owner");
+            name,
+            thing.kind() == Securable.Kind.SCHEMA ? "schema" : "relation",
+            draft.before.nameOf(thing),
+            "drop it or change its owner");
       }
       if (owns || grants.given().containsKey(name)) {
         Ownership.put(
@@ -73,8 +75,7 @@ final class Users {
                 owns ? User.ADMIN : grants.owner(), Draft.persistent(grants.given()).minus(name)));
       }
     }
-    draft.access =
-        draft.access.withUsers(Draft.persistent(draft.access.users()).minus(name));
+    draft.access = draft.access.withUsers(Draft.persistent(draft.access.users()).minus(name));
   }
 
   private static boolean isDroppedTable(Draft draft, Securable thing) {

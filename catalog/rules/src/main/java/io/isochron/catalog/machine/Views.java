@@ -80,7 +80,7 @@ final class Views {
                 view.zone(),
                 view.tags(),
                 schemas,
- view.homes()));
+                view.homes()));
     if (draft.views.values().stream().mapToLong(Views::bytes).sum() > MAX_BYTES) {
       throw SqlState.LIMIT_EXCEEDED.error(
           "all views together can take at most %d MB; drop some first".formatted(MAX_BYTES >> 20));

@@ -1,6 +1,7 @@
 package io.isochron.catalog.recovery;
 
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods;
@@ -105,7 +106,13 @@ public record Witnesses(List<Running> running, List<Witness> all, Set<String> un
 
   /** The last of a state's deltas that a node has seen commit, or 0. */
   long lastConfirmed(CatalogState state) {
-    return of(state).mapToLong(it -> it.followed.lastDeltaSharedWith(state)).reduce(0, Math::max);
+    return of(state).mapToLong(it -> lastConfirmed(it.followed, state)).reduce(0, Math::max);
+  }
+
+  /** A node may have a delta only because an earlier recovery kept it, unconfirmed. */
+  private static long lastConfirmed(Followed followed, CatalogState state) {
+    long shared = followed.lastDeltaSharedWith(state);
+    return followed.lineage().gaps().hiding(shared).map(DeltaGaps.Gap::confirmed).orElse(shared);
   }
 
   /** The highest number that any node has seen, or 0. */

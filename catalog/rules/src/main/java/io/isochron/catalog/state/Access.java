@@ -1,18 +1,15 @@
 package io.isochron.catalog.state;
 
-import java.util.stream.Stream;
-
-import java.util.Optional;
-
 import io.isochron.core.bytes.Since;
-
 import io.isochron.core.error.SqlState;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
- * The users, the schemas, and what has been granted. It has no history: whatever delta is read, the latest
- * rights count. {@link Rights} answers questions about one user.
+ * The users, the schemas, and what has been granted. It has no history: whatever delta is read, the
+ * latest rights count. {@link Rights} answers questions about one user.
  *
  * @param shared whether a user has ever been created. Until then only the administrator can log in,
  *     so the name in a command is not checked.
@@ -26,7 +23,10 @@ public record Access(
   /** That of a new cluster. */
   public static final Access INITIAL =
       new Access(
-          false, Map.of(User.ADMIN, new User(User.ADMIN, Instant.EPOCH, true, null)), Map.of(), Map.of());
+          false,
+          Map.of(User.ADMIN, new User(User.ADMIN, Instant.EPOCH, true, null)),
+          Map.of(),
+          Map.of());
 
   private static final Grants NONE = Grants.ownedBy(User.ADMIN);
 

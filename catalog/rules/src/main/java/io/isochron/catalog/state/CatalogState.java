@@ -213,7 +213,8 @@ public record CatalogState(
   /** The same, or nothing if it is gone. */
   public Optional<String> findName(Securable thing) {
     return switch (thing.kind()) {
-      case SCHEMA -> access.schemaNames().filter(name -> access.schema(name).equals(thing)).findAny();
+      case SCHEMA ->
+          access.schemaNames().filter(name -> access.schema(name).equals(thing)).findAny();
       case TABLE -> Optional.ofNullable(tables.get(thing.id())).map(Table::name);
       case VIEW ->
           views.values().stream().filter(it -> it.id() == thing.id()).map(View::name).findAny();

@@ -52,7 +52,20 @@ public record View(
       List<Integer> pastTables,
       @Nullable String zone,
       Map<String, Long> tags) {
-    this(id, name, query, columns, madeAt, tables, used, views, pastTables, zone, tags, Map.of(), Map.of());
+    this(
+        id,
+        name,
+        query,
+        columns,
+        madeAt,
+        tables,
+        used,
+        views,
+        pastTables,
+        zone,
+        tags,
+        Map.of(),
+        Map.of());
   }
 
   /** The columns that its query means by one of its tables. */

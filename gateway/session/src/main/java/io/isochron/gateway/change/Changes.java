@@ -1,7 +1,5 @@
 package io.isochron.gateway.change;
 
-import io.isochron.gateway.read.SearchPath;
-
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Right;
@@ -22,6 +20,7 @@ import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.Queries;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.read.Run;
+import io.isochron.gateway.read.SearchPath;
 import io.isochron.gateway.read.Snapshot;
 import io.isochron.gateway.session.CatalogView;
 import io.isochron.gateway.session.SessionState;
@@ -88,7 +87,8 @@ public final class Changes {
     }
     if (!transaction.holdsWrite() && session.cluster().writes().isInTouch()) {
       try {
-        transaction.lock(List.of(ReadRules.latest(catalog.state(), session.searchPath(), name).id()), settings);
+        transaction.lock(
+            List.of(ReadRules.latest(catalog.state(), session.searchPath(), name).id()), settings);
         var _ = session.rights(catalog.state());
         return catalog.state();
       } catch (IsochronException e) {
@@ -121,7 +121,10 @@ public final class Changes {
 
   private static List<Integer> latestIds(SessionState session, List<TableName> names) {
     CatalogState state = session.fresh();
-    return names.stream().map(name -> ReadRules.latest(state, session.searchPath(), name).id()).distinct().toList();
+    return names.stream()
+        .map(name -> ReadRules.latest(state, session.searchPath(), name).id())
+        .distinct()
+        .toList();
   }
 
   /** Runs a change and commits it. Without the lock, the state may be out of date. */

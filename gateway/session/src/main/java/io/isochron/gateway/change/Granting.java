@@ -1,11 +1,8 @@
 package io.isochron.gateway.change;
 
-import java.util.function.Predicate;
-
-import io.isochron.catalog.state.Namespace;
-
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
@@ -23,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** GRANT, REVOKE and OWNER TO, which take no delta. They block. */
@@ -70,7 +68,10 @@ public final class Granting {
       throw SqlState.INVALID_GRANT.error(
           "invalid privilege type %s for %s".formatted(privilege, onSchema ? "schema" : "table"));
     }
-    if (privilege == Privilege.USAGE && statement.revoke() && statement.on() instanceof Granted.Schema(List<String> names) && names.contains(Namespace.PUBLIC)) {
+    if (privilege == Privilege.USAGE
+        && statement.revoke()
+        && statement.on() instanceof Granted.Schema(List<String> names)
+        && names.contains(Namespace.PUBLIC)) {
       throw SqlState.NOT_SUPPORTED.error(
           "every user has USAGE of the schema public; revoke the rights on its tables");
     }
@@ -86,7 +87,9 @@ public final class Granting {
       case OWNER -> Stream.of(Right.OWNER);
       case ALL ->
           Stream.concat(
-              onSchema ? Stream.of(Right.CREATE, Right.USAGE) : Stream.of(Right.SELECT, Right.WRITE),
+              onSchema
+                  ? Stream.of(Right.CREATE, Right.USAGE)
+                  : Stream.of(Right.SELECT, Right.WRITE),
               statement.revoke() ? Stream.of(Right.OWNER) : Stream.empty());
     };
   }
@@ -116,9 +119,7 @@ public final class Granting {
               .flatMap(
                   name ->
                       Stream.concat(
-                          Stream.of(
-                              find(state, name)
-                                  .orElseThrow(() -> ReadRules.undefined(name))),
+                          Stream.of(find(state, name).orElseThrow(() -> ReadRules.undefined(name))),
                           tablesEverNamed(state, name)
                               .filter(it -> statement.revoke() && rights.has(Right.OWNER, it))));
     };

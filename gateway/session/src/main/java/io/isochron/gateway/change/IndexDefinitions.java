@@ -1,12 +1,9 @@
 package io.isochron.gateway.change;
 
-import io.isochron.sql.statement.TableName;
-
-import io.isochron.catalog.state.Namespace;
-
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Index;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -16,6 +13,7 @@ import io.isochron.gateway.session.SessionState;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.statement.IndexNames;
 import io.isochron.sql.statement.Statement;
+import io.isochron.sql.statement.TableName;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -29,7 +27,8 @@ public final class IndexDefinitions {
     String tag = "CREATE INDEX";
     CatalogState state = session.fresh();
     Table table =
-        ReadRules.table(state, session.searchPath().find(state, statement.table()), state.lastDelta());
+        ReadRules.table(
+            state, session.searchPath().find(state, statement.table()), state.lastDelta());
     // A missing column is an error even where IF NOT EXISTS would skip the index.
     statement.columns().forEach(table::column);
     String schema = state.access().schemaOf(table.name());

@@ -98,7 +98,9 @@ public final class LoneChange {
     Transaction.requireWritable(settings);
     if (session.transaction().isBlank(settings)) {
       CatalogState locked = Changes.take(session, statement.table());
-      session.transaction().watchReads(ReadRules.latest(locked, session.searchPath(), statement.table()));
+      session
+          .transaction()
+          .watchReads(ReadRules.latest(locked, session.searchPath(), statement.table()));
       return Changes.runHolding(session, statement, locked, parameters, planner);
     }
     return Changes.run(session, statement, parameters, planner);
@@ -124,7 +126,8 @@ public final class LoneChange {
             session
                     .transaction()
                     .expectByKey(
-                        ReadRules.latest(locked, session.searchPath(), statement.table()), tries < 2 * MOST_TRIES)
+                        ReadRules.latest(locked, session.searchPath(), statement.table()),
+                        tries < 2 * MOST_TRIES)
                 ::quicklyRead;
         Snapshot snapshot = new Snapshot(session, parameters).knowing(locked);
         return Changes.runAndCommit(session, statement, locked, snapshot, parameters, planner);

@@ -1,9 +1,5 @@
 package io.isochron.gateway.change;
 
-import io.isochron.core.error.SqlState;
-
-import io.isochron.core.error.IsochronException;
-
 import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.catalog.Command;
@@ -11,6 +7,8 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import io.isochron.gateway.session.CatalogView;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgwire.Result;

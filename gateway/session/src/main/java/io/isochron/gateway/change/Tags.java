@@ -33,7 +33,8 @@ public final class Tags {
     CatalogView view = session.catalogView();
     Transaction transaction = session.transaction();
     CatalogState state = view.state();
-    List<String> names = statement.tables().stream().map(it -> session.searchPath().find(state, it)).toList();
+    List<String> names =
+        statement.tables().stream().map(it -> session.searchPath().find(state, it)).toList();
     long delta;
     if (statement.delta() != null) {
       delta = statement.delta();

@@ -1,7 +1,5 @@
 package io.isochron.gateway.change;
 
-import io.isochron.gateway.read.SearchPath;
-
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.DeltaRecord;
@@ -23,6 +21,7 @@ import io.isochron.gateway.read.Cells;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.Queries;
 import io.isochron.gateway.read.ReadRules;
+import io.isochron.gateway.read.SearchPath;
 import io.isochron.gateway.read.Snapshot;
 import io.isochron.gateway.read.TableAccess;
 import io.isochron.gateway.session.Cluster;
@@ -33,7 +32,6 @@ import io.isochron.pgwire.Result;
 import io.isochron.pgwire.ResultColumn;
 import io.isochron.sql.statement.Operand;
 import io.isochron.sql.statement.Statement;
-import io.isochron.sql.statement.TableName;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

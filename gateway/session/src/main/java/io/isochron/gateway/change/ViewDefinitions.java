@@ -1,17 +1,15 @@
 package io.isochron.gateway.change;
 
-import io.isochron.catalog.state.Namespace;
-
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.View;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.gateway.read.Expansions;
 import io.isochron.gateway.read.Parameters;
-import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.read.Snapshot;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgwire.Result;
@@ -97,7 +95,9 @@ public final class ViewDefinitions {
             views,
             List.copyOf(pastTables),
             zone.getId(),
-            tags, Map.of(), homes);
+            tags,
+            Map.of(),
+            homes);
     Map<String, List<Column>> planned = new TreeMap<>();
     views
         .keySet()

@@ -1,7 +1,6 @@
 package io.isochron.gateway.read;
 
 import static io.isochron.sql.statement.Statement.identifier;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -14,19 +13,16 @@ import io.isochron.gateway.read.CatalogObjects.Entry;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgvalues.PgTypes;
 import io.isochron.sql.CatalogFunction;
-import io.isochron.sql.lex.Keywords;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.lex.TypeNames;
 import io.isochron.sql.statement.Source;
-import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.Statements;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -62,11 +58,7 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
               .orElseThrow(
                   () -> SqlState.UNDEFINED_OBJECT.error("schema \"" + text + "\" does not exist"));
       case REGCLASSOUT ->
-          objects
-              .get()
-              .find(oid)
-              .map(objects.get()::sqlName)
-              .orElse(Long.toString(oid));
+          objects.get().find(oid).map(objects.get()::sqlName).orElse(Long.toString(oid));
       case REGTYPEOUT -> typeName(oid, 0).orElse(Long.toString(oid));
       case REGNAMESPACEOUT ->
           objects.get().schemas().entrySet().stream()
@@ -76,7 +68,8 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
               .orElse(Long.toString(oid));
       case QUOTE_IDENT -> identifier(text);
       case FORMAT_TYPE -> typeName(oid, number(in, 1, row)).orElse("???");
-      case PG_TABLE_IS_VISIBLE -> objects.get().find(oid).map(objects.get()::isVisible).orElse(null);
+      case PG_TABLE_IS_VISIBLE ->
+          objects.get().find(oid).map(objects.get()::isVisible).orElse(null);
       case PG_TYPE_IS_VISIBLE -> true;
       case PG_GET_USERBYID -> objects.get().roleName(oid).orElse("unknown (OID=" + oid + ")");
       case PG_GET_EXPR -> text;

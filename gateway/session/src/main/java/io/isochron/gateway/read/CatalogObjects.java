@@ -1,7 +1,5 @@
 package io.isochron.gateway.read;
 
-import io.isochron.sql.statement.Statement;
-
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.Access;
@@ -15,6 +13,7 @@ import io.isochron.catalog.state.View;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
 import io.isochron.sql.statement.IndexNames;
+import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
 import java.util.HashMap;
 import java.util.List;
@@ -119,7 +118,7 @@ final class CatalogObjects {
             new Entry(
                 oid(view.id()) + 2,
                 access.schemaOf(view.name()),
- access.bareName(view.name()),
+                access.bareName(view.name()),
                 "v",
                 access.on(thing).owner(),
                 view.columns(),
@@ -137,13 +136,18 @@ final class CatalogObjects {
         new Entry(
             oid,
             access.schemaOf(table.name()),
- access.bareName(table.name()),
+            access.bareName(table.name()),
             "r",
             owner,
             columns,
             places(table, table.schema().keyIds()),
             null));
-    addIndex(oid + 1, IndexNames.ofKey(access.bareName(table.name())), table, table.schema().keyIds(), owner);
+    addIndex(
+        oid + 1,
+        IndexNames.ofKey(access.bareName(table.name())),
+        table,
+        table.schema().keyIds(),
+        owner);
     for (int nth = 0; nth < table.indexes().size(); nth++) {
       Index index = table.indexes().get(nth);
       long own = FIRST_INDEX + (long) Index.MOST_A_TABLE * table.id() + nth;
@@ -153,7 +157,16 @@ final class CatalogObjects {
 
   private void addIndex(long oid, String name, Table table, List<Integer> ids, String owner) {
     List<Column> columns = ids.stream().map(table.schema()::column).toList();
-    add(new Entry(oid, access.schemaOf(table.name()), name, "i", owner, columns, places(table, ids), access.bareName(table.name())));
+    add(
+        new Entry(
+            oid,
+            access.schemaOf(table.name()),
+            name,
+            "i",
+            owner,
+            columns,
+            places(table, ids),
+            access.bareName(table.name())));
   }
 
   private static List<Integer> places(Table table, List<Integer> ids) {
@@ -215,7 +228,9 @@ final class CatalogObjects {
 
   /** Whether an entry's name needs no schema. */
   boolean isVisible(Entry entry) {
-    return find(new TableName(null, entry.name)).filter(it -> it.schema.equals(entry.schema)).isPresent();
+    return find(new TableName(null, entry.name))
+        .filter(it -> it.schema.equals(entry.schema))
+        .isPresent();
   }
 
   /** An entry's name as SQL text, with its schema if it needs that. */

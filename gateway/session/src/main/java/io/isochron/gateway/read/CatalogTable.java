@@ -80,7 +80,12 @@ enum CatalogTable {
         switch (this) {
           case SCHEMAS ->
               objects.get().schemas().entrySet().stream()
-                  .map(it -> Cells.row(it.getValue(), it.getKey(), objects.get().ownerOfSchema(it.getKey())));
+                  .map(
+                      it ->
+                          Cells.row(
+                              it.getValue(),
+                              it.getKey(),
+                              objects.get().ownerOfSchema(it.getKey())));
           case RELATIONS -> objects.get().all().map(it -> row(it, objects.get()));
           case ROLES ->
               objects

@@ -1,7 +1,5 @@
 package io.isochron.gateway.read;
 
-import io.isochron.sql.statement.TableName;
-
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.LightQuery;
 import io.isochron.executor.Query;
@@ -12,6 +10,7 @@ import io.isochron.sql.Planned;
 import io.isochron.sql.PointRead;
 import io.isochron.sql.SessionFunction;
 import io.isochron.sql.Tables;
+import io.isochron.sql.statement.TableName;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -1,7 +1,5 @@
 package io.isochron.gateway.read;
 
-import io.isochron.sql.statement.TableName;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.isochron.catalog.state.CatalogState;
@@ -11,6 +9,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.sql.statement.TableName;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,5 @@
 package io.isochron.gateway.read;
 
-import io.isochron.sql.statement.TableName;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.isochron.catalog.state.Table;
@@ -17,6 +15,7 @@ import io.isochron.nodeapi.Peers;
 import io.isochron.pgwire.Result;
 import io.isochron.pgwire.RowSource;
 import io.isochron.sql.PointRead;
+import io.isochron.sql.statement.TableName;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -32,7 +31,11 @@ public final class KeyLookup extends EarlyRead<StoredRow> {
   private final long began;
 
   private KeyLookup(
-      SessionState session, TableName name, PointRead read, Parameters parameters, Vector[] keyParts) {
+      SessionState session,
+      TableName name,
+      PointRead read,
+      Parameters parameters,
+      Vector[] keyParts) {
     super(session, name, read.table(), read.delta(parameters::get));
     this.read = read;
     this.keyParts = keyParts;

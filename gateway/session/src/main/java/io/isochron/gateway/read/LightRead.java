@@ -1,7 +1,5 @@
 package io.isochron.gateway.read;
 
-import io.isochron.sql.statement.TableName;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.isochron.catalog.state.Table;
@@ -12,6 +10,7 @@ import io.isochron.executor.context.FewRows;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgwire.Result;
 import io.isochron.pgwire.RowSource;
+import io.isochron.sql.statement.TableName;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,11 +25,12 @@ import java.util.function.ToIntFunction;
 final class LightRead extends EarlyRead<Optional<List<KeyedRow>>> {
   private final FewRows wanted;
 
-  private LightRead(SessionState session, TableName name, LightQuery query, LightQuery.Input input) {
+  private LightRead(
+      SessionState session, TableName name, LightQuery query, LightQuery.Input input) {
     long[] arguments = input.arguments();
     super(
         session,
- name,
+        name,
         query.table(),
         arguments.length == 0 ? OptionalLong.empty() : OptionalLong.of(arguments[0]));
     wanted = input.rows();

@@ -1,9 +1,5 @@
 package io.isochron.gateway.read;
 
-import java.util.stream.Collectors;
-
-import java.util.stream.Stream;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -23,6 +19,8 @@ import io.isochron.gateway.settings.Settings;
 import io.isochron.sql.CatalogFunction;
 import io.isochron.sql.SessionFunction;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that ask about the session or act on the cluster, for one statement. */

@@ -1,15 +1,13 @@
 package io.isochron.gateway.read;
 
-import io.isochron.catalog.state.Namespace;
-
-import static java.util.Objects.requireNonNullElse;
-
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;

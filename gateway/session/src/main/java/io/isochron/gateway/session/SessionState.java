@@ -1,7 +1,5 @@
 package io.isochron.gateway.session;
 
-import io.isochron.gateway.read.SearchPath;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.isochron.catalog.state.CatalogState;
@@ -15,6 +13,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.MemoryBudget.Account;
+import io.isochron.gateway.read.SearchPath;
 import io.isochron.gateway.settings.SessionSettings;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.pgwire.Client;

@@ -1,11 +1,10 @@
 package io.isochron.gateway.settings;
 
-import java.util.List;
-
 import io.isochron.coordinator.read.ReadOptions;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

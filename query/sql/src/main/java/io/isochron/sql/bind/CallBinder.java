@@ -202,8 +202,7 @@ final class CallBinder {
     if (withImplicit.size() != 1) {
       return Functions.call("current_schemas", withImplicit);
     }
-    Expr names =
-session(SessionFunction.CURRENT_SCHEMAS, withImplicit);
+    Expr names = session(SessionFunction.CURRENT_SCHEMAS, withImplicit);
     return Exprs.cast(names, DataType.arrayOf(DataType.TEXT));
   }
 

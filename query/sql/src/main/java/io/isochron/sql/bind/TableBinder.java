@@ -1,7 +1,6 @@
 package io.isochron.sql.bind;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.error.SqlState;

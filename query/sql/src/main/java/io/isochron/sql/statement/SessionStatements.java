@@ -1,12 +1,10 @@
 package io.isochron.sql.statement;
 
-import io.isochron.sql.lex.Token;
-
-import java.util.function.Supplier;
-
 import io.isochron.core.error.SqlState;
+import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
 import java.util.Locale;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the statements about transactions and settings. */

@@ -1,7 +1,6 @@
 package io.isochron.sql.statement;
 
 import io.isochron.sql.lex.Keywords;
-
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +86,9 @@ public sealed interface Statement {
 
   record DropView(List<TableName> views, boolean ifExists, boolean cascade) implements Statement {}
 
-  /** CREATE SCHEMA. With no owner it is the session's user's, and with no name it has its owner's. */
+  /**
+   * CREATE SCHEMA. With no owner it is the session's user's, and with no name it has its owner's.
+   */
   record CreateSchema(@Nullable String name, boolean ifNotExists, @Nullable String owner)
       implements Statement {}
 

@@ -101,7 +101,9 @@ final class UserStatements {
     boolean named = tokens.peek(1).isName() && !tokens.peek(1).isAny(Set.of("to", "from"));
     if (allTables || named && tokens.accept("schema")) {
       List<String> schemas = tokens.list(tokens::name);
-      return allTables ? new Statement.Granted.AllTables(schemas) : new Statement.Granted.Schema(schemas);
+      return allTables
+          ? new Statement.Granted.AllTables(schemas)
+          : new Statement.Granted.Schema(schemas);
     }
     if (named && tokens.peek().isAny(OTHER_OBJECTS)) {
       throw tokens.unsupported("a right on anything but tables, views and schemas");
