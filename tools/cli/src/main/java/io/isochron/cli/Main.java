@@ -1,5 +1,6 @@
 package io.isochron.cli;
 
+import io.isochron.client.wire.LoginWarmUp;
 import io.isochron.client.Sql;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -25,7 +26,8 @@ public final class Main {
 
   private static int load(List<String> arguments) {
     try {
-      new LoadCommand(arguments).run();
+      LoginWarmUp.start();
+ new LoadCommand(arguments).run();
       return 0;
     } catch (SQLException | IsochronException e) {
       return report(e);

@@ -52,10 +52,7 @@ public final class Linux {
   /** Linked on first use, which takes some tens of milliseconds. */
   private static final class C {
     static final MethodHandle SET_PRIORITY = function("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
-    static final MethodHandle GET_AFFINITY =
-        function("sched_getaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
-    static final MethodHandle SET_AFFINITY =
-        function("sched_setaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
+    
     static final MethodHandle GET_PRIORITY = function("getpriority", JAVA_INT, JAVA_INT);
     static final MethodHandle SYSTEM_CALL =
         function("syscall", JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG);
@@ -75,15 +72,21 @@ public final class Linux {
             FunctionDescriptor.of(
                 ADDRESS, ADDRESS, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
 
-    static MethodHandle function(String name, MemoryLayout... arguments) {
+    }
+
+  /** Apart from the rest, since a load needs only these, and as soon as it starts. */
+  private static final class Affinity {
+    static final MethodHandle GET = function("sched_getaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
+    static final MethodHandle SET = function("sched_setaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
+  }
+
+  private static MethodHandle function(String name, MemoryLayout... arguments) {
       return function(name, FunctionDescriptor.of(JAVA_INT, arguments));
     }
 
-    static MethodHandle function(String name, FunctionDescriptor signature) {
+    private static MethodHandle function(String name, FunctionDescriptor signature) {
       Linker linker = Linker.nativeLinker();
-      return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
-    }
-  }
+      return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature); }
 
   private Linux() {}
 
@@ -192,7 +195,7 @@ public final class Linux {
   static BitSet affinity() {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment mask = arena.allocate(MASK_BYTES);
-      call(C.GET_AFFINITY, CALLER, (long) MASK_BYTES, mask);
+      call(Affinity.GET, CALLER, (long) MASK_BYTES, mask);
       return BitSet.valueOf(mask.toArray(JAVA_BYTE));
     }
   }
@@ -201,7 +204,7 @@ public final class Linux {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment mask =
           arena.allocateFrom(JAVA_BYTE, Arrays.copyOf(cores.toByteArray(), MASK_BYTES));
-      return call(C.SET_AFFINITY, thread, (long) MASK_BYTES, mask);
+      return call(Affinity.SET, thread, (long) MASK_BYTES, mask);
     }
   }
 

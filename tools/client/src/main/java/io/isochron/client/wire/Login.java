@@ -48,19 +48,6 @@ public final class Login {
   public Login(ConnectionSettings settings) {
     properties = settings.jdbcProperties();
     database = settings.database();
-    // Both take a new JVM longer than the first connection does.
-    Thread.ofPlatform().daemon().start(Login::warmUp);
-    Thread.ofPlatform().daemon().start(() -> PgTypes.oid(DataType.TEXT));
-  }
-
-  /** Loads and compiles the stretching of a password while the first connection is being made. */
-  private static void warmUp() {
-    ScramFunctions.saltedPassword(
-        SCRAM_SHA_256,
-        StringPreparation.POSTGRESQL_PREPARATION,
-        new char[] {'x'},
-        new byte[NONCE_BYTES],
-        512);
   }
 
   Messages perform(SocketChannel channel, Address gateway) throws IOException, SQLException {

@@ -151,9 +151,18 @@ public final class WireConnection implements AutoCloseable {
 
   /** The columns of a query, which is not run. */
   public List<Field> describe(String query) throws SQLException {
+    askToDescribe(query);
+    return description();
+  }
+
+  /** As {@link #ask}, for an answer that {@link #description} reads. */
+  public void askToDescribe(String query) throws SQLException {
     send('P', "\0" + query + "\0\0\0");
     send('D', "S\0");
     send('S', "");
+  }
+
+  public List<Field> description() throws SQLException {
     List<Field> fields = new ArrayList<>();
     for (char type = receive(); type != 'Z'; type = receive()) {
       ByteBuffer content = messages.content();

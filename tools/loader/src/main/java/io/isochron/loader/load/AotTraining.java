@@ -1,5 +1,8 @@
 package io.isochron.loader.load;
 
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+import io.isochron.client.Status;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -50,7 +53,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AotTraining implements Backend, Session, Prepared {
   private static final List<ResultColumn> COLUMNS =
-      List.of(new ResultColumn("id", DataType.BIGINT), new ResultColumn("note", DataType.TEXT));
+      List.of(
+          new ResultColumn("id", DataType.BIGINT),
+          new ResultColumn("note", DataType.varchar(9)),
+          new ResultColumn("price", DataType.decimal(9, 2)),
+          new ResultColumn("day", DataType.DATE));
 
   private final String password = UUID.randomUUID().toString();
   private final ScramVerifier verifier = ScramVerifier.of(password);
@@ -78,7 +85,7 @@ public final class AotTraining implements Backend, Session, Prepared {
             .getPort();
 
     Path file =
-        Files.writeString(new Scratch().newFile(), "id,note\n" + "1234567,a row\n".repeat(1 << 20));
+        Files.writeString(new Scratch().newFile(), "id,note,price,day,sys_op\n" + "1234567,a row,1.50,2027-01-01 00:00:00,0\n".repeat(1 << 19));
     Path folder = requireNonNull(file.getParent());
     ConnectionSettings.of(
             Map.of(
@@ -91,11 +98,19 @@ public final class AotTraining implements Backend, Session, Prepared {
                 ConnectionSettings.SPARED_CORES,
                 "0"))
         .write(folder);
+    // A cluster's folder has nodes, whose locks a load looks at.
+    Path data = Files.createDirectories(folder.resolve("node/data"));
+    List<Path> made = List.of(folder.resolve("env"), Files.createFile(data.resolve("lock")), data,
+        Files.createFile(data.resolveSibling("node.log")), folder.resolve("node"));
+    FileChannel running = FileChannel.open(data.resolve("lock"), StandardOpenOption.WRITE);
+    var _ = running.lock();
+
     ProcessBuilder load = new ProcessBuilder(new ArrayList<>(List.of(command))).inheritIO();
     load.command().addAll(List.of("load", "rehearsal", file.toString(), "--wait", "1s"));
     load.command().addAll(List.of("--dir", folder.toString()));
     int status = load.start().waitFor();
-    Files.delete(folder.resolve("env"));
+    running.close();
+for (Path path : made) { Files.delete(path); }
     System.exit(status);
   }
 

@@ -90,14 +90,15 @@ final class Attempt implements AutoCloseable {
     if (abandoned != null) {
       cancel(owner, abandoned);
     }
-    TableColumns columns = open(owner);
+    progress.reached("logged in");
+TableColumns columns = open(owner);
+progress.reached("opened");
+    List<List<Piece>> files = inputs.pieces(columns, load.dialect(), tidy, notes);
+    writeId = owner.answer().getFirst();
     if (twin != null) {
       requireUnused(owner, twin);
     }
-    // Opens the write to other connections, while the files' heads are being read.
-    owner.ask("SELECT write_id()");
-    List<List<Piece>> files = inputs.pieces(columns, load.dialect(), tidy, notes);
-    writeId = owner.answer().getFirst();
+    progress.reached("planned");
     String setUp = "SET write = " + Sql.literal(writeId) + "; " + setZone();
     long[] shares;
     if (load.replace()) {
@@ -114,7 +115,8 @@ final class Attempt implements AutoCloseable {
         digests[file] += shares[piece++];
       }
     }
-    beforeCommit.run();
+    progress.reached("staged");
+beforeCommit.run();
     return commit(
         owner, Loader.fingerprint(load, digests) + (load.deltaBytes() > 0 ? Loader.PART : ""));
   }
@@ -127,14 +129,18 @@ final class Attempt implements AutoCloseable {
     }
   }
 
-  /** Takes the label and the table, whose columns then cannot change. */
+  /** Takes the label and the table, whose columns then cannot change, and asks for the write's id. */
   private TableColumns open(WireConnection owner) throws SQLException {
     String label = requireNonNull(load.label());
     String table = Sql.identifier(load.tableName());
-    owner.run("BEGIN; SET LOCAL label = " + Sql.literal(label) + "; LOCK TABLE " + table);
+    owner.ask("BEGIN; SET LOCAL label = " + Sql.literal(label) + "; LOCK TABLE " + table);
+    owner.askToDescribe("SELECT * FROM " + table);
+    // Opens the write to other connections, while the files' heads are being read.
+    owner.ask("SELECT write_id()");
+    owner.answer();
     opened = true;
     watchdog.watch(label);
-    return new TableColumns(load.tableName(), owner.describe("SELECT * FROM " + table));
+    return new TableColumns(load.tableName(), owner.description());
   }
 
   /** The table is held, so no load into it commits between this look and this load's end. */
@@ -190,8 +196,7 @@ final class Attempt implements AutoCloseable {
   private long commit(WireConnection owner, String fingerprint) throws SQLException {
     commitSent = true;
     owner.ask("SET LOCAL fingerprint = " + Sql.literal(fingerprint) + "; COMMIT");
-    owner.ask("SELECT last_commit_delta()");
-    owner.answer();
+    owner.ask("SELECT last_commit_delta()"); owner.answer(); progress.reached("committed");
     try {
       return Long.parseLong(owner.answer().getFirst());
     } catch (SQLException e) {

@@ -1,5 +1,8 @@
 package io.isochron.loader.load;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.StringJoiner;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.Locale;
@@ -17,11 +20,13 @@ final class Progress implements AutoCloseable {
   private final long started = System.nanoTime();
   private final AtomicLong done = new AtomicLong();
   private final @Nullable PrintStream terminal;
-  private boolean closed;
+  private final Map<String, Long> phases = new LinkedHashMap<>();
+private boolean closed;
 
   /** The launcher says whether standard error is a terminal, since Java cannot tell. */
   Progress(long total) {
     this.total = total;
+reached("started");
     terminal = Boolean.getBoolean("isochron.terminal") ? System.err : null;
     if (terminal != null) {
       Thread.ofPlatform()
@@ -36,7 +41,15 @@ final class Progress implements AutoCloseable {
   }
 
   void add(long bytes) {
-    done.addAndGet(bytes);
+    long now = done.addAndGet(bytes);
+    if (bytes > 0 && (now == bytes || now >= total && now - bytes < total)) {
+      reached(now == bytes ? "reading" : "read");
+    }
+  }
+
+  /** Notes the end of a phase, for the timeline. */
+  synchronized void reached(String phase) {
+    phases.put(phase, System.currentTimeMillis());
   }
 
   long done() {
@@ -61,6 +74,15 @@ final class Progress implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
+    // The launcher says when it began, in microseconds, if ISOCHRON_TIMELINE is set.
+    Long launched = Long.getLong("isochron.launched");
+    if (launched != null) {
+      StringJoiner line = new StringJoiner(", ", "isochron: ms since the launch: ", "");
+      for (Map.Entry<String, Long> phase : phases.entrySet()) {
+        line.add(String.join(" ", phase.getKey(), Long.toString(phase.getValue() - launched / 1000)));
+      }
+      System.err.println(line);
+    }
     if (terminal != null) {
       terminal.print(ERASE_LINE);
     }
