@@ -170,6 +170,7 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
 
   private boolean endsWithExecute() {
     return isOfType(inbox.getFirst(), 'E')
+        && !isOfType(inbox.getLast(), 'S')
         && inbox.stream().skip(1).allMatch(next -> isOfType(next, 'H'));
   }
 

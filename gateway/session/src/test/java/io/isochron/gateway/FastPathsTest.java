@@ -104,13 +104,13 @@ class FastPathsTest extends GatewayTest {
 
   @Test
   void aBugInOneEngineIsGoneAroundAndOneInAllFailsTheReadAtOnce() throws SQLException {
-    String lookup = "SELECT n FROM # WHERE id = 1";
+    String lookup = "SELECT n FROM # WHERE id = ";
     two.run("SET max_wait = '1h'");
     try {
       CountingNetwork.failLookups("row-1", SqlState.INTERNAL);
-      assertThat(two.run(lookup)).isEqualTo("10");
+      assertThat(two.run(lookup + 1)).isEqualTo("10");
       CountingNetwork.failLookups(".*", SqlState.INTERNAL);
-      two.refuses(SqlState.INTERNAL, lookup);
+      two.refuses(SqlState.INTERNAL, lookup + 2);
     } finally {
       CountingNetwork.refuseLookupsOf("");
     }

@@ -7,6 +7,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.read.CachedReads;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.KeyRange;
@@ -36,9 +37,12 @@ import java.util.stream.Stream;
 
 /** A client that reads by key and by shard, at new and old deltas, and writes down what it gets. */
 final class Reader {
+  private static final int HOT_KEYS = 4;
+
   private final Sessions sessions;
   private final Ledger ledger;
   private final SplittableRandom random;
+  private int cachedReads;
 
   Reader(Sessions sessions, Ledger ledger, SplittableRandom random) {
     this.sessions = sessions;
@@ -54,6 +58,9 @@ final class Reader {
             ? state.lastDelta()
             : anyDelta(state, Math.max(table.createdAt(), table.floor()), state.lastDelta());
     String engine = random.nextBoolean() ? null : sessions.any(table.engines());
+    if (engine == null) {
+      lookUpCached(gateway, table, delta);
+    }
     if (random.nextInt(6) == 0) {
       lookUpRange(gateway, table, delta, engine);
     } else if (!table.indexes().isEmpty() && random.nextInt(3) == 0) {
@@ -110,6 +117,21 @@ final class Reader {
             .toList();
     ledger.read("a lookup on engine " + engine, table.id(), delta, delta, keys, found);
     return found;
+  }
+
+  /** Reads one of a few keys, so that the gateway often has it from before some change. */
+  private void lookUpCached(SimNode.Gateway gateway, Table table, long delta) {
+    List<String> key = List.of(Rows.KEYS.get(cachedReads++ % HOT_KEYS));
+    ReadOptions options = new ReadOptions(null, Sessions.MAX_WAIT);
+    CachedReads cache = gateway.reads().cached();
+    StoredRow row =
+        excusing(
+            gateway,
+            table,
+            delta,
+            () -> Futures.join(cache.lookup(table, delta, Rows.keys(key).get(0), options)));
+    List<Rows.Version> found = Rows.versions(key.getFirst(), row, table);
+    ledger.read("a cached lookup", table.id(), delta, delta, key, found);
   }
 
   private void lookUpRange(SimNode.Gateway gateway, Table table, long delta, String engine) {

@@ -54,6 +54,10 @@ public final class Reads {
   private static final Duration SLOW = Duration.ofMillis(8);
   private static final Duration SLOW_WHEN_COLD = Duration.ofMillis(500);
 
+  /** The cache takes one part in this many of the heap. */
+  private static final int CACHE_SHARE = 48;
+
+  private final CachedReads cached;
   private final Peers peers;
   private final HistoryHolds holds;
   private final PerLoop<HedgeTimer> hedges;
@@ -64,6 +68,12 @@ public final class Reads {
     holds = new HistoryHolds(network);
     hedges = new PerLoop<>(network, scheduler, loop -> new HedgeTimer(scheduler, loop, SLOW));
     coldHedges = new HedgeTimer(scheduler, scheduler::after, SLOW_WHEN_COLD);
+    long cacheBytes = Runtime.getRuntime().maxMemory() / CACHE_SHARE;
+    cached = new CachedReads(this, catalog, network, scheduler, cacheBytes);
+  }
+
+  public CachedReads cached() {
+    return cached;
   }
 
   /**
@@ -264,7 +274,7 @@ public final class Reads {
     return firstChoice(table, preference(keys), options);
   }
 
-  private CompletableFuture<ReadCalls.Rows> lookup(
+  CompletableFuture<ReadCalls.Rows> lookup(
       Table table,
       int shard,
       long delta,

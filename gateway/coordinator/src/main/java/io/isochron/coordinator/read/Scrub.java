@@ -8,6 +8,7 @@ import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
@@ -18,6 +19,7 @@ import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.Program;
 import io.isochron.nodeapi.Route;
 import io.isochron.nodeapi.ShardScan;
+import io.isochron.rpc.Method;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,6 +27,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -102,14 +105,19 @@ public final class Scrub {
       return;
     }
     LOG.error("{}; fencing the minority", finding);
-    camps.stream()
-        .flatMap(List::stream)
-        .filter(node -> !believed.contains(node))
-        .forEach(
-            node ->
-                Futures.bestEffort(
-                    peers.call(
-                        node, HealthCalls.FENCE, new HealthCalls.Fence(id, finding), TIMEOUT),
-                    "fencing a copy"));
+    Stream<Node> outvoted =
+        camps.stream().flatMap(List::stream).filter(node -> !believed.contains(node));
+    tell(outvoted, HealthCalls.FENCE, new HealthCalls.Fence(id, finding));
+    Stream<Node> nodes = peers.catalog().state().nodes().values().stream();
+    tell(
+        nodes.filter(node -> node.role().equals(Node.GATEWAY)), HealthCalls.CLEAR_CACHE, Done.DONE);
+  }
+
+  /** Waits until each node has answered or has had its time. */
+  private <Q> void tell(Stream<Node> nodes, Method<Q, Done> method, Q news) {
+    nodes
+        .map(node -> peers.call(node, method, news, TIMEOUT).exceptionally(_ -> Done.DONE))
+        .toList()
+        .forEach(Futures::join);
   }
 }

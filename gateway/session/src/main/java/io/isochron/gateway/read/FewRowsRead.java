@@ -21,6 +21,14 @@ record FewRowsRead(Reads reads, Table table, FewRows wanted, ReadOptions options
         || !Reads.indexesFor(table, wanted.values().keySet(), options).isEmpty();
   }
 
+  /** As {@link #at}, but the gateway may remember the answer. */
+  CompletableFuture<Optional<List<KeyedRow>>> cachedAt(long delta) {
+    Scan scan = wanted.scan().over(delta, delta, false);
+    return reads
+        .cached()
+        .fewRows(table, scan, wanted.values(), wanted.shards(), options, () -> at(delta, _ -> {}));
+  }
+
   /** The rows by shard and then by key, and perhaps others; or nothing, if a scan is needed. */
   CompletableFuture<Optional<List<KeyedRow>>> at(long delta, Consumer<Node> served) {
     Scan scan = wanted.scan().over(delta, delta, false);

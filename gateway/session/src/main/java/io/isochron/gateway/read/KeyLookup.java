@@ -75,7 +75,11 @@ public final class KeyLookup extends EarlyRead<StoredRow> {
 
   @Override
   CompletableFuture<StoredRow> lookUp(Table table, long delta) {
-    return session.cluster().reads().lookup(table, delta, key, session.settings().readOptions());
+    return session
+        .cluster()
+        .reads()
+        .cached()
+        .lookup(table, delta, key, session.settings().readOptions());
   }
 
   @Override

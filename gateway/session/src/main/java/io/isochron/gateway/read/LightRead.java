@@ -82,7 +82,7 @@ final class LightRead extends EarlyRead<Optional<List<KeyedRow>>> {
 
   @Override
   CompletableFuture<Optional<List<KeyedRow>>> lookUp(Table table, long delta) {
-    return way(session, table, wanted).at(delta, _ -> {});
+    return way(session, table, wanted).cachedAt(delta);
   }
 
   /** On a table that takes small writes, some shard has changed during most reads. */

@@ -1,0 +1,190 @@
+package io.isochron.coordinator.read;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.KeyedRow;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.batch.Vector;
+import io.isochron.core.bytes.ByteSink;
+import io.isochron.core.bytes.Codec;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
+import io.isochron.core.schema.Backfill;
+import io.isochron.engine.CopyId;
+import io.isochron.engine.Scan;
+import io.isochron.nodeapi.HealthCalls;
+import io.isochron.rpc.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+
+/**
+ * Small reads that the gateway answers by itself where it can. The caller has checked rights and
+ * history, as for {@link Reads}. A read that names an engine, or is of cold history, is not cached.
+ * Thread-safe.
+ */
+public final class CachedReads {
+  /** By then the engines have mostly applied a large change, and look keys up cheaply again. */
+  private static final Duration BEFORE_REFRESH = Duration.ofSeconds(1);
+
+  private static final int KEYS_A_REFRESH = 128;
+  private static final ReadOptions WITHOUT_WAITING = new ReadOptions(null, Duration.ZERO);
+  private static final int ROW_BYTES = 112;
+  private static final Codec<Scan> SCAN = Codec.of(Scan.class);
+
+  private final Reads reads;
+  private final Catalog catalog;
+  private final Scheduler scheduler;
+  private final ChangedKeys changes = new ChangedKeys();
+  private final RowCache<StoredRow> byKey;
+  private final RowCache<Optional<List<KeyedRow>>> byRange;
+  private final AtomicBoolean refreshDue = new AtomicBoolean();
+
+  /** Keeps at most so many bytes. */
+  CachedReads(Reads reads, Catalog catalog, Network network, Scheduler scheduler, long bytes) {
+    this.reads = reads;
+    this.catalog = catalog;
+    this.scheduler = scheduler;
+    byKey =
+        new RowCache<>(
+            bytes / 3 * 2, row -> row.values().length, changes, scheduler, this::refreshSoon);
+    byRange = new RowCache<>(bytes / 3, CachedReads::weight, changes, scheduler, () -> {});
+    network.serve(
+        HealthCalls.CLEAR_CACHE,
+        _ -> {
+          byKey.clear();
+          byRange.clear();
+          return completedFuture(Done.DONE);
+        });
+  }
+
+  /** As {@link Reads#lookup(Table, long, byte[], ReadOptions)}. */
+  public CompletableFuture<StoredRow> lookup(
+      Table table, long delta, byte[] key, ReadOptions options) {
+    if (bypasses(table, delta, options)) {
+      return reads.lookup(table, delta, key, options);
+    }
+    return byKey.get(
+        table,
+        delta,
+        key,
+        List.of(table.sharding().of(key)),
+        ChangedKeys.slotOf(table, key),
+        () -> reads.lookup(table, delta, key, options));
+  }
+
+  /**
+   * What {@code fetch} gives, which asks {@link Reads#rowsByIndex} or {@link Reads#fewRows} for
+   * this scan and these values.
+   */
+  public CompletableFuture<Optional<List<KeyedRow>>> fewRows(
+      Table table,
+      Scan scan,
+      Map<Integer, Vector> values,
+      List<Integer> shards,
+      ReadOptions options,
+      Supplier<CompletableFuture<Optional<List<KeyedRow>>>> fetch) {
+    if (bypasses(table, scan.last(), options)) {
+      return fetch.get();
+    }
+    int slot = ChangedKeys.slotOf(table, scan.keys());
+    return byRange.get(table, scan.last(), describe(scan, values, shards), shards, slot, fetch);
+  }
+
+  private static boolean bypasses(Table table, long delta, ReadOptions options) {
+    return options.engine() != null || delta < table.horizon();
+  }
+
+  private static byte[] describe(Scan scan, Map<Integer, Vector> values, List<Integer> shards) {
+    ByteSink out = new ByteSink(128);
+    SCAN.write(scan.over(0, 0, false), out);
+    long shardBits = 0;
+    for (int shard : shards) {
+      shardBits |= 1L << shard;
+    }
+    out.writeSigned(shardBits);
+    values.forEach(
+        (column, value) -> {
+          byte[] bytes = Backfill.valueOf(value);
+          out.writeUnsigned(column);
+          out.writeUnsigned(bytes.length);
+          out.write(bytes);
+        });
+    return out.toArray();
+  }
+
+  private static int weight(Optional<List<KeyedRow>> found) {
+    return found
+        .map(rows -> rows.stream().mapToInt(row -> ROW_BYTES + row.byteSize()).sum())
+        .orElse(RowCache.NOT_KEPT);
+  }
+
+  private void refreshSoon() {
+    if (!refreshDue.get() && refreshDue.compareAndSet(false, true)) {
+      scheduler.after(
+          BEFORE_REFRESH,
+          () ->
+              Futures.always(
+                  scheduler.spawn(Futures.asSupplier(this::refresh)), () -> refreshDue.set(false)));
+    }
+  }
+
+  /**
+   * The keys of a staged change are not known here, so the rows that it outdated are read again,
+   * many at once. Only those that have saved a lookup are, so this never costs more than it saved.
+   */
+  private void refresh() {
+    CatalogState state = catalog.state();
+    changes.keepOnly(state.tables().keySet());
+    outdated(state)
+        .forEach(
+            (shard, keys) -> {
+              Table table = requireNonNull(state.tables().get(shard.table()));
+              for (int from = 0; from < keys.size(); from += KEYS_A_REFRESH) {
+                int to = Math.min(keys.size(), from + KEYS_A_REFRESH);
+                refresh(table, shard.shard(), state.lastDelta(), keys.subList(from, to));
+              }
+            });
+  }
+
+  private void refresh(Table table, int shard, long delta, List<byte[]> keys) {
+    RowCache.Ticket ticket = byKey.ticket();
+    List<StoredRow> rows =
+        Futures.join(
+                reads.lookup(table, shard, delta, keys, ReplyRoom.LIGHT, WITHOUT_WAITING, _ -> {}))
+            .rows();
+    for (int i = 0; i < rows.size(); i++) {
+      RowCache.Key key = new RowCache.Key(table.id(), keys.get(i));
+      byKey.put(key, table, delta, List.of(shard), ticket, rows.get(i));
+    }
+  }
+
+  private Map<CopyId, List<byte[]>> outdated(CatalogState state) {
+    Map<CopyId, List<byte[]>> keys = new TreeMap<>();
+    byKey.forEachUsed(
+        (key, through) -> {
+          Table table = state.tables().get(key.table());
+          if (table == null) {
+            return;
+          }
+          int shard = table.sharding().of(key.bytes());
+          int slot = ChangedKeys.slotOf(table, key.bytes());
+          if (!changes.areUnchanged(table, shard, slot, through, state.lastDelta())) {
+            keys.computeIfAbsent(new CopyId(table.id(), shard), _ -> new ArrayList<>())
+                .add(key.bytes());
+          }
+        });
+    return keys;
+  }
+}

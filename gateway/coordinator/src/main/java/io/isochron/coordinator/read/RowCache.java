@@ -1,0 +1,196 @@
+package io.isochron.coordinator.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.bytes.Hash;
+import io.isochron.core.run.Scheduler;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+
+/**
+ * Answers that engines have given to one kind of read. An answer is used again only at a delta at
+ * which every engine would give it too. Thread-safe.
+ *
+ * @param <V> an answer, which nobody changes
+ */
+final class RowCache<V> {
+  /** The weight of an answer that is not to be kept. */
+  static final int NOT_KEPT = Integer.MAX_VALUE;
+
+  /** A faulty copy's answer outlives its fence by this much, if the gateway misses the news. */
+  static final Duration LONGEST_KEPT = Duration.ofMinutes(1);
+
+  private static final int ENTRY_BYTES = 320;
+
+  /** No answer may take more than one part in this many. */
+  private static final int LEAST_ENTRIES = 256;
+
+  /** A read of a table, at no particular delta. */
+  record Key(int table, byte[] bytes) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Key key && table == key.table && Arrays.equals(bytes, key.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+      return table + (int) Hash.of(bytes);
+    }
+  }
+
+  private static final class Entry<V> {
+    final V answer;
+    final Table.Columns columns;
+    final Ticket ticket;
+
+    /** The answer holds at every delta from this one... */
+    final long from;
+
+    /** ...through this one. A race may lower it, which costs only a miss. */
+    volatile long through;
+
+    volatile boolean wasUsed;
+
+    Entry(V answer, Table.Columns columns, Ticket ticket, long from, long through) {
+      this.answer = answer;
+      this.columns = columns;
+      this.ticket = ticket;
+      this.from = from;
+      this.through = through;
+    }
+  }
+
+  /** Taken before an engine is asked, so that an answer on its way does not survive a clearing. */
+  record Ticket(int clearings, long nanoTime) {}
+
+  private final Scheduler clock;
+  private final ChangedKeys changes;
+  private final ToIntFunction<V> weigher;
+  private final Runnable onOutdated;
+  private final long mostAnswerBytes;
+  private final Cache<Key, Entry<V>> entries;
+  private final AtomicInteger clearings = new AtomicInteger();
+
+  /** {@code onOutdated} is run whenever an answer that has been of use may no longer hold. */
+  RowCache(
+      long bytes,
+      ToIntFunction<V> weigher,
+      ChangedKeys changes,
+      Scheduler clock,
+      Runnable onOutdated) {
+    this.clock = clock;
+    this.changes = changes;
+    this.weigher = weigher;
+    this.onOutdated = onOutdated;
+    mostAnswerBytes = bytes / LEAST_ENTRIES;
+    entries =
+        Caffeine.newBuilder()
+            .executor(Runnable::run) // Waking another thread costs more than the upkeep does.
+            .initialCapacity((int) (bytes / ENTRY_BYTES)) // Growing would stall a loop.
+            .maximumWeight(bytes)
+            .<Key, Entry<V>>weigher(
+                (key, entry) -> ENTRY_BYTES + key.bytes.length + weigher.applyAsInt(entry.answer))
+            .build();
+  }
+
+  /**
+   * The answer at a delta, from here or else from {@code fetch}.
+   *
+   * @param slot where {@link ChangedKeys} records the changes that can alter it
+   */
+  CompletableFuture<V> get(
+      Table table,
+      long delta,
+      byte[] read,
+      List<Integer> shards,
+      int slot,
+      Supplier<CompletableFuture<V>> fetch) {
+    Key key = new Key(table.id(), read);
+    Ticket now = ticket();
+    Entry<V> entry = entries.getIfPresent(key);
+    if (entry != null && suits(entry, table, delta, now)) {
+      if (holdsThrough(entry, table, delta, shards, slot)) {
+        if (!entry.wasUsed) {
+          entry.wasUsed = true;
+        }
+        return completedFuture(entry.answer);
+      }
+      if (entry.wasUsed) {
+        onOutdated.run();
+      }
+    }
+    if (entry != null && delta < entry.from) {
+      return fetch.get(); // A reader of the past must not displace the present.
+    }
+    return fetch
+        .get()
+        .thenApply(
+            answer -> {
+              put(key, table, delta, shards, now, answer);
+              return answer;
+            });
+  }
+
+  Ticket ticket() {
+    return new Ticket(clearings.get(), clock.nanoTime());
+  }
+
+  @SuppressWarnings("ReferenceEquality") // States share the parts that did not change.
+  private static boolean suits(Entry<?> entry, Table table, long delta, Ticket now) {
+    return delta >= entry.from
+        && entry.columns == table.columnsAt(delta)
+        && entry.ticket.clearings == now.clearings
+        && now.nanoTime - entry.ticket.nanoTime < LONGEST_KEPT.toNanos();
+  }
+
+  private boolean holdsThrough(
+      Entry<V> entry, Table table, long delta, List<Integer> shards, int slot) {
+    long through = entry.through;
+    if (delta <= through) {
+      return true;
+    }
+    for (int shard : shards) {
+      if (!changes.areUnchanged(table, shard, slot, through, delta)) {
+        return false;
+      }
+    }
+    entry.through = delta;
+    return true;
+  }
+
+  /** Keeps what an engine has answered at a delta. */
+  void put(Key key, Table table, long delta, List<Integer> shards, Ticket ticket, V answer) {
+    if (weigher.applyAsInt(answer) <= mostAnswerBytes) {
+      long from = 0;
+      for (int shard : shards) {
+        from = Math.max(from, table.shards().get(shard).neededFor(delta));
+      }
+      entries.put(key, new Entry<>(answer, table.columnsAt(delta), ticket, from, delta));
+    }
+  }
+
+  /** Gives each read that has been answered from here, and the last delta that is known to fit. */
+  void forEachUsed(BiConsumer<Key, Long> action) {
+    entries
+        .asMap()
+        .forEach(
+            (key, entry) -> {
+              if (entry.wasUsed) {
+                action.accept(key, entry.through);
+              }
+            });
+  }
+
+  void clear() {
+    clearings.incrementAndGet();
+  }
+}

@@ -1,0 +1,131 @@
+package io.isochron.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isochron.coordinator.read.ReadOptions;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.run.Futures;
+import io.isochron.nodeapi.ReadCalls;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** When a gateway answers by itself, and when it asks an engine. All keys are of one shard. */
+class CachedReadsTest {
+  private static final ReadOptions ANY_ENGINE = new ReadOptions(null, Scene.WAIT);
+  private static final List<String> KEYS = Scene.keys(300);
+  private static final String HOT = KEYS.getFirst();
+
+  private final AtomicInteger lookups = new AtomicInteger();
+
+  private void countLookups(Scene scene) {
+    scene.network.tap(
+        (_, to, method, _) -> {
+          if (method.name().equals(ReadCalls.LOOKUP.name()) && to.startsWith("memory")) {
+            lookups.incrementAndGet();
+          }
+        });
+  }
+
+  private static StoredRow read(Scene scene, String key, long delta, ReadOptions options) {
+    byte[] encoded = Rows.keys(List.of(key)).get(0);
+    return Futures.join(scene.reads.cached().lookup(scene.table(), delta, encoded, options));
+  }
+
+  private static long versionOf(Scene scene, String key, long delta) {
+    return read(scene, key, delta, ANY_ENGINE).sysFrom();
+  }
+
+  @Test
+  void aSmallChangeOutdatesItsOwnKeysAndNoOthers() {
+    Scene.play(
+        SimCluster.ENGINES,
+        scene -> {
+          long first = scene.upsert(KEYS.subList(0, 2), 10);
+          KEYS.subList(0, 4).forEach(key -> versionOf(scene, key, first));
+          long second = scene.upsert(KEYS.subList(1, 3), 10);
+          countLookups(scene);
+
+          assertThat(versionOf(scene, KEYS.get(0), second)).isEqualTo(first);
+          assertThat(versionOf(scene, KEYS.get(3), second)).isZero();
+          assertThat(lookups).hasValue(0);
+          assertThat(versionOf(scene, KEYS.get(1), second)).isEqualTo(second);
+          assertThat(versionOf(scene, KEYS.get(2), second)).isEqualTo(second);
+          assertThat(versionOf(scene, KEYS.get(1), first)).isEqualTo(first);
+          assertThat(versionOf(scene, KEYS.get(2), first)).isZero();
+        });
+  }
+
+  @Test
+  void aChangeThatWasReleasedBetweenTwoReadsIsNotOverlooked() {
+    Scene.play(
+        SimCluster.ENGINES,
+        scene -> {
+          versionOf(scene, HOT, scene.upsert(List.of(HOT), 10));
+          versionOf(scene, HOT, scene.upsert(KEYS.subList(1, 2), 10));
+          long changed = scene.upsert(List.of(HOT), 10);
+          scene.await(() -> scene.table().shards().getFirst().released() == changed);
+          long last = scene.upsert(KEYS.subList(1, 2), 10);
+
+          assertThat(versionOf(scene, HOT, last)).isEqualTo(changed);
+        });
+  }
+
+  @Test
+  void afterAStagedChangeTheKeysInUseAreReadAgainTogether() {
+    Scene.play(
+        SimCluster.ENGINES,
+        scene -> {
+          List<String> used = KEYS.subList(0, 100);
+          long first = scene.upsert(KEYS, 100);
+          for (int round = 0; round < 2; round++) {
+            used.forEach(key -> versionOf(scene, key, first));
+          }
+          long second = scene.upsert(KEYS.subList(50, 300), 100);
+          countLookups(scene);
+
+          assertThat(versionOf(scene, KEYS.get(99), second)).isEqualTo(second);
+          scene.clock.sleep(Duration.ofSeconds(3));
+          for (int i = 0; i < used.size(); i++) {
+            assertThat(versionOf(scene, used.get(i), second)).isEqualTo(i < 50 ? first : second);
+          }
+          assertThat(lookups).hasValue(2);
+        });
+  }
+
+  @Test
+  void aSessionThatNamesAnEngineAlwaysReachesIt() {
+    Scene.play(
+        SimCluster.ENGINES,
+        scene -> {
+          long delta = scene.upsert(List.of(HOT), 10);
+          versionOf(scene, HOT, delta);
+          countLookups(scene);
+
+          read(scene, HOT, delta, new ReadOptions("memory", Scene.WAIT));
+          read(scene, HOT, delta, new ReadOptions("memory", Scene.WAIT));
+
+          assertThat(lookups).hasValue(2);
+        });
+  }
+
+  @Test
+  void whatAFaultyCopyAnsweredIsForgottenWhenItIsFenced() {
+    Scene.play(
+        SimCluster.ENGINES,
+        scene -> {
+          scene.restart(scene.holder("memory"), new Scene.Setup(256 << 20, 0, Plant.BLIND_INDEX));
+          scene.clock.sleep(Duration.ofSeconds(5));
+          List<String> keys = KEYS.subList(0, 10);
+          long delta = scene.upsert(keys, 10);
+          scene.awaitApplied();
+          assertThat(keys.stream().map(key -> versionOf(scene, key, delta))).contains(0L);
+
+          scene.await(() -> scene.table().shards().getFirst().released() == delta);
+          scene.progress.scrub(scene.table().id(), List.of(0));
+
+          assertThat(keys.stream().map(key -> versionOf(scene, key, delta))).containsOnly(delta);
+        });
+  }
+}
