@@ -1,7 +1,7 @@
 package io.isochron.cli;
 
-import io.isochron.client.wire.LoginWarmUp;
 import io.isochron.client.Sql;
+import io.isochron.client.wire.LoginWarmUp;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
@@ -27,7 +27,7 @@ public final class Main {
   private static int load(List<String> arguments) {
     try {
       LoginWarmUp.start();
- new LoadCommand(arguments).run();
+      new LoadCommand(arguments).run();
       return 0;
     } catch (SQLException | IsochronException e) {
       return report(e);

@@ -99,7 +99,11 @@ public final class PackedBatch {
 
   /** In a batch sorted by KEY, the first row with this key; negative if there is none. */
   public int find(byte[] key) {
-    return column(indexOf(ColumnIds.KEY)).find(key);
+    return keys().find(key);
+  }
+
+  PackedVector keys() {
+    return column(indexOf(ColumnIds.KEY));
   }
 
   /** In a batch sorted by KEY, the first row whose key is not less than this one. */
@@ -140,12 +144,22 @@ public final class PackedBatch {
   int touch(int from, int to) {
     int sum = 0;
     for (int start : starts) {
-      long length = Bytes.getInt(bytes, start);
-      int end = start + (int) (length * to / rows);
-      for (int at = start + (int) (length * from / rows); at < end; at += CACHE_LINE_BYTES) {
-        sum += bytes[at];
-      }
-      sum += bytes[end];
+      sum += touch(start, from, to);
+    }
+    return sum;
+  }
+
+  /** The same for their keys alone. */
+  int touchKeys(int from, int to) {
+    return touch(starts[indexOf(ColumnIds.KEY)], from, to);
+  }
+
+  private int touch(int start, int from, int to) {
+    long length = Bytes.getInt(bytes, start);
+    int end = start + (int) (length * to / rows);
+    int sum = bytes[end];
+    for (int at = start + (int) (length * from / rows); at < end; at += CACHE_LINE_BYTES) {
+      sum += bytes[at];
     }
     return sum;
   }

@@ -176,6 +176,11 @@ public final class PackedVector {
     return low;
   }
 
+  /** In strings with no NULL, the order of a row and a value. */
+  int compare(int row, byte[] value) {
+    return requireNonNull(strings).compare(row, value);
+  }
+
   /** In sorted strings with no NULL, the first row equal to {@code value}; negative if none is. */
   public int find(byte[] value) {
     int row = lowerBound(value);

@@ -52,7 +52,7 @@ public final class Linux {
   /** Linked on first use, which takes some tens of milliseconds. */
   private static final class C {
     static final MethodHandle SET_PRIORITY = function("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
-    
+
     static final MethodHandle GET_PRIORITY = function("getpriority", JAVA_INT, JAVA_INT);
     static final MethodHandle SYSTEM_CALL =
         function("syscall", JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG);
@@ -71,8 +71,7 @@ public final class Linux {
             "mmap",
             FunctionDescriptor.of(
                 ADDRESS, ADDRESS, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
-
-    }
+  }
 
   /** Apart from the rest, since a load needs only these, and as soon as it starts. */
   private static final class Affinity {
@@ -81,12 +80,13 @@ public final class Linux {
   }
 
   private static MethodHandle function(String name, MemoryLayout... arguments) {
-      return function(name, FunctionDescriptor.of(JAVA_INT, arguments));
-    }
+    return function(name, FunctionDescriptor.of(JAVA_INT, arguments));
+  }
 
-    private static MethodHandle function(String name, FunctionDescriptor signature) {
-      Linker linker = Linker.nativeLinker();
-      return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature); }
+  private static MethodHandle function(String name, FunctionDescriptor signature) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+  }
 
   private Linux() {}
 

@@ -5,6 +5,7 @@ import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.StoredRow;
+import io.isochron.core.packed.KeySearch;
 import io.isochron.core.packed.PackedBatch;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -23,7 +24,15 @@ record ShardView(long engineDelta, List<Layer> layers) {
    *
    * @param made as {@link Table#columnsMadeBy} gives them
    */
-  record Layer(long delta, Iterable<PackedBatch> chunks, Table.@Nullable Columns made) {}
+  record Layer(long delta, Iterable<PackedBatch> chunks, Table.@Nullable Columns made) {
+    private KeySearch searchFor(byte[] key) {
+      KeySearch search = new KeySearch(key);
+      if (chunks instanceof List<PackedBatch> inMemory) {
+        search.prefetch(inMemory);
+      }
+      return search;
+    }
+  }
 
   /** For each key, its newest staged change; or else what the engine has stored for it. */
   List<StoredRow> over(List<StoredRow> stored, List<byte[]> keys) {
@@ -33,9 +42,13 @@ record ShardView(long engineDelta, List<Layer> layers) {
     List<StoredRow> rows = new ArrayList<>(stored);
     BitSet found = new BitSet();
     for (Layer layer : layers) {
+      KeySearch[] searches = new KeySearch[keys.size()];
+      for (int i = 0; i < searches.length; i++) {
+        searches[i] = layer.searchFor(keys.get(i));
+      }
       for (PackedBatch chunk : layer.chunks) {
         for (int i = found.nextClearBit(0); i < keys.size(); i = found.nextClearBit(i + 1)) {
-          int row = chunk.find(keys.get(i));
+          int row = searches[i].in(chunk);
           if (row >= 0) {
             rows.set(i, stored(layer, chunk.row(row)));
             found.set(i);
@@ -53,9 +66,11 @@ record ShardView(long engineDelta, List<Layer> layers) {
   boolean addStaged(KeyRange keys, RangeServer.Room room, Map<byte[], StoredRow> changes) {
     byte[] to = keys.to();
     for (Layer layer : layers) {
+      KeySearch first = layer.searchFor(keys.from());
+      KeySearch past = to == null ? null : new KeySearch(to);
       for (PackedBatch chunk : layer.chunks) {
-        int from = place(chunk, keys.from());
-        int end = to == null ? chunk.rows() : place(chunk, to);
+        int from = place(first.in(chunk));
+        int end = past == null ? chunk.rows() : place(past.in(chunk));
         if (end - from > room.rows) {
           return false;
         }
@@ -72,8 +87,7 @@ record ShardView(long engineDelta, List<Layer> layers) {
     return true;
   }
 
-  private static int place(PackedBatch chunk, byte[] key) {
-    int found = chunk.find(key);
+  private static int place(int found) {
     return found >= 0 ? found : -found - 1;
   }
 

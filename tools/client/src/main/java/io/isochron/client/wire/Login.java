@@ -9,8 +9,6 @@ import com.ongres.scram.common.StringPreparation;
 import com.ongres.scram.common.exception.ScramParseException;
 import io.isochron.client.ConnectionSettings;
 import io.isochron.core.error.SqlState;
-import io.isochron.core.schema.DataType;
-import io.isochron.pgvalues.PgTypes;
 import io.isochron.rpc.Address;
 import java.io.IOException;
 import java.net.Socket;

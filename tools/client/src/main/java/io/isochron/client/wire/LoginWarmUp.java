@@ -1,16 +1,17 @@
 package io.isochron.client.wire;
 
-import java.security.Security;
-import javax.crypto.Cipher;
-import io.isochron.core.schema.DataType;
-import java.net.InetSocketAddress;
-import java.util.List;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import io.isochron.pgvalues.PgTypes;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
+import io.isochron.core.schema.DataType;
+import io.isochron.pgvalues.PgTypes;
+import java.net.InetSocketAddress;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.Security;
+import java.util.List;
+import javax.crypto.Cipher;
+
 /**
  * Readies a new JVM for its first login. The JDK would take these steps one after another, and
  * together they take longer than all else that a load does before its first row.
@@ -41,7 +42,9 @@ public final class LoginWarmUp {
         256);
   }
 
-  /** A search for HMAC loads every provider ahead of the one that has it, such as all the curves. */
+  /**
+   * A search for HMAC loads every provider ahead of the one that has it, such as all the curves.
+   */
   private static void preferHmacProvider() {
     List<String> usual = List.of("SUN", "SunRsaSign", "SunEC", "SunJSSE", HMAC_PROVIDER);
     for (int i = 0; i < usual.size(); i++) {

@@ -1,13 +1,11 @@
 package io.isochron.loader.load;
 
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
-import io.isochron.client.Status;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.isochron.catalog.machine.Step;
 import io.isochron.client.ConnectionSettings;
+import io.isochron.client.Status;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;
@@ -35,8 +33,10 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -85,7 +85,10 @@ public final class AotTraining implements Backend, Session, Prepared {
             .getPort();
 
     Path file =
-        Files.writeString(new Scratch().newFile(), "id,note,price,day,sys_op\n" + "1234567,a row,1.50,2027-01-01 00:00:00,0\n".repeat(1 << 19));
+        Files.writeString(
+            new Scratch().newFile(),
+            "id,note,price,day,sys_op\n"
+                + "1234567,a row,1.50,2027-01-01 00:00:00,0\n".repeat(1 << 19));
     Path folder = requireNonNull(file.getParent());
     ConnectionSettings.of(
             Map.of(
@@ -100,8 +103,13 @@ public final class AotTraining implements Backend, Session, Prepared {
         .write(folder);
     // A cluster's folder has nodes, whose locks a load looks at.
     Path data = Files.createDirectories(folder.resolve("node/data"));
-    List<Path> made = List.of(folder.resolve("env"), Files.createFile(data.resolve("lock")), data,
-        Files.createFile(data.resolveSibling("node.log")), folder.resolve("node"));
+    List<Path> made =
+        List.of(
+            folder.resolve("env"),
+            Files.createFile(data.resolve("lock")),
+            data,
+            Files.createFile(data.resolveSibling("node.log")),
+            folder.resolve("node"));
     FileChannel running = FileChannel.open(data.resolve("lock"), StandardOpenOption.WRITE);
     var _ = running.lock();
 
@@ -110,7 +118,9 @@ public final class AotTraining implements Backend, Session, Prepared {
     load.command().addAll(List.of("--dir", folder.toString()));
     int status = load.start().waitFor();
     running.close();
-for (Path path : made) { Files.delete(path); }
+    for (Path path : made) {
+      Files.delete(path);
+    }
     System.exit(status);
   }
 

@@ -91,8 +91,8 @@ final class Attempt implements AutoCloseable {
       cancel(owner, abandoned);
     }
     progress.reached("logged in");
-TableColumns columns = open(owner);
-progress.reached("opened");
+    TableColumns columns = open(owner);
+    progress.reached("opened");
     List<List<Piece>> files = inputs.pieces(columns, load.dialect(), tidy, notes);
     writeId = owner.answer().getFirst();
     if (twin != null) {
@@ -116,7 +116,7 @@ progress.reached("opened");
       }
     }
     progress.reached("staged");
-beforeCommit.run();
+    beforeCommit.run();
     return commit(
         owner, Loader.fingerprint(load, digests) + (load.deltaBytes() > 0 ? Loader.PART : ""));
   }
@@ -129,7 +129,9 @@ beforeCommit.run();
     }
   }
 
-  /** Takes the label and the table, whose columns then cannot change, and asks for the write's id. */
+  /**
+   * Takes the label and the table, whose columns then cannot change, and asks for the write's id.
+   */
   private TableColumns open(WireConnection owner) throws SQLException {
     String label = requireNonNull(load.label());
     String table = Sql.identifier(load.tableName());
@@ -196,7 +198,9 @@ beforeCommit.run();
   private long commit(WireConnection owner, String fingerprint) throws SQLException {
     commitSent = true;
     owner.ask("SET LOCAL fingerprint = " + Sql.literal(fingerprint) + "; COMMIT");
-    owner.ask("SELECT last_commit_delta()"); owner.answer(); progress.reached("committed");
+    owner.ask("SELECT last_commit_delta()");
+    owner.answer();
+    progress.reached("committed");
     try {
       return Long.parseLong(owner.answer().getFirst());
     } catch (SQLException e) {

@@ -1,11 +1,11 @@
 package io.isochron.loader.load;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.StringJoiner;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +21,12 @@ final class Progress implements AutoCloseable {
   private final AtomicLong done = new AtomicLong();
   private final @Nullable PrintStream terminal;
   private final Map<String, Long> phases = new LinkedHashMap<>();
-private boolean closed;
+  private boolean closed;
 
   /** The launcher says whether standard error is a terminal, since Java cannot tell. */
   Progress(long total) {
     this.total = total;
-reached("started");
+    reached("started");
     terminal = Boolean.getBoolean("isochron.terminal") ? System.err : null;
     if (terminal != null) {
       Thread.ofPlatform()
@@ -79,7 +79,8 @@ reached("started");
     if (launched != null) {
       StringJoiner line = new StringJoiner(", ", "isochron: ms since the launch: ", "");
       for (Map.Entry<String, Long> phase : phases.entrySet()) {
-        line.add(String.join(" ", phase.getKey(), Long.toString(phase.getValue() - launched / 1000)));
+        line.add(
+            String.join(" ", phase.getKey(), Long.toString(phase.getValue() - launched / 1000)));
       }
       System.err.println(line);
     }
