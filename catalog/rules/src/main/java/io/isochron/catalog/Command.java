@@ -221,8 +221,20 @@ public sealed interface Command {
       @Nullable Age hotFor,
       @Nullable Age retainFor,
       String user,
-      @Nullable String label)
+      @Nullable String label,
+      @Since(3) boolean passesTags)
       implements Definition {
+    public CreateTable(
+        String name,
+        Schema schema,
+        List<String> engines,
+        @Nullable Age hotFor,
+        @Nullable Age retainFor,
+        String user,
+        @Nullable String label) {
+      this(name, schema, engines, hotFor, retainFor, user, label, false);
+    }
+
     /** A table that keeps all its history hot. */
     public CreateTable(
         String name, Schema schema, List<String> engines, String user, @Nullable String label) {
@@ -330,16 +342,18 @@ public sealed interface Command {
    *
    * @param leavesHot ignores {@code hotFor}, and leaves that policy as it is
    * @param leavesRetain the same for {@code retainFor}
+   * @param passesTags the opposite of {@code keep_between_tags}; null leaves that as it is
    */
   record SetPolicies(
       int table,
       @Nullable Age hotFor,
       @Nullable Age retainFor,
       @Since(2) boolean leavesHot,
-      @Since(2) boolean leavesRetain)
+      @Since(2) boolean leavesRetain,
+      @Since(3) @Nullable Boolean passesTags)
       implements Definition {
     public SetPolicies(int table, @Nullable Age hotFor, @Nullable Age retainFor) {
-      this(table, hotFor, retainFor, false, false);
+      this(table, hotFor, retainFor, false, false, null);
     }
   }
 
@@ -371,8 +385,14 @@ public sealed interface Command {
    */
   record ArchivePart(Archive part, long move, int before, boolean isLast) implements Command {}
 
-  /** Gives up a table's history before {@code delta}, as far as that is below its floor. */
+  /**
+   * Gives up a table's history before {@code delta}, as far as that is below its floor and
+   * untagged.
+   */
   record LetGo(int table, long delta) implements Command {}
+
+  /** Gives up the cold snapshot of a delta, so that its period becomes part of the next. */
+  record DropSnapshot(int table, long delta) implements Command {}
 
   /** Gives up the moves of an epoch, if the table is still in it, so that their files can go. */
   record EndEpoch(int table, long epoch) implements Command {}

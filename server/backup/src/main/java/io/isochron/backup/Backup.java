@@ -16,6 +16,7 @@ import io.isochron.catalog.state.EventRecord;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
+import io.isochron.catalog.state.TaggedDeltas;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.client.Operator;
 import io.isochron.cold.Listings;
@@ -54,7 +55,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Copies a running cluster as of one state of its catalog. Reads at that state's delta give the
  * same versions whatever is written or archived later. Only a rising floor takes any away, so each
- * table's floor in the backup is the highest that its reads met.
+ * table's floor in the backup is the highest that its reads met. Cold snapshots are left out, since
+ * a restored cluster makes them again.
  */
 public final class Backup {
   private static final Logger LOG = LoggerFactory.getLogger(Backup.class);
@@ -427,13 +429,23 @@ public final class Backup {
           byShard(table, shard -> cold(shard, range)).stream().flatMap(List::stream).toList();
       List<ColdListing> listed =
           listings.getOrDefault(cold(new CopyId(table.id(), 0), range), List.of());
-      ColdRange copy = new ColdRange(range.after(), range.through(), saved, false, listed);
-      if (range.through() > floor && copy.fileCount() > 0) {
+      ColdRange copy =
+          new ColdRange(range.after(), range.through(), saved, false, listed, range.thinning());
+      if (copy.fileCount() > 0) {
         cold.add(copy);
       }
     }
     return new Contents.Versions(
-        old.withFiles(floor, cold), byShard(table, shard -> hot(table, shard)));
+        old.withFiles(floor, taggedBelow(floor, table), cold),
+        byShard(table, shard -> hot(table, shard)));
+  }
+
+  /** The tagged deltas that the cluster still stores, and so has stored all through the backup. */
+  private List<Long> taggedBelow(long floor, Table table) {
+    List<Long> tagged =
+        TaggedDeltas.of(state, table).filter(delta -> delta < floor).distinct().sorted().toList();
+    Table latest = tagged.isEmpty() ? null : latest(calls).tables().get(table.id());
+    return latest == null ? List.of() : tagged.stream().filter(latest.history()::isStored).toList();
   }
 
   private List<List<ColdFile>> byShard(Table table, Function<CopyId, Span> span) {

@@ -105,7 +105,7 @@ public final class Encoder {
       throw SqlState.ROLLED_BACK.error(
           "a table was purged or truncated past the backup's delta, because the backup's tag was dropped; run it again");
     }
-    if (span.endedOnly() && table.floor() >= span.through()) {
+    if (span.endedOnly() && table.history().oldestReadable() >= span.through()) {
       return new Encoded(null, table.floor(), null);
     }
     Table then = table.withColumnsUpTo(span.through());
@@ -132,12 +132,21 @@ public final class Encoder {
     }
     List<ColdFile> files = peers.scheduler().call(Scheduler.Pool.BACKGROUND, writer::finish);
     return new Encoded(
-        files.isEmpty() ? null : new Parquet(files.getFirst(), store.bytes), table.floor(), rest);
+        files.isEmpty() ? null : new Parquet(files.getFirst(), store.bytes),
+        floorAfterReading(table),
+        rest);
+  }
+
+  /** The versions between tags may have been given up while they were being read. */
+  private long floorAfterReading(Table before) {
+    Table now =
+        Futures.join(peers.catalog().fresh(PATIENCE)).tables().getOrDefault(before.id(), before);
+    return Math.max(before.floor(), now.history().kept());
   }
 
   private BatchCursor versions(Table table, Wanted wanted) {
     Span span = wanted.span();
-    long first = Math.max(span.after(), table.floor());
+    long first = Math.max(span.after(), table.history().oldestReadable());
     Scan scan =
         Scan.history(first, span.through(), table.everyValueId())
             .over(first, span.through(), span.endedOnly());

@@ -48,9 +48,14 @@ final class RenamedHistory {
               .toList();
       ranges.add(
           new ColdRange(
-              range.after(), range.through(), renamed(nth, range.files()), false, listings));
+              range.after(),
+              range.through(),
+              renamed(nth, range.files()),
+              false,
+              listings,
+              range.thinning()));
     }
-    return saved.withFiles(saved.floor(), ranges);
+    return saved.withFiles(saved.floor(), saved.tagged(), ranges);
   }
 
   /** What the store needs, in parts of one file, or of one listing and its files. */

@@ -61,7 +61,12 @@ public record ColdName(UUID cluster, int table, long epoch) {
 
   /** How the names of this table's and epoch's files begin. */
   public String prefix() {
-    return prefix(cluster) + "t" + table + "_e" + epoch + "_";
+    return tablePrefix() + "e" + epoch + "_";
+  }
+
+  /** How the names of all this table's files begin. */
+  public String tablePrefix() {
+    return prefix(cluster) + "t" + table + "_";
   }
 
   /** A new name for a listing. */

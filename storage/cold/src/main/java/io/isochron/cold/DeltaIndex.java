@@ -1,6 +1,7 @@
 package io.isochron.cold;
 
 import io.isochron.catalog.state.ColdFile;
+import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
@@ -40,7 +41,8 @@ final class DeltaIndex {
     for (int row = 0; row < deltas.size(); row++) {
       long delta = deltas.get(row);
       int slot = (int) delta & RECENT - 1;
-      if (recentDeltas[slot] != delta || recentGroups[slot] != group) {
+      if (delta != ColumnIds.CURRENT
+          && (recentDeltas[slot] != delta || recentGroups[slot] != group)) {
         recentDeltas[slot] = delta;
         recentGroups[slot] = group;
         entries

@@ -14,6 +14,9 @@ import java.util.stream.Gatherers;
  * The bytes of a listing: the records of some cold files, kept beside them and not in the catalog.
  */
 public final class Listings {
+  /** The first that had listings. */
+  static final int FIRST_FORMAT = 2;
+
   private static final int MOST_FILES = 512;
   private static final String KIND = "ISOCLIST";
   private static final Codec<Records> CODEC = Codec.of(Records.class);
@@ -32,9 +35,14 @@ public final class Listings {
 
   /** The listing, named after one epoch, of some files that are all named after another. */
   public static Encoded encode(String name, long madeIn, long epoch, List<ColdFile> files) {
+    return encode(Format.CURRENT, name, madeIn, epoch, files);
+  }
+
+  /** As a release of some format wrote it. Their listings differ only in that number. */
+  static Encoded encode(int format, String name, long madeIn, long epoch, List<ColdFile> files) {
     ByteSink out = new ByteSink();
     out.writeString(KIND);
-    out.writeInt(Format.CURRENT);
+    out.writeInt(format);
     CODEC.write(new Records(files), out);
     byte[] bytes = out.toArray();
     return new Encoded(ColdListing.of(name, madeIn, bytes, epoch, files), bytes);

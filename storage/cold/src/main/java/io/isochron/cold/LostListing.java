@@ -8,6 +8,7 @@ import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.core.bytes.ByteSource;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.util.ArrayList;
@@ -164,15 +165,18 @@ public final class LostListing {
             some ->
                 some.stream().mapToLong(it -> it.getFirst().file.bytes()).sum() == lost.fileBytes())
         .flatMap(some -> chooseAmongTwins(some).stream())
-        .flatMap(files -> Stream.of(encode(files, Found::file), encode(files, Found::asInFormat1)))
+        .flatMap(
+            files -> Stream.concat(encode(files, Found::file), encode(files, Found::asInFormat1)))
         .filter(it -> it.listing().digest() == lost.digest())
         .map(Listings.Encoded::bytes)
         .findFirst();
   }
 
-  private Listings.Encoded encode(List<Found> files, Function<Found, ColdFile> form) {
-    return Listings.encode(
-        lost.name(), lost.madeIn(), lost.epoch(), files.stream().map(form).toList());
+  private Stream<Listings.Encoded> encode(List<Found> files, Function<Found, ColdFile> form) {
+    List<ColdFile> records = files.stream().map(form).toList();
+    return IntStream.rangeClosed(Listings.FIRST_FORMAT, Format.CURRENT)
+        .mapToObj(
+            format -> Listings.encode(format, lost.name(), lost.madeIn(), lost.epoch(), records));
   }
 
   /** One file for each place, such that their names have the catalog's sum. */

@@ -30,9 +30,15 @@ public final class VersionScan implements BatchCursor {
     return new VersionScan(new ShardScan(peers, route, scan, new Program.Versions(List.of())));
   }
 
-  /** The same, carrying on after the version with this key and SYS_FROM. */
+  /** The same, though versions that no tag sees may be missing. */
+  public static VersionScan ofWhatIsLeft(Peers peers, Route route, Scan scan) {
+    Program program = new Program.Versions(List.of(), Program.Needs.WHAT_IS_LEFT);
+    return new VersionScan(new ShardScan(peers, route, scan, program));
+  }
+
+  /** As {@link #ofWhatIsLeft}, carrying on after the version with this key and SYS_FROM. */
   public static BatchCursor openAfter(Peers peers, Route route, Scan scan, byte[] key, long from) {
-    VersionScan rest = open(peers, route, scan.within(new KeyRange(key, null)));
+    VersionScan rest = ofWhatIsLeft(peers, route, scan.within(new KeyRange(key, null)));
     rest.lastKey = key;
     rest.lastFrom = from;
     return rest;

@@ -76,7 +76,7 @@ final class Historian {
   static Done requireNoOrphans(CatalogState state, SimNode.Gateway gateway, SimColdStore cold) {
     List<String> listed =
         state.tables().values().stream()
-            .flatMap(table -> table.history().cold().stream())
+            .flatMap(table -> table.history().stored())
             .flatMap(range -> names(range, cold))
             .sorted()
             .toList();

@@ -12,6 +12,7 @@ import io.isochron.core.run.Scheduler;
 import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.sim.SimWorld;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -209,6 +210,30 @@ class ListingsTest {
           cluster.cold.hangsFor = _ -> false;
 
           assertThat(shown.join()).isNotEmpty().isEqualTo(sql.run(query));
+        });
+  }
+
+  @Test
+  void theListOfFilesHasEachVersionOnceThoughItsRangesAreJoinedWhileItIsRead() {
+    play(
+        (clock, sql) -> {
+          for (int move = 1; move < 8; move++) {
+            sql.run("INSERT INTO t VALUES (1), (2), (3), (4), (5)");
+            sql.run("TRUNCATE t");
+            if (move < 7) {
+              sql.run("ALTER TABLE t ARCHIVE HISTORY BEFORE DELTA " + (3 + 2 * move));
+            }
+          }
+          clock.sleep(Duration.ofSeconds(10));
+          assertThat(stored(store, ".list")).hasSize(7);
+          Runnable join =
+              () -> {
+                sql.run("ALTER TABLE t ARCHIVE HISTORY BEFORE DELTA 17");
+                clock.sleep(Duration.ofSeconds(30));
+                assertThat(stored(store, ".list")).hasSize(1);
+              };
+          assertThat(sql.runSlowly("SELECT through_delta, row_count FROM sys.cold_files", join))
+              .isEqualTo(Collections.nCopies(5, "17\t8"));
         });
   }
 

@@ -86,7 +86,7 @@ final class Reader {
   }
 
   /** One that can be read, from the first to the last. */
-  private long anyDelta(CatalogState state, long first, long last) {
+  long anyDelta(CatalogState state, long first, long last) {
     DeltaGaps gaps = state.gaps();
     long delta = gaps.numberOf(random.nextLong(gaps.countUpTo(first), gaps.countUpTo(last) + 1));
     return delta < first || gaps.hiding(delta).isPresent() ? last : delta;

@@ -43,6 +43,11 @@ final class Simulation {
 
   private Disasters disasters;
 
+  /** Whether a {@link Bookkeeper} is among the clients. */
+  private boolean keepsBooks;
+
+  private Bookkeeper bookkeeper;
+
   private Simulation(long seed, Plant plant) {
     world = new SimWorld(seed);
     cluster = new SimCluster(world, plant, seed < FIRST_WITH_ZONES ? 0 : seed % 3 == 0 ? 2 : 3);
@@ -66,6 +71,16 @@ final class Simulation {
     simulation.inRecoveries = bug;
     run(seed, simulation);
     return simulation.disasters.losses;
+  }
+
+  /** A run with tags and short periods. In one of four, the catalog is lost too. */
+  static Bookkeeper runWithPeriods(long seed) {
+    Simulation simulation = new Simulation(seed, Plant.NONE);
+    simulation.keepsBooks = true;
+    simulation.cluster.cold.unlistedBytes *= seed % 3;
+    simulation.inRecoveries = seed % 4 == 0 ? Disasters.Bug.NONE : null;
+    run(seed, simulation);
+    return simulation.bookkeeper;
   }
 
   private static Summary run(long seed, Simulation simulation) {
@@ -97,7 +112,10 @@ final class Simulation {
       clients.add(clock.spawn(() -> keepWorking(clock, sessions, reader::readSomething, 150)));
     }
     Historian historian = new Historian(sessions, random);
-    if (random.nextInt(4) > 0) {
+    if (keepsBooks) {
+      bookkeeper = new Bookkeeper(sessions, reader, random);
+      clients.add(clock.spawn(() -> keepWorking(clock, sessions, bookkeeper::doSomething, 150)));
+    } else if (random.nextInt(4) > 0) {
       int mostPauseMillis = random.nextInt(300, 4000);
       clients.add(
           clock.spawn(
@@ -134,6 +152,9 @@ final class Simulation {
         "the cluster settles",
         deadline,
         () -> sessions.on(gateway -> requireSettled(sessions.latest(gateway), gateway)));
+    if (keepsBooks) {
+      eventually("tagged deltas are read", deadline, () -> sessions.on(bookkeeper::closeTheBooks));
+    }
     eventually(
         "the cold store holds only what the catalog lists",
         deadline,

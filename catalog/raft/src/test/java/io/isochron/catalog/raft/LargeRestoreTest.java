@@ -74,6 +74,7 @@ class LargeRestoreTest {
         IntStream.range(0, FILES)
             .mapToObj(n -> new ColdFile("f" + n, 0, 1, 1, 0, index, key, key, 1, false))
             .toList();
-    return TableHistory.whole(null, null).withFiles(0, List.of(new ColdRange(0, 1, files)));
+    return TableHistory.whole(null, null)
+        .withFiles(0, List.of(), List.of(new ColdRange(0, 1, files)));
   }
 }

@@ -46,7 +46,7 @@ final class Diffs {
       }
     }
     for (int id : removed(committed.tables(), wanted.tables())) {
-      tables.put(id, new TableEdit(Fate.PURGED, null, List.of(), List.of(), null, null, 0));
+      tables.put(id, new TableEdit(Fate.PURGED, null, List.of(), List.of(), null, null, false, 0));
     }
     return new Edits(
         delta,
@@ -73,7 +73,8 @@ final class Diffs {
     return !old.copies().equals(now.copies())
         || !old.indexes().equals(now.indexes())
         || !Objects.equals(old.history().hotFor(), now.history().hotFor())
-        || !Objects.equals(old.history().retainFor(), now.history().retainFor());
+        || !Objects.equals(old.history().retainFor(), now.history().retainFor())
+        || old.history().passesTags() != now.history().passesTags();
   }
 
   private static TableEdit edit(@Nullable Table old, Table table, long delta) {
@@ -86,6 +87,7 @@ final class Diffs {
         table.indexes(),
         history.hotFor(),
         history.retainFor(),
+        history.passesTags(),
         history.kept() > (old == null ? 0 : old.history().kept()) ? history.kept() : 0);
   }
 
@@ -119,6 +121,9 @@ final class Diffs {
       boolean ofOwnDelta = edits.makeDelta() && tag.delta() == edits.delta();
       draft.tags = draft.tags.plus(tag.name(), ofOwnDelta ? ofNextDelta(draft, tag) : tag);
     }
+    if (!edits.droppedTags().isEmpty() || !edits.tags().isEmpty()) {
+      Retention.dropUntagged(draft);
+    }
     Access access = draft.access;
     draft.access =
         new Access(
@@ -150,7 +155,8 @@ final class Diffs {
         table
             .withCopies(edit.copies())
             .withIndexes(edit.indexes())
-            .withHistory(table.history().withPolicies(edit.hotFor(), edit.retainFor()));
+            .withHistory(
+                table.history().withPolicies(edit.hotFor(), edit.retainFor(), edit.passesTags()));
     draft.put(edit.fate() == Fate.DROPPED ? table.droppedBy(delta) : table);
     if (edit.truncatedTo() != 0) {
       Retention.raise(draft, draft.table(id), edit.truncatedTo(), edit.truncatedTo());

@@ -66,7 +66,8 @@ public final class RestoredState {
     for (Tag tag : old.tags().values()) {
       // Only a tag that was dropped during the backup can have been passed by a floor.
       if (!keep.test(tag)
-          || tag.tables().stream().anyMatch(id -> draft.table(id).floor() > tag.delta())) {
+          || tag.tables().stream()
+              .anyMatch(id -> !draft.table(id).history().isReadable(tag.delta()))) {
         draft.tags = draft.tags.minus(tag.name());
       }
     }

@@ -11,8 +11,8 @@ import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.ColdRoom;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
+import io.isochron.catalog.state.TaggedDeltas;
 import io.isochron.core.error.SqlState;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -28,32 +28,66 @@ final class Retention {
         table.withHistory(
             old.withPolicies(
                 set.leavesHot() ? old.hotFor() : set.hotFor(),
-                set.leavesRetain() ? old.retainFor() : set.retainFor())));
+                set.leavesRetain() ? old.retainFor() : set.retainFor(),
+                requireNonNullElse(set.passesTags(), old.passesTags()))));
   }
 
   static void raiseFloor(Draft draft, Command.RaiseFloor raise) {
     Table table = draft.table(raise.table());
     draft.before.requireReached(raise.floor());
-    Tags.requireNoneBefore(draft, table, raise.floor());
     TableHistory old = table.history();
+    if (raise.byPolicy() == null
+        || raise.floor() > TaggedDeltas.highestFloor(draft.before, table)) {
+      Tags.requireNoneBefore(draft, table, raise.floor());
+    }
     if (raise.byPolicy() != null && !raise.byPolicy().equals(old.retainFor())) {
       throw SqlState.ROLLED_BACK.error(
           "the retain_history of \"%s\" has changed meanwhile".formatted(table.name()));
     }
     long kept = raise.byPolicy() == null ? raise.floor() : old.kept();
-    raise(draft, table, raise.floor(), kept);
+    Stream<Long> passed =
+        TaggedDeltas.of(draft.before, table)
+            .filter(delta -> old.floor() <= delta && delta < raise.floor());
+    List<Long> tagged = Stream.concat(old.tagged().stream(), passed).distinct().sorted().toList();
+    shrink(draft, table, old.raisedTo(raise.floor(), kept, tagged));
+  }
+
+  /** Gives up the deltas below the tables' floors that have lost their last tags. */
+  static void dropUntagged(Draft draft) {
+    for (Table table : draft.tables.values()) {
+      TableHistory old = table.history();
+      List<Long> left =
+          old.tagged().isEmpty() ? List.of() : TaggedDeltas.belowFloor(draft.state(), table);
+      if (left.size() < old.tagged().size()) {
+        shrink(draft, table, old.raisedTo(0, 0, left));
+      }
+    }
   }
 
   static void letGo(Draft draft, Command.LetGo letGo) {
     Table table = draft.tables.get(letGo.table());
     if (table != null) {
       raise(draft, table, 0, letGo.delta());
+      dropUntagged(draft);
     }
   }
 
-  /** A listing has keys in it, and cannot be deleted until the epoch of its name has ended. */
   static void raise(Draft draft, Table table, long floor, long kept) {
-    TableHistory now = table.history().raisedTo(floor, kept);
+    shrink(draft, table, table.history().raisedTo(floor, kept));
+  }
+
+  static void dropSnapshot(Draft draft, Command.DropSnapshot drop) {
+    Table table = draft.table(drop.table());
+    TableHistory old = table.history();
+    shrink(draft, table, old.withStored(withoutSnapshot(old, drop.delta())));
+  }
+
+  private static Stream<ColdRange> withoutSnapshot(TableHistory history, long delta) {
+    return history.stored().filter(it -> !it.isSnapshot() || it.through() != delta);
+  }
+
+  /** A listing has keys in it, and cannot be deleted until the epoch of its name has ended. */
+  private static void shrink(Draft draft, Table table, TableHistory now) {
     boolean dropsOne = newListings(now) < newListings(table.history());
     draft.put(table.withHistory(dropsOne ? now.inNextEpoch(0) : now));
   }
@@ -74,27 +108,30 @@ final class Retention {
     ColdRange added = archive.range();
     draft.before.requireReached(added.through());
     requireEpoch(table, archive.epoch());
+    if (added.isSnapshot() && added.through() <= old.horizon()) {
+      Stream<ColdRange> all =
+          Stream.concat(withoutSnapshot(old, added.through()), Stream.of(added));
+      draft.put(table.withHistory(old.withStored(all).raisedTo(0, 0).inNextEpoch(0)));
+      return;
+    }
     if (added.through() > old.horizon()) {
       ColdRoom.of(draft.before).requireSome();
     }
     if (added.after() > old.keptHot()
         || added.after() >= added.through()
-        || old.cold().stream().anyMatch(range -> splits(added, range, old.kept()))) {
+        || old.cold().stream().anyMatch(range -> splits(added, range, old.oldestStored()))) {
       throw SqlState.INVALID_PARAMETER.error(
           "a move must leave no gap in cold history, and replace only whole ranges");
     }
     boolean unwitnessed =
         added.unwitnessed()
             || old.cold().stream().anyMatch(range -> overlaps(added, range) && range.unwitnessed());
-    List<ColdRange> ranges =
+    Stream<ColdRange> all =
         Stream.concat(
-                old.cold().stream().filter(range -> !overlaps(added, range)),
-                Stream.of(added.withUnwitnessed(unwitnessed))
-                    .filter(range -> unwitnessed || range.fileCount() > 0))
-            .filter(range -> range.through() > old.kept())
-            .sorted(Comparator.comparingLong(ColdRange::through))
-            .toList();
-    draft.put(table.withHistory(old.withRanges(ranges).inNextEpoch(added.through())));
+            old.stored().filter(range -> range.isSnapshot() || !overlaps(added, range)),
+            Stream.of(added.withUnwitnessed(unwitnessed))
+                .filter(range -> unwitnessed || range.fileCount() > 0));
+    draft.put(table.withHistory(old.withStored(all).raisedTo(0, 0).inNextEpoch(added.through())));
   }
 
   static void archivePart(Draft draft, Command.ArchivePart command) {
@@ -137,7 +174,9 @@ final class Retention {
     Table table = draft.table(list.table());
     requireEpoch(table, list.epoch());
     ColdRange old =
-        table.history().cold().stream()
+        table
+            .history()
+            .stored()
             .filter(range -> range.through() == list.through() && range.isListable())
             .filter(range -> haveSameFiles(range, range.listedIn(list.listings())))
             .findFirst()
@@ -146,9 +185,7 @@ final class Retention {
                     SqlState.ROLLED_BACK.error(
                         "the cold files of \"%s\" have changed meanwhile".formatted(table.name())));
     changeRanges(
-        draft,
-        table.id(),
-        range -> range.through() == old.through() ? old.listedIn(list.listings()) : range);
+        draft, table.id(), range -> range.equals(old) ? old.listedIn(list.listings()) : range);
   }
 
   private static boolean haveSameFiles(ColdRange one, ColdRange other) {
@@ -174,8 +211,8 @@ final class Retention {
   private static void changeRanges(Draft draft, int id, UnaryOperator<ColdRange> change) {
     Table table = draft.tables.get(id);
     if (table != null) {
-      List<ColdRange> ranges = table.history().cold().stream().map(change).toList();
-      draft.put(table.withHistory(table.history().withRanges(ranges)));
+      draft.put(
+          table.withHistory(table.history().withStored(table.history().stored().map(change))));
     }
   }
 

@@ -128,6 +128,7 @@ public final class Rules {
       case Command.Archive archive -> Retention.archive(draft, archive);
       case Command.ArchivePart part -> Retention.archivePart(draft, part);
       case Command.LetGo letGo -> Retention.letGo(draft, letGo);
+      case Command.DropSnapshot drop -> Retention.dropSnapshot(draft, drop);
       case Command.EndEpoch end -> Retention.endEpoch(draft, end);
       case Command.ListFiles list -> Retention.list(draft, list);
       case Command.MarkListedFile mark -> Retention.mark(draft, mark);

@@ -51,7 +51,8 @@ final class Tables {
             0,
             delta,
             0,
-            TableHistory.whole(create.hotFor(), create.retainFor()),
+            TableHistory.whole(null, null)
+                .withPolicies(create.hotFor(), create.retainFor(), create.passesTags()),
             shards));
     Columns.requireRoom(draft);
     draft.tableIds =

@@ -36,6 +36,7 @@ final class Tags {
 
   static void drop(Draft draft, Command.DropTag drop) {
     draft.tags = draft.tags.minus(draft.before.tag(drop.name()).name());
+    Retention.dropUntagged(draft);
   }
 
   /** Refuses to make a table's deltas before {@code floor} unreadable if one of them is tagged. */

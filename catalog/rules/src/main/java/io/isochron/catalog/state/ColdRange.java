@@ -6,42 +6,47 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files that hold every version of a table with {@code after < sys_to <= through}, except
- * perhaps those below what it keeps.
+ * perhaps those below what it keeps. If the two deltas are equal, it is a <i>snapshot</i>: the
+ * versions that were valid at that delta, with no {@code sys_to}.
  *
  * @param files by shard, and within a shard in the order of their rows; none once it has listings
  * @param unwitnessed whether the copies that should have compared the files with their own versions
  *     were away, and must each do so before they drop those
  * @param listings where the records of its files are, in the same order, once they have left the
  *     catalog
+ * @param thinning null unless versions that no tag sees were left out
  */
 public record ColdRange(
     long after,
     long through,
     List<ColdFile> files,
     @Since(2) boolean unwitnessed,
-    @Since(2) List<ColdListing> listings) {
+    @Since(2) List<ColdListing> listings,
+    @Since(3) @Nullable Thinning thinning) {
+
   public ColdRange(long after, long through, List<ColdFile> files) {
-    this(after, through, files, false, List.of());
+    this(after, through, files, false, List.of(), null);
+  }
+
+  public boolean isSnapshot() {
+    return after == through;
   }
 
   public ColdRange withFiles(List<ColdFile> others) {
-    return new ColdRange(after, through, others, unwitnessed, listings);
+    return new ColdRange(after, through, others, unwitnessed, listings, thinning);
   }
 
   /** This range with the records of its files in these listings. */
   public ColdRange listedIn(List<ColdListing> others) {
-    return new ColdRange(after, through, List.of(), unwitnessed, others);
+    return new ColdRange(after, through, List.of(), unwitnessed, others, thinning);
   }
 
   public ColdRange withUnwitnessed(boolean isUnwitnessed) {
-    return new ColdRange(after, through, files, isUnwitnessed, listings);
-  }
-
-  public ColdRange endingAt(long delta) {
-    return new ColdRange(after, delta, files, unwitnessed, listings);
+    return new ColdRange(after, through, files, isUnwitnessed, listings, thinning);
   }
 
   /**

@@ -48,6 +48,7 @@ public record Edits(
       List<Index> indexes,
       @Nullable Age hotFor,
       @Nullable Age retainFor,
+      boolean passesTags,
       long truncatedTo) {}
 
   public boolean makeDelta() {

@@ -206,7 +206,19 @@ public record Table(
     return history.floor();
   }
 
+  /** Refuses a delta below the floor, unless a tag keeps it. */
   public void requireRetained(long delta) {
+    if (!history.isReadable(delta)) {
+      requireEveryDeltaFrom(delta);
+    }
+  }
+
+  public void requireEveryDeltaFrom(long delta) {
+    if (delta < floor() && !history.tagged().isEmpty()) {
+      throw SqlState.HISTORY_GONE.error(
+          "delta %d of \"%s\" is older than its retained history; before delta %d, only tagged deltas are kept"
+              .formatted(delta, name, floor()));
+    }
     if (delta < floor()) {
       throw SqlState.HISTORY_GONE.error(
           "delta %d of \"%s\" is older than its retained history; the oldest readable delta is %d"

@@ -1,8 +1,12 @@
 package io.isochron.catalog.state;
 
+import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.bytes.Since;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -12,16 +16,22 @@ import org.jspecify.annotations.Nullable;
  * Where a table's old versions are, and how long they stay there.
  *
  * @param horizon versions with {@code sys_to} up to here are in the cold store, or truncated
- * @param floor the oldest delta that may be read, or 0
+ * @param floor every delta from here on may be read; 0 at first
  * @param epoch counts the moves to the cold store that have ended. A move names its files after the
  *     epoch it began in and can be recorded only in that epoch, so a file of an earlier one that is
  *     not listed here never will be.
- * @param cold oldest first, with no overlap; deltas between two ranges ended no version
+ * @param cold oldest first, with no overlap; deltas between two ranges ended no version that is
+ *     still needed
  * @param hotFor the {@code hot_history} policy, if any
  * @param retainFor the {@code retain_history} policy, if any
  * @param lingering how many deltas below the floor are still stored, for the reads that began
  *     before the policy raised it
  * @param arriving for each move of this epoch that takes several entries, its files so far
+ * @param snapshots oldest first. Each closes a <i>period</i>: a read of earlier deltas needs no
+ *     later range. They only repeat versions, so any of them can be done without.
+ * @param passesTags whether {@code keep_between_tags} is false
+ * @param tagged the deltas below the floor that tags keep readable, ascending. One that has left
+ *     this list never returns.
  */
 public record TableHistory(
     long horizon,
@@ -31,7 +41,10 @@ public record TableHistory(
     @Nullable Age hotFor,
     @Nullable Age retainFor,
     @Since(2) long lingering,
-    @Since(2) Map<Long, List<ColdFile>> arriving) {
+    @Since(2) Map<Long, List<ColdFile>> arriving,
+    @Since(3) List<ColdRange> snapshots,
+    @Since(3) boolean passesTags,
+    @Since(3) List<Long> tagged) {
 
   /** A history that stores nothing below its floor, and with no move half recorded. */
   public TableHistory(
@@ -41,7 +54,7 @@ public record TableHistory(
       List<ColdRange> cold,
       @Nullable Age hotFor,
       @Nullable Age retainFor) {
-    this(horizon, floor, epoch, cold, hotFor, retainFor, 0, Map.of());
+    this(horizon, floor, epoch, cold, hotFor, retainFor, 0, Map.of(), List.of(), false, List.of());
   }
 
   /** That of a new table. */
@@ -49,77 +62,190 @@ public record TableHistory(
     return new TableHistory(0, 0, 0, List.of(), hotFor, retainFor);
   }
 
-  /** The oldest delta that is stored, or 0. Versions with {@code sys_to} up to here may be gone. */
+  /** Every delta from here on is stored. Of the earlier ones, only the {@link #tagged} are. */
   public long kept() {
     return floor - lingering;
   }
 
-  public TableHistory withPolicies(@Nullable Age hot, @Nullable Age retain) {
-    return new TableHistory(horizon, floor, epoch, cold, hot, retain, lingering, arriving);
+  /** The oldest delta that is stored, or 0. Versions with {@code sys_to} up to here may be gone. */
+  public long oldestStored() {
+    return orOldestTagged(kept());
   }
 
-  /** This history with these marks, where they are higher, and without the ranges below them. */
-  public TableHistory raisedTo(long newFloor, long newKept) {
-    long higher = Math.max(floor, newFloor);
-    long stored = Math.clamp(newKept, kept(), higher);
-    List<ColdRange> ranges = cold.stream().filter(range -> range.through() > stored).toList();
+  /** The oldest delta at which a read may begin now, or 0. */
+  public long oldestReadable() {
+    return orOldestTagged(floor);
+  }
+
+  private long orOldestTagged(long delta) {
+    return tagged.isEmpty() ? delta : Math.min(delta, tagged.getFirst());
+  }
+
+  /** Whether a read at a delta may begin now. */
+  public boolean isReadable(long delta) {
+    return delta >= floor || isTagged(delta);
+  }
+
+  /** Whether a read at a delta that has begun can go on. */
+  public boolean isStored(long delta) {
+    return delta >= kept() || isTagged(delta);
+  }
+
+  private boolean isTagged(long delta) {
+    return Collections.binarySearch(tagged, delta) >= 0;
+  }
+
+  /** A read that begins now needs no version with {@code sys_to} up to here from an engine. */
+  public long oldestHot() {
+    return Math.max(horizon, oldestReadable());
+  }
+
+  /** Nor does a read that is running need any up to here, so the engines may drop those. */
+  public long keptHot() {
+    return Math.max(horizon, oldestStored());
+  }
+
+  /**
+   * What a range or a snapshot would keep if it were written now, or null if that is everything. Of
+   * the tags up to {@code after}, the last sees every version in it that the others do.
+   */
+  public @Nullable Thinning thinningOf(long after, long through) {
+    if (after >= kept() || oldestStored() == kept()) {
+      return null;
+    }
+    long below = Math.min(through, kept());
+    int first = Math.max(0, countUpTo(tagged, it -> it, after) - 1);
+    int end = countUpTo(tagged, it -> it, Math.max(after, below - 1));
+    return new Thinning(
+        after == through ? ColumnIds.CURRENT : below, List.copyOf(tagged.subList(first, end)));
+  }
+
+  /** The ranges that may hold a version which ended after one delta, and by another. */
+  public List<ColdRange> rangesWithin(long after, long through) {
+    int first = countUpTo(cold, ColdRange::through, after);
+    int end = after < through ? countUpTo(cold, ColdRange::after, through - 1) : first;
+    return cold.subList(first, end);
+  }
+
+  /** The snapshot that closes the period of a delta, unless that is still open. */
+  public Optional<ColdRange> snapshotClosing(long delta) {
+    int earlier = countUpTo(snapshots, ColdRange::through, delta - 1);
+    return earlier < snapshots.size() ? Optional.of(snapshots.get(earlier)) : Optional.empty();
+  }
+
+  private static <T> int countUpTo(List<T> ascending, ToLongFunction<T> deltaOf, long delta) {
+    int low = 0;
+    for (int high = ascending.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (deltaOf.applyAsLong(ascending.get(middle)) <= delta) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Its ranges, and then its snapshots. */
+  public Stream<ColdRange> stored() {
+    return Stream.concat(cold.stream(), snapshots.stream());
+  }
+
+  /** Over its ranges and its snapshots. */
+  public long sum(ToLongFunction<ColdRange> measure) {
+    return stored().mapToLong(measure).sum();
+  }
+
+  /** The files whose records are here, and not in {@link #listings}. */
+  public Stream<ColdFile> files() {
+    return stored().flatMap(range -> range.files().stream());
+  }
+
+  public Stream<ColdListing> listings() {
+    return stored().flatMap(range -> range.listings().stream());
+  }
+
+  public TableHistory withPolicies(@Nullable Age hot, @Nullable Age retain, boolean pastTags) {
     return new TableHistory(
-        horizon, higher, epoch, ranges, hotFor, retainFor, higher - stored, arriving);
+        horizon, floor, epoch, cold, hot, retain, lingering, arriving, snapshots, pastTags, tagged);
   }
 
-  public TableHistory withRanges(List<ColdRange> ranges) {
-    return new TableHistory(horizon, floor, epoch, ranges, hotFor, retainFor, lingering, arriving);
+  /** This history with these marks, where they are higher. */
+  public TableHistory raisedTo(long newFloor, long newKept) {
+    return raisedTo(newFloor, newKept, tagged);
+  }
+
+  /** The same, with other deltas kept below the floor. It loses the ranges that none needs. */
+  public TableHistory raisedTo(long newFloor, long newKept, List<Long> newTagged) {
+    long higher = Math.max(floor, newFloor);
+    long kept = Math.clamp(newKept, kept(), higher);
+    long oldest = newTagged.isEmpty() ? kept : Math.min(kept, newTagged.getFirst());
+    return new TableHistory(
+        horizon,
+        higher,
+        epoch,
+        cold.stream().filter(range -> range.through() > oldest).toList(),
+        hotFor,
+        retainFor,
+        higher - kept,
+        arriving,
+        snapshots.stream().filter(snapshot -> snapshot.through() > oldest).toList(),
+        passesTags,
+        newTagged);
+  }
+
+  /** This history with these ranges and snapshots, given in any order. */
+  public TableHistory withStored(Stream<ColdRange> stored) {
+    List<ColdRange> all = stored.sorted(Comparator.comparingLong(ColdRange::through)).toList();
+    List<ColdRange> ranges = all.stream().filter(it -> !it.isSnapshot()).toList();
+    List<ColdRange> ends = all.stream().filter(ColdRange::isSnapshot).toList();
+    return new TableHistory(
+        horizon,
+        floor,
+        epoch,
+        ranges,
+        hotFor,
+        retainFor,
+        lingering,
+        arriving,
+        ends,
+        passesTags,
+        tagged);
   }
 
   public TableHistory withArriving(long move, List<ColdFile> files) {
     Map<Long, List<ColdFile>> all = new TreeMap<>(arriving);
     all.put(move, files);
-    return new TableHistory(horizon, floor, epoch, cold, hotFor, retainFor, lingering, all);
+    return withMoves(horizon, epoch, all);
   }
 
   /** This history once a move has ended. */
   public TableHistory inNextEpoch(long newHorizon) {
-    return new TableHistory(
-        Math.max(horizon, newHorizon),
-        floor,
-        epoch + 1,
-        cold,
-        hotFor,
-        retainFor,
-        lingering,
-        Map.of());
+    return withMoves(Math.max(horizon, newHorizon), epoch + 1, Map.of());
   }
 
   /** This history once every move of an epoch before a later one has been given up. */
   public TableHistory inEpoch(long later) {
-    return new TableHistory(horizon, floor, later, cold, hotFor, retainFor, lingering, Map.of());
+    return withMoves(horizon, later, Map.of());
   }
 
-  /** A read that begins now needs no version with {@code sys_to} up to here from an engine. */
-  public long oldestHot() {
-    return Math.max(horizon, floor);
-  }
-
-  /** Nor does a read that is running need any up to here, so the engines may drop those. */
-  public long keptHot() {
-    return Math.max(horizon, kept());
-  }
-
-  public long sum(ToLongFunction<ColdRange> measure) {
-    return cold.stream().mapToLong(measure).sum();
-  }
-
-  /** The files whose records are here, and not in {@link #listings}. */
-  public Stream<ColdFile> files() {
-    return cold.stream().flatMap(range -> range.files().stream());
-  }
-
-  public Stream<ColdListing> listings() {
-    return cold.stream().flatMap(range -> range.listings().stream());
+  private TableHistory withMoves(long reached, long ended, Map<Long, List<ColdFile>> unended) {
+    return new TableHistory(
+        reached,
+        floor,
+        ended,
+        cold,
+        hotFor,
+        retainFor,
+        lingering,
+        unended,
+        snapshots,
+        passesTags,
+        tagged);
   }
 
   /** This history as a backup holds it. */
-  public TableHistory withFiles(long newFloor, List<ColdRange> ranges) {
-    return new TableHistory(horizon, newFloor, epoch, ranges, hotFor, retainFor);
+  public TableHistory withFiles(long newFloor, List<Long> newTagged, List<ColdRange> ranges) {
+    return inEpoch(epoch).withStored(ranges.stream()).raisedTo(newFloor, newFloor, newTagged);
   }
 }

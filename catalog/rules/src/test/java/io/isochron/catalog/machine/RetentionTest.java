@@ -67,7 +67,7 @@ class RetentionTest {
   void aMoveLeavesNoGapAndReplacesOnlyWholeRanges() {
     script.submit(move(0, 4));
     script.submit(move(4, 6));
-    for (Command bad : List.of(move(7, 8), move(2, 6), move(0, 5), move(6, 11), move(6, 6))) {
+    for (Command bad : List.of(move(7, 8), move(2, 6), move(0, 5), move(6, 11), move(7, 7))) {
       assertThat(script.refusal(bad).state()).isEqualTo(SqlState.INVALID_PARAMETER);
     }
     script.submit(new Command.RaiseFloor(table, 2));

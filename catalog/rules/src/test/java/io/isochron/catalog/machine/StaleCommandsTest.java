@@ -51,14 +51,14 @@ class StaleCommandsTest {
   @Test
   void settingOnePolicyLeavesTheOtherAsItIsByThen() {
     script.submit(new Command.SetPolicies(table, null, SHORT));
-    script.submit(new Command.SetPolicies(table, null, LONG, true, false));
+    script.submit(new Command.SetPolicies(table, null, LONG, true, false, null));
     script.submit(
-        new Command.As(User.ADMIN, new Command.SetPolicies(table, SHORT, null, false, true)));
+        new Command.As(User.ADMIN, new Command.SetPolicies(table, SHORT, null, false, true, null)));
 
     assertThat(history().retainFor()).isEqualTo(LONG);
     assertThat(script.events.getLast().deed().detail())
         .isEqualTo("hot_history: 20 seconds, retain_history: 7 years");
-    script.submit(new Command.SetPolicies(table, null, null, true, false));
+    script.submit(new Command.SetPolicies(table, null, null, true, false, null));
     assertThat(history().hotFor()).isEqualTo(SHORT);
     assertThat(history().retainFor()).isNull();
   }

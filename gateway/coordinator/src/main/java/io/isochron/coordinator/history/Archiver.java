@@ -7,6 +7,7 @@ import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.ColdRoom;
 import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -14,11 +15,18 @@ import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import io.isochron.nodeapi.Peers;
+import io.isochron.nodeapi.Program;
 import io.isochron.nodeapi.StoredListings;
+import io.isochron.rpc.Lane;
+import io.isochron.rpc.Method;
 import io.isochron.rpc.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +50,9 @@ public final class Archiver {
 
   private static final long STEP_ROWS_A_NODE = LEAST_STEP_ROWS / 8;
 
-  private static final long MOST_STEP_ROWS = 1_000_000_000;
+  /** Whether a statement on a gateway is archiving the table of an id. */
+  private static final Method<Integer, Boolean> IS_ARCHIVING =
+      Method.of("is-archiving", Lane.CONTROL, Integer.class, Boolean.class);
 
   /** The weight of the files that one entry of the catalog lists. */
   private static final long ENTRY_WEIGHT = 1 << 20;
@@ -53,8 +63,14 @@ public final class Archiver {
   private final StoredListings listings;
   private final Catalog catalog;
 
+  /** The table of each call of {@link #archive} that is running. */
+  private final Queue<Integer> archiving = new ConcurrentLinkedQueue<>();
+
+  /** A gateway's. */
   public Archiver(Catalog catalog, Network network, Scheduler scheduler) {
     this(new Peers(catalog, network, scheduler));
+    network.serve(
+        IS_ARCHIVING, table -> CompletableFuture.completedFuture(archiving.contains(table)));
   }
 
   Archiver(Peers peers) {
@@ -65,11 +81,36 @@ public final class Archiver {
 
   /** Returns once the table's oldest hot delta is at least {@code horizon}, which has committed. */
   public void archive(int table, long horizon, Pace pace) {
+    archiving.add(table);
+    try {
+      archiveInSteps(table, horizon, pace);
+    } finally {
+      archiving.remove(table);
+    }
+  }
+
+  /** Whether any gateway says that it is archiving a table. */
+  boolean isArchivedByStatement(int table) {
+    return catalog.state().nodes().values().stream()
+        .filter(node -> node.up() && node.role().equals(Node.GATEWAY))
+        .map(
+            node ->
+                peers.call(node, IS_ARCHIVING, table, CATALOG_PATIENCE).exceptionally(_ -> false))
+        .toList()
+        .stream()
+        .anyMatch(Futures::join);
+  }
+
+  Program.Size weigh(Table table, Step step, Pace pace) {
+    return new Move(peers, table, step, pace).weigh();
+  }
+
+  private void archiveInSteps(int table, long horizon, Pace pace) {
     long wanted = Math.max(LEAST_STEP_ROWS, STEP_ROWS_A_NODE * Pace.engineNodes(catalog.state()));
     for (Table now = table(table); now.history().oldestHot() < horizon; now = table(table)) {
       awaitRoom(pace);
       ColdRoom.of(catalog.state()).requireSome();
-      Step step = nextStep(now, horizon, Math.min(wanted, MOST_STEP_ROWS));
+      Step step = nextStep(now, horizon, Math.min(wanted, Step.MOST_ROWS));
       move(now, step, pace);
       wanted += step.rows();
     }
@@ -85,18 +126,19 @@ public final class Archiver {
     }
   }
 
-  /** The files in one of a table's listings, as the scrub has marked them. */
-  public List<ColdFile> filesIn(int table, ColdListing listing, Duration maxWait) {
+  /**
+   * The files in one of a table's listings, as the scrub has marked them. Empty if the table no
+   * longer has it.
+   */
+  public Optional<List<ColdFile>> filesIn(int table, ColdListing listing, Duration maxWait) {
     try {
-      return listing.withMarks(listings.read(listing, _ -> true, maxWait));
+      return Optional.of(listing.withMarks(listings.read(listing, _ -> true, maxWait)));
     } catch (IsochronException e) {
       if (e.state() == SqlState.DAMAGED) {
         Table now = Futures.join(catalog.fresh(CATALOG_PATIENCE)).tables().get(table);
         if (now == null
             || now.history().listings().noneMatch(it -> it.name().equals(listing.name()))) {
-          throw SqlState.ROLLED_BACK.error(
-              "some cold files were rewritten or deleted while they were being listed; try again",
-              e);
+          return Optional.empty();
         }
       }
       throw e;
@@ -116,23 +158,13 @@ public final class Archiver {
       }
       long move = peers.scheduler().random().nextLong();
       entries(new Command.Archive(table.id(), epoch, range), move).forEach(this::submit);
-      LOG.info(
-          "the history of table {} from delta {} to {} is in {} cold files",
-          table.id(),
-          step.after(),
-          step.through(),
-          range.files().size());
+      LOG.info("{} is in {} cold files", step.describe(table), range.files().size());
     } catch (IsochronException e) {
-      LOG.warn(
-          "the history of table {} from delta {} to {} has not moved: {}",
-          table.id(),
-          step.after(),
-          step.through(),
-          e.getMessage());
+      LOG.warn("{} has not moved: {}", step.describe(table), e.getMessage());
       Futures.join(catalog.fresh(CATALOG_PATIENCE));
       if (table(table.id()).history().epoch() == epoch) {
         submit(new Command.EndEpoch(table.id(), epoch));
-        if (table(table.id()).history().kept() < step.through()) {
+        if (table(table.id()).history().oldestStored() < step.through()) {
           throw e;
         }
       }

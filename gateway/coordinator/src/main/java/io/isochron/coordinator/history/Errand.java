@@ -109,7 +109,8 @@ final class Errand {
         nodes,
         Comparator.comparing((Node it) -> !peers.seemsUp(it))
             .thenComparing(it -> it.role().equals(sparedEngine))
-            .thenComparingLong(it -> headway.tasksOn(it.name())));
+            .thenComparingLong(it -> headway.tasksOn(it.name()))
+            .thenComparingInt(it -> headway.tasksBegunOn(it.name())));
   }
 
   private byte[] ask(Node node, ReadCalls.OpenScan request, Headway.Task task) {

@@ -6,7 +6,9 @@ import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +36,7 @@ final class Headway {
 
   // Guarded by this.
   private final List<Task> running = new ArrayList<>();
+  private final Map<String, Integer> begun = new HashMap<>();
   private long lastDone;
   private long longestNanos;
   private Deadline nextReport;
@@ -53,6 +56,7 @@ final class Headway {
   }
 
   synchronized Task begin(String node, String what) {
+    begun.merge(node, 1, Integer::sum);
     running.add(new Task(node, what, clock.nanoTime()));
     return running.getLast();
   }
@@ -72,6 +76,10 @@ final class Headway {
 
   synchronized long tasksOn(String node) {
     return running.stream().filter(task -> task.node.equals(node)).count();
+  }
+
+  synchronized int tasksBegunOn(String node) {
+    return begun.getOrDefault(node, 0);
   }
 
   Duration age(Task task) {

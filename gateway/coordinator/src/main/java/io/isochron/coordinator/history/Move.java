@@ -4,6 +4,7 @@ import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.Thinning;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.coordinator.read.Reads;
 import io.isochron.core.batch.KeyRange;
@@ -29,26 +30,31 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One try at getting a range of a table's history into cold files. Each shard's versions are cut by
- * key into pieces. For each piece one copy writes the files, and a copy on another machine, of
- * another family if there is one, reads them back and compares them with its own versions. If all
- * those copies are down, another node reads the files back, and they compare when they return; but
- * if another engine of the writer's family holds the shard, the move waits for the other family.
+ * One try at getting a range or a snapshot of a table's history into cold files. Each shard's
+ * versions are cut by key into pieces. For each piece one copy writes the files, and a copy on
+ * another machine, of another family if there is one, reads them back and compares them with its
+ * own versions. If all those copies are down, another node reads the files back, and they compare
+ * when they return; but if another engine of the writer's family holds the shard, the move waits
+ * for the other family.
  */
 final class Move {
   private static final Codec<Program.Files> FILES = Codec.of(Program.Files.class);
   private static final Codec<Program.Cuts> CUTS = Codec.of(Program.Cuts.class);
+  private static final Codec<Program.Size> SIZE = Codec.of(Program.Size.class);
   private static final Duration GLANCE = Duration.ofMillis(100);
 
   private final Peers peers;
   private final Table table;
   private final Step step;
+  private final @Nullable Thinning thinning;
   private final Pace pace;
   private final int moveId;
   private final Headway headway;
@@ -64,20 +70,45 @@ final class Move {
     this.table = table;
     this.step = step;
     this.pace = pace;
+    thinning = table.history().thinningOf(step.after(), step.through());
     moveId = peers.scheduler().random().nextInt();
-    String name =
-        "moving the history of table %d from delta %d to %d"
-            .formatted(table.id(), step.after(), step.through());
-    headway = new Headway(peers.scheduler(), name, pace.warnings());
+
+    headway = new Headway(peers.scheduler(), "moving " + step.describe(table), pace.warnings());
+  }
+
+  private List<Integer> shards() {
+    long since = step.isSnapshot() ? 0 : step.after();
+    return IntStream.range(0, Shards.COUNT)
+        .filter(shard -> table.shards().get(shard).lastChange() > since)
+        .boxed()
+        .toList();
+  }
+
+  /** About what {@link #export} would write. It stops counting once past the step's rows. */
+  Program.Size weigh() {
+    AtomicLong rows = new AtomicLong();
+    List<Long> bytes =
+        forEach(
+            shards(),
+            "shards are weighed",
+            shard -> {
+              long room = step.rows() - rows.get();
+              if (room < 0) {
+                return List.of();
+              }
+              Piece all = new Piece(shard, 0, KeyRange.ALL);
+              Program.Size size =
+                  SIZE.decode(
+                      ask("weigh", all, () -> new Program.Weigh(exporting(0), room)).page());
+              rows.addAndGet(size.rows());
+              return List.of(size.bytes());
+            });
+    return new Program.Size(rows.get(), bytes.stream().mapToLong(it -> it).sum());
   }
 
   /** Every shard's confirmed files. */
   ColdRange export() {
-    List<Integer> shards =
-        IntStream.range(0, Shards.COUNT)
-            .filter(shard -> table.shards().get(shard).lastChange() > step.after())
-            .boxed()
-            .toList();
+    List<Integer> shards = shards();
     List<Piece> pieces =
         step.rows() / Shards.COUNT > pace.pieceRows()
             ? forEach(shards, "shards are cut into pieces", this::cut)
@@ -88,7 +119,7 @@ final class Move {
         forEach(inTurn, "pieces are stored", this::export).stream()
             .sorted(Comparator.comparingInt(ColdFile::shard))
             .toList();
-    return new ColdRange(step.after(), step.through(), files).withUnwitnessed(unwitnessed);
+    return new ColdRange(step.after(), step.through(), files, unwitnessed, List.of(), thinning);
   }
 
   /** Works on as many items at once as the pace allows, and joins what they give in their order. */
@@ -126,7 +157,7 @@ final class Move {
   }
 
   private List<Piece> cut(int shard) {
-    Program program = new Program.Cut(pace.pieceRows());
+    Program program = new Program.Cut(pace.pieceRows(), thinning);
     Errand.Answer answer = ask("cut", new Piece(shard, 0, KeyRange.ALL), () -> program);
     List<Piece> pieces = new ArrayList<>();
     byte[] from = Bytes.EMPTY;
@@ -138,19 +169,19 @@ final class Move {
     return pieces;
   }
 
+  private Program.Export exporting(int attempt) {
+    return new Program.Export(
+        table.history().epoch(),
+        moveId,
+        attempt,
+        table.everyColumn(),
+        table.schema().valueIds(),
+        thinning);
+  }
+
   private List<ColdFile> export(Piece piece) {
     AtomicInteger attempts = new AtomicInteger();
-    Errand.Answer written =
-        ask(
-            "export",
-            piece,
-            () ->
-                new Program.Export(
-                    table.history().epoch(),
-                    moveId,
-                    attempts.getAndIncrement(),
-                    table.everyColumn(),
-                    table.schema().valueIds()));
+    Errand.Answer written = ask("export", piece, () -> exporting(attempts.getAndIncrement()));
     Program.Files files = FILES.decode(written.page());
     Node writer = written.node();
     Route witnesses = route(piece, witnesses(piece, writer));
@@ -160,7 +191,7 @@ final class Move {
                 piece,
                 witnesses,
                 () -> readers(witnesses, writer),
-                node -> new Program.Confirm(files, !isHolder(node, witnesses.copy())))
+                node -> new Program.Confirm(files, thinning, !isHolder(node, witnesses.copy())))
             .node();
     if (!witnesses.candidates(peers).stream().map(Node::name).toList().contains(reader.name())) {
       unwitnessed = true;
@@ -168,10 +199,14 @@ final class Move {
     return files.files();
   }
 
-  /** The witnesses; or while all are down and need not be awaited, other machines' engine nodes. */
+  /**
+   * The witnesses; or while all are down and need not be awaited, other machines' engine nodes. A
+   * snapshot is never urgent, so it always awaits them.
+   */
   private List<Node> readers(Route witnesses, Node writer) {
     List<Node> readers = witnesses.candidates(peers);
-    if (readers.stream().noneMatch(Node::up)
+    if (!step.isSnapshot()
+        && readers.stream().noneMatch(Node::up)
         && !guardsAgainstKin(readers, witnesses.copy(), writer)) {
       peers.catalog().state().nodes().values().stream()
           .filter(node -> node.isEngine() && node.up() && !node.machine().equals(writer.machine()))
@@ -240,15 +275,16 @@ final class Move {
   /** The piece's versions that are still retained. Throws if the move is no longer of use. */
   private Scan scan(Piece piece, Program program) {
     Table now = peers.catalog().state().tables().getOrDefault(table.id(), table);
-    if (now.history().kept() >= step.through()) {
+    if (now.history().oldestStored() >= step.through()) {
       throw SqlState.ROLLED_BACK.error("the history was truncated while it was moving");
     }
-    if (now.history().epoch() != table.history().epoch()) {
+    if (now.history().epoch() != table.history().epoch() && !(program instanceof Program.Weigh)) {
       throw SqlState.ROLLED_BACK.error("another move of the history has ended first");
     }
-    long first = Math.max(step.after(), now.history().kept());
+    long first = Math.max(step.after(), now.history().oldestStored());
     int[] values = program instanceof Program.Cut ? new int[0] : table.everyValueId();
-    Scan ended = Scan.ended(first, step.through(), values).within(piece.keys);
-    return program instanceof Program.Export ? ended.inOrder() : ended;
+    Scan ended = Scan.ended(first, step.through(), values);
+    Scan wanted = (step.isSnapshot() ? Scan.at(first, ended.columns()) : ended).within(piece.keys);
+    return program instanceof Program.Export ? wanted.inOrder() : wanted;
   }
 }

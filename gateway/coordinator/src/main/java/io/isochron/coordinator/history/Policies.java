@@ -6,7 +6,8 @@ import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.Table;
-import io.isochron.catalog.state.Tag;
+import io.isochron.catalog.state.TableHistory;
+import io.isochron.catalog.state.TaggedDeltas;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Backoff;
@@ -19,7 +20,6 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +37,12 @@ public final class Policies {
   /** A move waits until it would take one part in this many of what stays hot. */
   private static final int LEAST_SHARE = 4;
 
+  /** The same for a move that is to free the versions between tags. */
+  private static final int LEAST_SHARE_FOR_TAGS = 64;
+
+  /** How long one table's cold files are compacted before the next table has its turn. */
+  private static final Duration TURN = Duration.ofSeconds(10);
+
   /** A rewrite that fails ends the epoch, and so restarts any other move of its table. */
   private static final Duration AFTER_DAMAGE = Duration.ofDays(1);
 
@@ -44,6 +50,7 @@ public final class Policies {
   private final Catalog catalog;
   private final ElapsedTime elapsed;
   private final Archiver archiver;
+  private final ColdCompactor compactor;
   private final BooleanSupplier isLeader;
 
   /** The tables whose last move failed, so that they hold up neither each other nor the cluster. */
@@ -59,6 +66,7 @@ public final class Policies {
     catalog = peers.catalog();
     elapsed = new ElapsedTime(clock, scheduler);
     archiver = new Archiver(peers);
+    compactor = new ColdCompactor(archiver, PeriodSize.USUAL);
     this.isLeader = isLeader;
   }
 
@@ -100,6 +108,10 @@ public final class Policies {
     if (floor > table.floor()) {
       archiver.submit(new Command.RaiseFloor(table.id(), floor, table.history().retainFor()));
     }
+    // A tag may also go with a write that rolls back.
+    if (TaggedDeltas.belowFloor(catalog.state(), table).size() < table.history().tagged().size()) {
+      archiver.submit(new Command.LetGo(table.id(), 0));
+    }
   }
 
   /** The one place where retention decides how far a table's floor should rise. */
@@ -107,7 +119,7 @@ public final class Policies {
     long floor = Math.min(deltaAgo(table.history().retainFor()), table.lastDelta());
     return floor <= table.floor()
         ? floor
-        : Math.min(floor, catalog.state().oldestTag(table.id()).map(Tag::delta).orElse(floor));
+        : Math.min(floor, TaggedDeltas.highestFloor(catalog.state(), table));
   }
 
   private void moveUnlessResting(Table table) {
@@ -140,17 +152,28 @@ public final class Policies {
       }
       throw e;
     }
-    rewrite(archiver.table(table.id()));
+    Deadline turn = scheduler.deadline(TURN);
+    for (boolean more = true; more && !turn.hasPassed(); ) {
+      more = rewrite(archiver.table(table.id()));
+    }
   }
 
+  /** An engine drops only all versions up to a delta, so those that old tags see must go cold. */
   private void archive(Table table) {
-    long horizon = Math.min(deltaAgo(table.history().hotFor()), table.lastDelta());
+    TableHistory history = table.history();
+    archive(table, Math.min(deltaAgo(history.hotFor()), table.lastDelta()), LEAST_SHARE);
+    if (history.keptHot() < history.kept()) {
+      archive(table, history.kept(), LEAST_SHARE_FOR_TAGS);
+    }
+  }
+
+  private void archive(Table table, long horizon, int leastShare) {
     DeltaGaps gaps = catalog.state().gaps();
     long hot = gaps.countUpTo(table.lastDelta()) - gaps.countUpTo(horizon);
     long overdue =
         gaps.countUpTo(horizon)
             - gaps.countUpTo(Math.max(table.history().oldestHot(), table.createdAt()));
-    if (overdue > 0 && overdue >= hot / LEAST_SHARE) {
+    if (overdue > 0 && overdue >= hot / leastShare) {
       archiver.archive(table.id(), horizon, pace());
     }
   }
@@ -158,13 +181,11 @@ public final class Policies {
   /** Returns whether a rewrite was due, and did not fail. */
   private boolean rewrite(Table table) {
     unrewritable.values().removeIf(Deadline::hasPassed);
-    if (unrewritable.containsKey(table.id())) {
+    if (unrewritable.containsKey(table.id()) || !isLeader.getAsBoolean()) {
       return false;
     }
     try {
-      Optional<Step> due = Rewrites.due(table.history());
-      due.ifPresent(step -> archiver.move(table, step, pace()));
-      return due.isPresent();
+      return compactor.step(table, pace());
     } catch (IsochronException e) {
       if (e.state() != SqlState.DAMAGED) {
         throw e;

@@ -261,7 +261,11 @@ public final class Reads {
       Table table, int shard, Scan scan, ReadOptions options, Account memory) {
     Route route = route(table, shard, scan.last(), preference(scan.keys()), options);
     return new ShardScan(
-        peers, route, scan, new Program.Versions(table.backfillsAt(scan.last())), memory);
+        peers,
+        route,
+        scan,
+        new Program.Versions(table.backfillsAt(scan.last()), Program.Needs.ENDS),
+        memory);
   }
 
   /** The engine that a lookup asks first. */

@@ -22,7 +22,9 @@ class RewritesTest {
   }
 
   private static Optional<Step> due(long floor, List<ColdRange> ranges) {
-    return Rewrites.due(new TableHistory(ranges.getLast().through(), floor, 0, ranges, null, null));
+    TableHistory history =
+        new TableHistory(ranges.getLast().through(), floor, 0, ranges, null, null);
+    return Rewrites.trim(history).or(() -> Rewrites.join(new Period(null, ranges, null), history));
   }
 
   @Test

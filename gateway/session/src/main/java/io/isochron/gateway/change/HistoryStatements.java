@@ -53,7 +53,8 @@ final class HistoryStatements {
         age(set, HOT),
         age(set, RETAIN),
         !set.containsKey(HOT) && !reset.contains(HOT),
-        !set.containsKey(RETAIN) && !reset.contains(RETAIN));
+        !set.containsKey(RETAIN) && !reset.contains(RETAIN),
+        null);
   }
 
   /** The age that some options give a policy, if they name it. */

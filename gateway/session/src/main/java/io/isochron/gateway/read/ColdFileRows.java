@@ -4,8 +4,10 @@ import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Table;
-import io.isochron.coordinator.history.RangeWalk;
 import io.isochron.core.batch.Batch;
+import io.isochron.executor.exchange.ChunkStore;
+import io.isochron.executor.exchange.Spool;
+import io.isochron.executor.rows.Memory;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.session.Cluster;
@@ -15,20 +17,37 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of {@code sys.cold_files}, a range at a time. */
+/**
+ * The rows of {@code sys.cold_files}. Each table's are those of one state of the catalog, however
+ * slowly they are fetched: all its listings are read first, into a scratch file if need be.
+ */
 final class ColdFileRows implements RowCursor {
+  private static final long MEMORY_BYTES = 8 << 20;
+
+  /** What tells a range from any that replaces it. */
+  private record RangeId(long after, long through, long nameSum) {
+    RangeId(ColdRange range) {
+      this(range.after(), range.through(), range.nameSum());
+    }
+  }
+
   private final List<ResultColumn> columns;
   private final SessionState session;
   private final Deque<Table> tables;
   private final boolean onlyDamaged;
-  private final Deque<List<List<@Nullable Object>>> pages = new ArrayDeque<>();
+  private final ChunkStore store;
 
-  /** Over the first table, once that is begun. */
-  private @Nullable RangeWalk walk;
+  /** The rows of each range of the table in hand that have not all been given. */
+  private final Deque<Spool> ranges = new ArrayDeque<>();
+
+  private int batchesGiven;
 
   ColdFileRows(
       List<ResultColumn> columns, SessionState session, List<Table> tables, boolean onlyDamaged) {
@@ -36,51 +55,74 @@ final class ColdFileRows implements RowCursor {
     this.session = session;
     this.tables = new ArrayDeque<>(tables);
     this.onlyDamaged = onlyDamaged;
+    Memory memory = new Memory(MEMORY_BYTES, session.memory().hold("a list of cold files"));
+    store = new ChunkStore(session.cluster().reports().lease(), memory);
   }
 
   @Override
   public @Nullable Rows next() {
-    while (pages.isEmpty() && !tables.isEmpty()) {
-      readSome(tables.getFirst());
+    while (!ranges.isEmpty() || !tables.isEmpty()) {
+      if (ranges.isEmpty()) {
+        read(tables.remove());
+      } else if (batchesGiven < ranges.getFirst().batches()) {
+        return ranges.getFirst().batch(batchesGiven++);
+      } else {
+        ranges.remove().release();
+        batchesGiven = 0;
+      }
     }
-    return pages.isEmpty() ? null : Cells.rows(columns, pages.remove());
+    return null;
   }
 
-  private void readSome(Table table) {
-    if (walk == null) {
-      walk =
-          new RangeWalk(
-              table.history().cold(),
-              range -> onlyDamaged && range.damagedFiles() == 0 ? List.of() : filesOf(table, range),
-              () -> rangesNow(table));
-    }
-    ColdRange range = walk.next();
-    if (range == null) {
-      tables.remove();
-      walk = null;
-    } else {
-      range.files().stream()
-          .map(file -> row(table, range, file))
-          .gather(Gatherers.windowFixed(Batch.ROWS))
-          .forEach(pages::add);
-    }
+  @Override
+  public void close() {
+    store.close();
   }
 
-  private List<ColdRange> rangesNow(Table table) {
-    Table now = session.cluster().catalog().state().tables().get(table.id());
-    return now == null ? List.of() : now.history().cold();
+  /** If a listing has gone, this goes on with the table as it is then, and reads what is new. */
+  private void read(Table table) {
+    Map<RangeId, Spool> read = new HashMap<>();
+    Table now = table;
+    while (now != null && !tryToRead(now, read)) {
+      now = session.cluster().catalog().state().tables().get(table.id());
+    }
+    if (now != null) {
+      now.history().stored().map(RangeId::new).map(read::remove).forEach(ranges::add);
+    }
+    read.values().forEach(Spool::release);
+  }
+
+  private boolean tryToRead(Table table, Map<RangeId, Spool> read) {
+    return table
+        .history()
+        .stored()
+        .allMatch(
+            range -> read.computeIfAbsent(new RangeId(range), _ -> rowsOf(table, range)) != null);
+  }
+
+  /** Null if the table no longer has the range. */
+  private @Nullable Spool rowsOf(Table table, ColdRange range) {
+    Spool rows = new Spool();
+    if (onlyDamaged && range.damagedFiles() == 0) {
+      return rows;
+    }
+    add(table, range, range.files(), rows);
+    for (ColdListing listing : range.listings()) {
+      Optional<List<ColdFile>> files = filesIn(table, listing);
+      if (files.isEmpty()) {
+        rows.release();
+        return null;
+      }
+      add(table, range, files.get(), rows);
+    }
+    return rows;
   }
 
   /** A listing that is marked as damaged stands for its files, so that it can be found. */
-  private List<ColdFile> filesOf(Table table, ColdRange range) {
-    List<ColdFile> files = new ArrayList<>(range.files());
-    for (ColdListing listing : range.listings()) {
-      files.addAll(listing.damaged() ? List.of(listing.asFile()) : read(table, listing));
+  private Optional<List<ColdFile>> filesIn(Table table, ColdListing listing) {
+    if (listing.damaged()) {
+      return Optional.of(List.of(listing.asFile()));
     }
-    return files;
-  }
-
-  private List<ColdFile> read(Table table, ColdListing listing) {
     Cluster cluster = session.cluster();
     Duration maxWait = session.settings().maxWait();
     return session
@@ -89,6 +131,14 @@ final class ColdFileRows implements RowCursor {
             cluster
                 .scheduler()
                 .spawn(() -> cluster.archiver().filesIn(table.id(), listing, maxWait)));
+  }
+
+  private void add(Table table, ColdRange range, List<ColdFile> files, Spool rows) {
+    for (List<ColdFile> some : files.stream().gather(Gatherers.windowFixed(Batch.ROWS)).toList()) {
+      List<List<@Nullable Object>> cells = new ArrayList<>();
+      some.forEach(file -> cells.add(row(table, range, file)));
+      rows.add(Cells.rows(columns, cells), store);
+    }
   }
 
   private static List<@Nullable Object> row(Table table, ColdRange range, ColdFile file) {

@@ -88,7 +88,7 @@ enum SysView {
       TEXT,
       INTEGER),
   TABLES(
-      "table_name engines last_delta oldest_hot_delta oldest_delta table_id hot_history retain_history cold_files cold_rows cold_bytes damaged_cold_files shard_by created_delta",
+      "table_name engines last_delta oldest_hot_delta oldest_delta table_id hot_history retain_history cold_files cold_rows cold_bytes damaged_cold_files shard_by created_delta cold_periods keep_between_tags",
       TEXT,
       TEXT,
       BIGINT,
@@ -102,7 +102,9 @@ enum SysView {
       BIGINT,
       BIGINT,
       TEXT,
-      BIGINT),
+      BIGINT,
+      BIGINT,
+      BOOLEAN),
   COLD_FILES(
       "table_name table_id file shard after_delta through_delta row_count bytes damaged",
       TEXT,
@@ -385,11 +387,13 @@ enum SysView {
         Objects.toString(history.hotFor(), null),
         Objects.toString(history.retainFor(), null),
         history.sum(ColdRange::fileCount),
-        history.sum(ColdRange::rows),
+        history.cold().stream().mapToLong(ColdRange::rows).sum(),
         history.sum(ColdRange::bytes),
         history.sum(ColdRange::damagedFiles),
         String.join(",", table.schema().shardColumns().stream().map(Column::name).toList()),
-        table.createdAt());
+        table.createdAt(),
+        (long) history.snapshots().size(),
+        !history.passesTags());
   }
 
   private static List<@Nullable Object> row(Progress.CopyStatus copy) {

@@ -23,8 +23,12 @@ public final class ChunkStore implements AutoCloseable {
   private Scratch.@Nullable File file;
 
   public ChunkStore(Task owner) {
-    resources = owner.resources();
-    share = owner.buffers().share("a query's rows");
+    this(owner.resources(), owner.buffers());
+  }
+
+  public ChunkStore(Resources resources, Memory memory) {
+    this.resources = resources;
+    share = memory.share("a query's rows");
   }
 
   /** One batch in a store. */

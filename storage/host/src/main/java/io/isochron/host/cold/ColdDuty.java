@@ -11,15 +11,16 @@ import io.isochron.nodeapi.HealthCalls;
 import io.isochron.nodeapi.Peers;
 import io.isochron.rpc.Network;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
- * Decides whether this node sweeps and scrubs the cold store. The first engine node that is up
- * does, and the next one too while that one fails at it, and so on. Two at once do no harm.
- * Thread-safe.
+ * Decides what this node sweeps and scrubs. The engine nodes stand in a ring, and each has a share
+ * of the cold store. A node also takes the shares of those just before it that are down or fail at
+ * theirs. Two at once do no harm. Thread-safe.
  */
 public final class ColdDuty {
   private static final Duration TICK = Duration.ofSeconds(2);
@@ -27,8 +28,20 @@ public final class ColdDuty {
   /** Work that takes this long counts as failing, since a mount can hang. */
   private static final Duration HUNG = Duration.ofMinutes(1);
 
+  /** So many places of a ring, which end with this node's own. */
+  record Share(int place, int count, int ringSize) {
+    boolean has(long hash) {
+      return Math.floorMod(place - Math.floorMod(hash, ringSize), ringSize) < count;
+    }
+
+    /** Whether it includes the work that is not divided, such as listing the whole store. */
+    boolean leads() {
+      return has(0);
+    }
+  }
+
   private final Peers peers;
-  private volatile boolean isOnDuty;
+  private volatile Share share = new Share(0, 0, 1);
 
   /** For each chore whose last try has not succeeded: from when that counts as failing. */
   private final Map<String, Deadline> unfinished = new ConcurrentHashMap<>();
@@ -48,8 +61,8 @@ public final class ColdDuty {
     return duty;
   }
 
-  boolean isOnDuty() {
-    return isOnDuty;
+  Share share() {
+    return share;
   }
 
   /** Runs a chore's work on the store, and notes how it goes. */
@@ -83,15 +96,23 @@ public final class ColdDuty {
 
   private void decide() {
     String self = peers.catalog().boot().node();
-    isOnDuty =
-        peers.catalog().state().nodes().values().stream()
-            .takeWhile(node -> !node.name().equals(self))
-            .filter(node -> node.isEngine() && node.up())
-            .allMatch(this::isFailing);
+    List<Node> ring =
+        peers.catalog().state().nodes().values().stream().filter(Node::isEngine).toList();
+    int place = ring.stream().map(Node::name).toList().indexOf(self);
+    int count = place < 0 ? 0 : 1;
+    while (count > 0
+        && count < ring.size()
+        && isFailing(ring.get(Math.floorMod(place - count, ring.size())))) {
+      count++;
+    }
+    share = new Share(place, count, Math.max(1, ring.size()));
   }
 
   private boolean isFailing(Node node) {
-    return Futures.join(
-        peers.call(node, HealthCalls.FAILS_COLD_STORE, Done.DONE, TICK).exceptionally(_ -> true));
+    return !node.up()
+        || Futures.join(
+            peers
+                .call(node, HealthCalls.FAILS_COLD_STORE, Done.DONE, TICK)
+                .exceptionally(_ -> true));
   }
 }

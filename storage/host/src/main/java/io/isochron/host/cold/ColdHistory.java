@@ -4,6 +4,7 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.TableHistory;
 import io.isochron.cold.ColdReader;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
@@ -19,21 +20,26 @@ import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
 import io.isochron.engine.ValidityBounds;
 import io.isochron.host.copy.CopyHandle;
+import io.isochron.nodeapi.Program;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a copy as if it had never dropped any history. Thread-safe.
  *
  * <p>The cut is the copy's own floor, which it has applied and which is never past the catalog's
  * horizon or floor. Versions with {@code sys_to} up to there come from cold files, and the rest
- * from the engine. A read at or after the cut does not touch the cold store.
+ * from the engine. A read at or after the cut does not touch the cold store. If a read's period was
+ * closed before the cut, the snapshot that closed it stands in for all later ranges and for the
+ * engine.
  */
 public final class ColdHistory {
   private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(1);
@@ -53,13 +59,23 @@ public final class ColdHistory {
     if (delta >= cut) {
       return lookUpHot(handle, delta, vector(keys));
     }
-    List<ColdRange> ranges = ranges(id, delta, cut);
+    TableHistory history = history(id, delta, cut);
+    requireStored(catalog.state(), id, delta);
+    ColdRange snapshot = snapshotFor(history, delta, cut);
     List<byte[]> sorted = keys.stream().sorted(Arrays::compareUnsigned).toList();
     BytesVector wanted = vector(sorted);
-    StoredRow[] rows =
-        lookUpHot(handle, cut, wanted).stream()
-            .map(row -> row.sysFrom() <= delta ? row : StoredRow.ABSENT)
-            .toArray(StoredRow[]::new);
+    StoredRow[] rows = new StoredRow[keys.size()];
+    Arrays.fill(rows, StoredRow.ABSENT);
+    List<ColdRange> ranges;
+    if (snapshot == null) {
+      ranges = history.rangesWithin(delta, cut);
+      List<StoredRow> hot = lookUpHot(handle, cut, wanted);
+      Arrays.setAll(rows, at -> hot.get(at).sysFrom() <= delta ? hot.get(at) : StoredRow.ABSENT);
+    } else {
+      ranges = new ArrayList<>(history.rangesWithin(delta, snapshot.through()));
+      // A busy key is in the first range, and a quiet one in the snapshot.
+      ranges.add(Math.min(1, ranges.size()), snapshot);
+    }
     for (ColdRange range : ranges) {
       if (Stream.of(rows).allMatch(StoredRow::exists)) {
         break;
@@ -81,24 +97,38 @@ public final class ColdHistory {
    * @param memory is told the same of the open cold files
    */
   public BatchCursor scan(
-      CopyHandle handle, CopyId id, Scan scan, LongConsumer hotMemory, LongConsumer memory) {
+      CopyHandle handle,
+      CopyId id,
+      Scan scan,
+      Program.Needs needs,
+      LongConsumer hotMemory,
+      LongConsumer memory) {
     long cut = handle.copy().historyFloor();
     if (scan.first() >= cut) {
       return scanHot(handle, scan, hotMemory);
     }
-    List<ColdRange> ranges = ranges(id, scan.first(), endedBy(cut, scan));
+    TableHistory history = history(id, scan.first(), endedBy(cut, scan));
+    require(needs, id, scan);
+    ColdRange snapshot =
+        ValidityBounds.of(scan).endedOnly() ? null : snapshotFor(history, scan.last(), cut);
+    long endedBy = snapshot == null ? endedBy(cut, scan) : snapshot.through();
+    List<ColdRange> ranges = new ArrayList<>(history.rangesWithin(scan.first(), endedBy));
+    if (snapshot != null) {
+      ranges.add(snapshot);
+    }
     int[] columns = ColumnIds.union(scan.columns(), ColumnIds.SYS_FROM, ColumnIds.SYS_TO);
     if (scan.ordered() || !scan.keys().isAll()) {
       columns = ColumnIds.union(columns, ColumnIds.KEY);
     }
     Scan cold = scan.withColumns(columns);
     List<Supplier<BatchCursor>> parts = new ArrayList<>();
-    for (Scan hot : hotScans(cold, cut)) {
+    for (Scan hot : snapshot == null ? hotScans(cold, cut) : List.<Scan>of()) {
       ValidityBounds lives = ValidityBounds.of(hot);
       parts.add(() -> scanHot(handle, hot, hotMemory).map(batch -> pick(batch, scan, lives)));
     }
-    ValidityBounds ended = new ValidityBounds(1, scan.last(), endedBy(cut, scan));
     for (ColdRange range : ranges) {
+      ValidityBounds lives =
+          new ValidityBounds(1, scan.last(), range.isSnapshot() ? ColumnIds.CURRENT : endedBy);
       int ahead = READ_AHEAD_BYTES / (scan.ordered() ? ranges.size() : 1);
       Supplier<BatchCursor> files =
           () ->
@@ -106,7 +136,7 @@ public final class ColdHistory {
                   range.filesOf(id.shard(), scan.last(), reader::filesIn),
                   cold,
                   ahead,
-                  batch -> pick(batch, scan, ended),
+                  batch -> pick(batch, scan, lives),
                   memory);
       parts.add(
           () ->
@@ -180,21 +210,48 @@ public final class ColdHistory {
     }
   }
 
-  /** The ranges that may hold a version which ended after first, by the cut. */
-  private List<ColdRange> ranges(CopyId id, long first, long cut) {
+  /** A history that has each version which ended after first, by the cut, if any is stored. */
+  private TableHistory history(CopyId id, long first, long cut) {
     Table table = retained(catalog.state(), id, first);
     if (table.history().keptHot() < cut) {
       throw SqlState.UNAVAILABLE.error("it has not heard where the history of its copy went");
     }
-    return within(table.history().cold(), first, cut);
+    return table.history();
+  }
+
+  /** Null if the engine is nearer. A damaged snapshot is passed over, for the next. */
+  private static @Nullable ColdRange snapshotFor(TableHistory history, long delta, long cut) {
+    Optional<ColdRange> next = history.snapshotClosing(delta);
+    while (next.isPresent() && next.get().damagedFiles() > 0) {
+      next = history.snapshotClosing(next.get().through() + 1);
+    }
+    return next.filter(it -> it.through() < cut).orElse(null);
+  }
+
+  /** What is stored now was stored in every earlier state, such as the one that a read goes by. */
+  private void require(Program.Needs needs, CopyId id, Scan scan) {
+    if (needs == Program.Needs.WHAT_IS_LEFT) {
+      return;
+    }
+    CatalogState state = catalog.state();
+    Table table = retained(state, id, scan.first());
+    if (scan.first() == scan.last() || needs == Program.Needs.ENDS && scan.changedOnly()) {
+      requireStored(state, id, scan.first());
+      requireStored(state, id, scan.last());
+    } else if (scan.first() < table.history().kept()) {
+      table.requireEveryDeltaFrom(scan.first());
+    }
+  }
+
+  private static void requireStored(CatalogState state, CopyId id, long delta) {
+    Table table = retained(state, id, delta);
+    if (!table.history().isStored(delta)) {
+      table.requireRetained(delta);
+    }
   }
 
   private static long endedBy(long cut, Scan scan) {
     return Math.min(cut, ValidityBounds.of(scan).lastTo());
-  }
-
-  private static List<ColdRange> within(List<ColdRange> ranges, long first, long cut) {
-    return ranges.stream().filter(range -> range.through() > first && range.after() < cut).toList();
   }
 
   /** A file that is gone may have been truncated, purged or rewritten since the read began. */
@@ -204,7 +261,7 @@ public final class ColdHistory {
       return error;
     }
     Table table = retained(Futures.join(catalog.fresh(CATALOG_PATIENCE)), id, first);
-    return table.history().cold().stream().anyMatch(now -> now.nameSum() == range.nameSum())
+    return table.history().stored().anyMatch(now -> now.nameSum() == range.nameSum())
         ? error
         : SqlState.UNAVAILABLE.error("its cold files have just been rewritten", error);
   }
@@ -214,7 +271,7 @@ public final class ColdHistory {
     if (table == null) {
       throw SqlState.UNDEFINED_TABLE.error("the table was purged while it was being read");
     }
-    if (delta < table.history().kept()) {
+    if (delta < table.history().oldestStored()) {
       table.requireRetained(delta);
     }
     return table;

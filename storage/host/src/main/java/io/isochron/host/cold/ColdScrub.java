@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.Table;
 import io.isochron.cold.ColdName;
 import io.isochron.cold.ColdReader;
@@ -15,6 +16,7 @@ import io.isochron.core.run.Deadline;
 import io.isochron.core.run.RetryingTask;
 import io.isochron.core.run.Scheduler;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,18 +25,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Reads every cold file back in turn, so that a damaged one is found while a backup still has it,
- * and marks those in the catalog. It acts on the node that sweeps.
+ * and marks those in the catalog. Each engine node reads its {@link ColdDuty share}, and one also
+ * looks for missing files.
  */
 public final class ColdScrub {
   private static final Logger LOG = LoggerFactory.getLogger(ColdScrub.class);
   private static final Duration TICK = Duration.ofMillis(200);
   private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(5);
-  private static final long BYTES_A_SECOND = 2 << 20;
 
   /** How often it lists the store, and the least time from one round's start to the next's. */
   private static final Duration LOOK = Duration.ofMinutes(1);
@@ -53,8 +56,10 @@ public final class ColdScrub {
   private final ColdReader reader;
   private final Mender mender;
   private final Deque<KnownFile> suspects = new ArrayDeque<>();
-  private final Deque<KnownFile> round = new ArrayDeque<>();
+  private ScrubRound round = new ScrubRound(List.of(), 1, Instant.EPOCH);
+  private ColdDuty.@Nullable Share shareOfRound;
   private Deadline nextLook;
+  private Deadline nextSurvey;
 
   private ColdScrub(
       Catalog catalog,
@@ -71,6 +76,7 @@ public final class ColdScrub {
     reader = new ColdReader(store);
     mender = new Mender(scheduler, store, ownership);
     nextLook = scheduler.deadline(LOOK);
+    nextSurvey = nextLook;
   }
 
   public static void start(
@@ -84,47 +90,45 @@ public final class ColdScrub {
         scheduler,
         "scrubbing the cold store",
         TICK,
-        new ColdScrub(catalog, scheduler, store, ownership, duty, namesAtOnce)::step);
+        new ColdScrub(catalog, scheduler, store, ownership, duty, namesAtOnce)::run);
   }
 
-  private void step() {
+  /** Reads files until it is time for the next look. */
+  private void run() {
     if (nextLook.hasPassed()) {
-      if (duty.isOnDuty()) {
-        look();
-      } else {
-        suspects.clear();
-        round.clear();
-      }
+      look();
       nextLook = scheduler.deadline(LOOK);
     }
-    Deque<KnownFile> due = suspects.isEmpty() ? round : suspects;
-    if (due.isEmpty()) {
-      scheduler.sleep(nextLook.remaining());
-    } else {
+    while (!nextLook.hasPassed() && !(suspects.isEmpty() && round.isOver())) {
       boolean isOfRound = suspects.isEmpty();
-      KnownFile next = due.remove();
+      KnownFile next = isOfRound ? round.next() : suspects.remove();
+      Deadline turn = scheduler.deadline(round.timeFor(next.file()));
       if (check(next) && isOfRound && next instanceof KnownFile.Listing listing) {
-        List<KnownFile> files = new ArrayList<>(filesIn(listing));
-        Collections.shuffle(files, scheduler.random());
-        files.forEach(round::addFirst);
+        round.unfold(filesIn(listing));
       }
-      scheduler.sleep(Duration.ofSeconds(next.file().bytes()).dividedBy(BYTES_A_SECOND));
+      scheduler.sleep(turn.remaining());
     }
+    scheduler.sleep(nextLook.remaining());
   }
 
   /** A round may take days, so a file that has gone or may have come back does not wait for it. */
   private void look() {
     CatalogState state = catalog.state();
-    List<KnownFile> files = new ArrayList<>();
-    state.tables().values().stream().flatMap(KnownFile::of).forEach(files::add);
-    List<KnownFile> found =
-        files.isEmpty() ? List.of() : duty.attempt("scrub", () -> suspects(state));
-    suspects.clear();
-    suspects.addAll(found);
-    if (round.isEmpty()) {
-      // In a fixed order, a node that restarts often would never reach the last files.
-      Collections.shuffle(files, scheduler.random());
-      round.addAll(files);
+    ColdDuty.Share share = duty.share();
+    List<KnownFile> files = state.tables().values().stream().flatMap(KnownFile::of).toList();
+    if (share.leads() && nextSurvey.hasPassed() && !files.isEmpty()) {
+      List<KnownFile> found = duty.attempt("scrub", () -> suspects(state));
+      suspects.clear();
+      suspects.addAll(found);
+    }
+    if (round.isOver() || !share.equals(shareOfRound)) {
+      List<KnownFile> own =
+          files.stream().filter(it -> share.has(ColdListing.hash(it.file().name()))).toList();
+      round = new ScrubRound(own, share.ringSize(), scheduler.now());
+      shareOfRound = share;
+    }
+    if (round.isOver()) {
+      duty.isIdle("scrub");
     }
   }
 
@@ -136,27 +140,28 @@ public final class ColdScrub {
     List<KnownFile> urgent = new ArrayList<>();
     List<KnownFile> back = new ArrayList<>();
     Runnable signOfLife = () -> duty.isGettingOn("scrub");
-    new StoreSurvey(store, state, namesAtOnce, signOfLife)
-        .visit(
-            true,
-            scheduler.random(),
-            group -> {
-              for (KnownFile known : group.known()) {
-                boolean isStored = group.stored().contains(known.file().name());
-                if (!isStored && !known.file().damaged()) {
-                  urgent.add(known);
-                } else if (isStored && known.file().damaged() && back.size() < MOST_SUSPECTS) {
-                  back.add(known);
-                }
-              }
-              for (KnownFile.Listing it : group.unread()) {
-                Table table = requireNonNull(state.tables().get(it.table()));
-                if (it.file().damaged() && mender.mend(table, it.listing(), group, signOfLife)) {
-                  urgent.add(it);
-                }
-              }
-              return urgent.size() < MOST_SUSPECTS;
-            });
+    StoreSurvey survey = StoreSurvey.ofAll(store, state, namesAtOnce, signOfLife);
+    nextSurvey = scheduler.deadline(survey.rest());
+    survey.visit(
+        true,
+        scheduler.random(),
+        group -> {
+          for (KnownFile known : group.known()) {
+            boolean isStored = group.stored().contains(known.file().name());
+            if (!isStored && !known.file().damaged()) {
+              urgent.add(known);
+            } else if (isStored && known.file().damaged() && back.size() < MOST_SUSPECTS) {
+              back.add(known);
+            }
+          }
+          for (KnownFile.Listing it : group.unread()) {
+            Table table = requireNonNull(state.tables().get(it.table()));
+            if (it.file().damaged() && mender.mend(table, it.listing(), group, signOfLife)) {
+              urgent.add(it);
+            }
+          }
+          return urgent.size() < MOST_SUSPECTS;
+        });
     Collections.shuffle(back, scheduler.random());
     return Stream.concat(urgent.stream(), back.stream().limit(RETRIES)).toList();
   }
@@ -165,6 +170,9 @@ public final class ColdScrub {
   private boolean check(KnownFile known) {
     String fault = duty.attempt("scrub", () -> fault(known.file())).orElse(null);
     boolean damaged = fault != null;
+    if (!damaged && !known.file().damaged()) {
+      return true;
+    }
     KnownFile now = find(known).filter(it -> it.file().damaged() != damaged).orElse(null);
     if (now != null) {
       catalog.submit(now.mark(damaged), scheduler.deadline(CATALOG_PATIENCE));

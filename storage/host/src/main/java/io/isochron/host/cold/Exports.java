@@ -3,6 +3,7 @@ package io.isochron.host.cold;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdRange;
+import io.isochron.catalog.state.Thinning;
 import io.isochron.cold.ColdName;
 import io.isochron.cold.ColdReader;
 import io.isochron.cold.ColdWriter;
@@ -21,10 +22,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The two halves of moving a shard's history: one node writes the files, another confirms them. */
 public final class Exports {
   private static final int SAMPLES_A_PIECE = 64;
+  private static final int BATCHES_A_SAMPLE = 16;
 
   private final Catalog catalog;
   private final Scheduler scheduler;
@@ -39,10 +42,11 @@ public final class Exports {
   }
 
   /** Parts versions that come in any order, by a sample of their keys. */
-  public static Program.Cuts cut(BatchCursor versions, int rowsEach) {
+  public static Program.Cuts cut(Scan scan, Program.Cut cut, BatchCursor versions) {
+    int rowsEach = cut.rowsEach();
     int stride = Math.ceilDiv(rowsEach, SAMPLES_A_PIECE);
     List<byte[]> sample = new ArrayList<>();
-    BatchCursor ended = endedAfter(0, versions);
+    BatchCursor ended = exported(scan, cut.thinning(), versions);
     int row = 0;
     for (Batch batch; (batch = ended.next()) != null; row -= batch.rows()) {
       for (; row < batch.rows(); row += stride) {
@@ -58,7 +62,29 @@ public final class Exports {
     return new Program.Cuts(List.copyOf(cuts));
   }
 
-  public Program.Files write(CopyId id, Program.Export export, BatchCursor versions) {
+  /** Estimates the size of an export, by compressing a sample of it. */
+  public static Program.Size weigh(Scan scan, Program.Weigh weigh, BatchCursor versions) {
+    Program.Export export = weigh.export();
+    ColdWriter sample =
+        new ColdWriter(
+            (_, _, _) -> {}, export.schema(), export.liveIds(), 0, () -> "", ColdWriter.FILE_BYTES);
+    BatchCursor wanted = exported(scan, export.thinning(), versions);
+    long rows = 0;
+    long bytes = 0;
+    long sampledBytes = 0;
+    for (Batch batch; rows <= weigh.mostRows() && (batch = wanted.next()) != null; ) {
+      rows += batch.rows();
+      bytes += batch.byteSize();
+      if (sampledBytes * BATCHES_A_SAMPLE < bytes) {
+        sample.add(batch);
+        sampledBytes += batch.byteSize();
+      }
+    }
+    double packed = sample.finish().stream().mapToLong(ColdFile::bytes).sum();
+    return new Program.Size(rows, (long) (packed * bytes / Math.max(1, sampledBytes)));
+  }
+
+  public Program.Files write(CopyId id, Scan scan, Program.Export export, BatchCursor versions) {
     ColdName names = new ColdName(catalog.state().clusterId(), id.table(), export.epoch());
     ColdName.Origin origin = new ColdName.Origin(export.move(), export.attempt());
     ColdWriter writer =
@@ -72,17 +98,22 @@ public final class Exports {
             id.shard(),
             () -> names.next(id.shard(), origin, scheduler.random()),
             ColdWriter.FILE_BYTES);
-    endedAfter(0, versions).forEach(writer::add);
+    exported(scan, export.thinning(), versions).forEach(writer::add);
     return new Program.Files(writer.finish());
   }
 
   /**
    * The floor may have risen since the export, so the files may hold more than the scan asks for.
    */
-  public void confirm(CopyId id, Scan scan, Program.Files files, BatchCursor versions) {
-    VersionDigest held = VersionDigest.of(endedAfter(scan.first(), versions));
+  public void confirm(
+      CopyId id,
+      Scan scan,
+      Program.Files files,
+      @Nullable Thinning thinning,
+      BatchCursor versions) {
+    VersionDigest held = VersionDigest.of(exported(scan, thinning, versions));
     try (BatchCursor readBack = new ColdReader(store).readBack(files.files())) {
-      VersionDigest stored = VersionDigest.of(endedAfter(scan.first(), readBack));
+      VersionDigest stored = VersionDigest.of(exported(scan, null, readBack));
       if (!stored.equals(held)) {
         throw SqlState.DAMAGED.error(
             "the %d versions exported for shard %s differ from the %d on %s, so they stay in the engines; run CHECK TABLE"
@@ -95,14 +126,22 @@ public final class Exports {
   public void confirmLate(CopyId id, Scan scan, ColdRange range, BatchCursor versions) {
     List<ColdFile> files =
         range.filesOf(id.shard(), Long.MAX_VALUE, new ColdReader(store)::filesIn);
-    confirm(id, scan, new Program.Files(files), versions);
+    confirm(id, scan, new Program.Files(files), range.thinning(), versions);
   }
 
-  private static BatchCursor endedAfter(long delta, BatchCursor versions) {
+  /** Those of a scan's versions that belong in its files. */
+  private static BatchCursor exported(
+      Scan scan, @Nullable Thinning thinning, BatchCursor versions) {
+    boolean isSnapshot = !scan.changedOnly();
     return versions.map(
         batch -> {
+          LongVector from = batch.longs(ColumnIds.SYS_FROM);
           LongVector to = batch.longs(ColumnIds.SYS_TO);
-          return batch.filter(row -> to.get(row) > delta && to.get(row) != ColumnIds.CURRENT);
+          return batch.filter(
+              row ->
+                  to.get(row) > scan.first()
+                      && (isSnapshot || to.get(row) != ColumnIds.CURRENT)
+                      && (thinning == null || thinning.keeps(from.get(row), to.get(row))));
         });
   }
 }

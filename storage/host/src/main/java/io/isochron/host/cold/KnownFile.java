@@ -3,6 +3,7 @@ package io.isochron.host.cold;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdListing;
+import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Table;
 import io.isochron.cold.ColdReader;
 import java.util.List;
@@ -47,8 +48,12 @@ sealed interface KnownFile {
 
   /** Those whose records are in the catalog itself. */
   static Stream<KnownFile> of(Table table) {
+    return table.history().stored().flatMap(range -> of(table.id(), range));
+  }
+
+  static Stream<KnownFile> of(int table, ColdRange range) {
     return Stream.concat(
-        table.history().files().map(file -> new InCatalog(table.id(), file)),
-        table.history().listings().map(listing -> new Listing(table.id(), listing)));
+        range.files().stream().map(file -> new InCatalog(table, file)),
+        range.listings().stream().map(listing -> new Listing(table, listing)));
   }
 }

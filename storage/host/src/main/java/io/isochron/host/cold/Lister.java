@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the catalog small, by moving its records of cold files to listings in the store, a range at
- * a time. Every engine node runs one, which acts while the node is on {@link ColdDuty}.
+ * a time. Every engine node runs one, which acts while its {@link ColdDuty} leads.
  */
 public final class Lister {
   private static final Logger LOG = LoggerFactory.getLogger(Lister.class);
@@ -90,7 +90,7 @@ public final class Lister {
 
   private void listIfDue() {
     try {
-      for (Due due : duty.isOnDuty() ? due(catalog.state()) : List.<Due>of()) {
+      for (Due due : duty.share().leads() ? due(catalog.state()) : List.<Due>of()) {
         list(due.table, due.range);
       }
       rests = null;
@@ -108,7 +108,9 @@ public final class Lister {
     List<Due> due = new ArrayList<>();
     if (excess > 0) {
       for (Table table : state.tables().values()) {
-        table.history().cold().stream()
+        table
+            .history()
+            .stored()
             .filter(ColdRange::isListable)
             .forEach(range -> due.add(new Due(table.id(), range, range.weight())));
       }
@@ -129,7 +131,7 @@ public final class Lister {
     if (table == null
         || self == null
         || filesEpoch == null
-        || !table.history().cold().contains(range)) {
+        || table.history().stored().noneMatch(range::equals)) {
       return;
     }
     Predicate<Node> apart = node -> node.isEngine() && !node.machine().equals(self.machine());

@@ -48,6 +48,9 @@ public final class StoreOwnership {
   private final long place;
   private volatile Deadline nextRenewal;
 
+  /** Until then this node adds files without looking at the marks again. */
+  private volatile Deadline checked;
+
   /** {@code place} identifies this node's data folder. */
   public StoreOwnership(
       Catalog catalog,
@@ -64,6 +67,7 @@ public final class StoreOwnership {
     this.probe = probe;
     this.followed = followed;
     this.place = place;
+    checked = scheduler.deadline(Duration.ZERO);
     nextRenewal = scheduler.deadline(RENEWAL);
   }
 
@@ -83,7 +87,7 @@ public final class StoreOwnership {
     boolean due =
         someoneWaits
             || !isInPlace(claims)
-            || hasFiles && nextRenewal.hasPassed() && duty.isOnDuty();
+            || hasFiles && nextRenewal.hasPassed() && duty.share().leads();
     if (due && (hasFiles || !claims.marks().isEmpty())) {
       scheduler.run(
           Scheduler.Pool.COLD,
@@ -102,11 +106,16 @@ public final class StoreOwnership {
 
   /** Throws unless this cluster may add files to the store. */
   void require() {
+    // To find the marks in a folder takes as long as to list all its files.
+    if (!checked.hasPassed()) {
+      return;
+    }
     List<String> stored = storedMarks();
     // A node that renewed for each mark it had yet to hear of would make the others do the same.
     if (!mayAdd(stored, claims(catalog.state())) && !mayAdd(stored, freshClaims())) {
       renew();
     }
+    checked = scheduler.deadline(TICK);
   }
 
   private boolean mayAdd(List<String> stored, ColdClaims claims) {

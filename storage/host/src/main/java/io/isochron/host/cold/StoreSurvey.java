@@ -8,7 +8,9 @@ import io.isochron.cold.ColdReader;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -30,6 +32,8 @@ import java.util.stream.Collectors;
  */
 final class StoreSurvey {
   private static final int NAMES_A_SIGN_OF_LIFE = 1000;
+  private static final int FEW_GROUPS = 2;
+  private static final Duration REST_A_NAME = Duration.ofMillis(1);
 
   /**
    * The files that are named after one table and epoch.
@@ -67,6 +71,7 @@ final class StoreSurvey {
   private final CatalogState state;
   private final int namesAtOnce;
   private final Runnable signOfLife;
+  private final Predicate<ColdName> scope;
   private final Map<ColdName, Tally> tallies = new LinkedHashMap<>();
 
   /** All the store's names, unless they are too many. */
@@ -75,14 +80,47 @@ final class StoreSurvey {
   private long storedNames;
   private long namesSeen;
 
-  /** Lists the store. */
-  StoreSurvey(ColdStore store, CatalogState state, int namesAtOnce, Runnable signOfLife) {
+  private StoreSurvey(
+      ColdStore store,
+      CatalogState state,
+      int namesAtOnce,
+      Runnable signOfLife,
+      Predicate<ColdName> scope,
+      Collection<String> prefixes) {
     this.store = store;
     this.state = state;
     this.namesAtOnce = namesAtOnce;
     this.signOfLife = signOfLife;
+    this.scope = scope;
     state.tables().values().stream().flatMap(KnownFile::of).forEach(this::countKnown);
-    list(ColdName.prefix(state.clusterId()), this::countStored);
+    prefixes.forEach(prefix -> list(prefix, this::countStored));
+  }
+
+  /** Lists the whole store. */
+  static StoreSurvey ofAll(
+      ColdStore store, CatalogState state, int namesAtOnce, Runnable signOfLife) {
+    List<String> prefix = List.of(ColdName.prefix(state.clusterId()));
+    return new StoreSurvey(store, state, namesAtOnce, signOfLife, _ -> true, prefix);
+  }
+
+  /** Lists the files of a few groups, or those of the tables of many. */
+  static StoreSurvey of(
+      Set<ColdName> groups,
+      ColdStore store,
+      CatalogState state,
+      int namesAtOnce,
+      Runnable signOfLife) {
+    List<String> prefixes =
+        groups.stream()
+            .map(it -> groups.size() > FEW_GROUPS ? it.tablePrefix() : it.prefix())
+            .distinct()
+            .toList();
+    return new StoreSurvey(store, state, namesAtOnce, signOfLife, groups::contains, prefixes);
+  }
+
+  /** How long to leave the store alone, so that listing it stays a small part of a node's work. */
+  Duration rest() {
+    return REST_A_NAME.multipliedBy(storedNames);
   }
 
   boolean foundNothing() {
@@ -98,7 +136,7 @@ final class StoreSurvey {
     List<ColdName> due = new ArrayList<>();
     tallies.forEach(
         (name, tally) -> {
-          if (tally.differs() || alsoMarked && tally.isMarked) {
+          if (scope.test(name) && (tally.differs() || alsoMarked && tally.isMarked)) {
             due.add(name);
           }
         });

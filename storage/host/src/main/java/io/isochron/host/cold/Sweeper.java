@@ -3,6 +3,7 @@ package io.isochron.host.cold;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Table;
 import io.isochron.cold.ClusterStore;
 import io.isochron.cold.ColdName;
@@ -18,10 +19,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,8 +32,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Deletes the cold files that no table lists or ever will: those truncated, rewritten or purged,
  * and those of moves that failed. That follows from any catalog state, however old, and from no
- * clock, so it goes by one that {@link Deletions} allows. Every engine node runs one, which acts
- * while the node is on {@link ColdDuty}.
+ * clock, so it goes by one that {@link Deletions} allows. Every engine node runs one, which deletes
+ * its {@link ColdDuty share} of the ranges that tables let go. One node also lists the whole store
+ * for strays, after each change or as often as the store's size allows.
  */
 public final class Sweeper {
   private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
@@ -70,6 +74,13 @@ public final class Sweeper {
   private @Nullable List<Mark> swept = List.of();
 
   private int createdWhenSwept;
+
+  /** Until then the whole store is not listed again. */
+  private Deadline resting;
+
+  /** The ranges of this state that a later one lacks have yet to be deleted. */
+  private CatalogState followed = CatalogState.UNFORMED;
+
   private Deadline nextRound;
 
   /** Null unless some files could not be deleted. */
@@ -94,6 +105,7 @@ public final class Sweeper {
     this.duty = duty;
     this.deletions = deletions;
     nextRound = scheduler.deadline(Duration.ZERO);
+    resting = nextRound;
   }
 
   public static void start(
@@ -110,28 +122,92 @@ public final class Sweeper {
   }
 
   private void sweepIfDue() {
-    if (!duty.isOnDuty()) {
+    ColdDuty.Share share = duty.share();
+    if (!share.leads() && catalog.state().coldClaims() == null) {
       return;
     }
     CatalogState state = settledState();
     if (state.index() == 0) {
       return;
     }
+    sweepReleased(state, share);
+    if (!share.leads()) {
+      // Files that this node could not delete are left to the one that leads.
+      duty.isIdle("sweep");
+      duty.isIdle("delete");
+      nextRound = nextRound.hasPassed() ? scheduler.deadline(ROUND) : nextRound;
+      swept = null;
+    } else if (resting.hasPassed()) {
+      sweepAll(state);
+    }
+  }
+
+  private void sweepReleased(CatalogState state, ColdDuty.Share share) {
+    Set<ColdName> groups = new LinkedHashSet<>();
+    for (Table old : followed.tables().values()) {
+      released(old, state.tables().get(old.id()))
+          .flatMap(range -> groupsOf(state, old.id(), range))
+          .filter(group -> share.has(group.table() + group.epoch()))
+          .forEach(groups::add);
+    }
+    List<String> unwanted =
+        groups.isEmpty()
+            ? List.of()
+            : duty.attempt("sweep", () -> look(state, survey(groups, state))).unwanted;
+    if (!unwanted.isEmpty()) {
+      deletions.noteDeletion(state.index());
+      if (delete(unwanted) && unwanted.size() >= namesAtOnce) {
+        return;
+      }
+    }
+    followed = state;
+  }
+
+  private StoreSurvey survey(Set<ColdName> groups, CatalogState state) {
+    return StoreSurvey.of(groups, store, state, namesAtOnce, this::isGettingOn);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // States share the parts that did not change.
+  private static Stream<ColdRange> released(Table old, @Nullable Table now) {
+    if (now == null) {
+      return old.history().stored();
+    }
+    if (now.history() == old.history()) {
+      return Stream.empty();
+    }
+    Set<Long> left = now.history().stored().map(ColdRange::nameSum).collect(Collectors.toSet());
+    return old.history().stored().filter(range -> !left.contains(range.nameSum()));
+  }
+
+  private static Stream<ColdName> groupsOf(CatalogState state, int table, ColdRange range) {
+    return Stream.concat(
+        range.names().limit(1).flatMap(name -> ColdName.parse(state.clusterId(), name).stream()),
+        range.listings().stream()
+            .limit(1)
+            .map(it -> new ColdName(state.clusterId(), table, it.epoch())));
+  }
+
+  private void isGettingOn() {
+    duty.isGettingOn("sweep");
+  }
+
+  private void sweepAll(CatalogState state) {
     List<Mark> marks = marks(state);
     int created = created(state);
     if (!marks.equals(swept)
         || created != createdWhenSwept
         || nextRound.hasPassed()
         || retry != null && retry.due.hasPassed()) {
-      Unlisted unlisted = duty.attempt("sweep", () -> look(state));
+      Unlisted unlisted = duty.attempt("sweep", () -> look(state, surveyAll(state)));
       if (!unlisted.unwanted.isEmpty()) {
         deletions.noteDeletion(state.index());
       }
-      if (!unlisted.unwanted.isEmpty() || retry != null) {
-        delete(unlisted.unwanted);
+      if ((!unlisted.unwanted.isEmpty() || retry != null) && delete(unlisted.unwanted)) {
+        retry = null;
       }
       if (unlisted.unwanted.size() >= namesAtOnce && retry == null) {
         swept = null;
+        resting = scheduler.deadline(Duration.ZERO);
         return;
       }
       swept = marks;
@@ -156,7 +232,12 @@ public final class Sweeper {
 
   private static List<Mark> marks(CatalogState state) {
     return state.tables().values().stream()
-        .map(table -> new Mark(table.id(), table.history().epoch(), table.history().cold().size()))
+        .map(
+            table ->
+                new Mark(
+                    table.id(),
+                    table.history().epoch(),
+                    table.history().cold().size() + table.history().snapshots().size()))
         .toList();
   }
 
@@ -165,18 +246,23 @@ public final class Sweeper {
     return state.tableIds().values().stream().mapToInt(List::size).sum();
   }
 
-  private Unlisted look(CatalogState state) {
-    Set<Integer> everCreated =
-        state.tableIds().values().stream().flatMap(List::stream).collect(Collectors.toSet());
-    Map<ColdName, Integer> moving = new LinkedHashMap<>();
-    List<String> unwanted = new ArrayList<>();
-    StoreSurvey survey =
-        new StoreSurvey(store, state, namesAtOnce, () -> duty.isGettingOn("sweep"));
+  private StoreSurvey surveyAll(CatalogState state) {
+    StoreSurvey survey = StoreSurvey.ofAll(store, state, namesAtOnce, this::isGettingOn);
     if (survey.foundNothing()
         && state.coldClaims() != null
         && !ClusterStore.isPresent(store, state.clusterId())) {
       ownership.renew(); // Which fails if this is only a mount point.
     }
+    resting = scheduler.deadline(survey.rest());
+    return survey;
+  }
+
+  private Unlisted look(CatalogState state, StoreSurvey survey) {
+    Set<Integer> everCreated =
+        state.tableIds().values().stream().flatMap(List::stream).collect(Collectors.toSet());
+    Map<ColdName, Integer> moving = new LinkedHashMap<>();
+    List<String> unwanted = new ArrayList<>();
+
     survey.visit(
         false,
         scheduler.random(),
@@ -208,15 +294,19 @@ public final class Sweeper {
     return List.of();
   }
 
-  /** Each try lists the store and claims it, so a file that stays is tried ever less often. */
-  private void delete(List<String> files) {
+  /**
+   * Returns whether all are gone. Each try lists the store and claims it, so a file that stays is
+   * tried ever less often.
+   */
+  private boolean delete(List<String> files) {
     try {
       duty.attempt("delete", Futures.asSupplier(() -> deleteAll(files)));
-      retry = null;
+      return true;
     } catch (IsochronException e) {
       LOG.warn("some cold files could not be deleted: {}", e.getMessage());
       Backoff pauses = retry != null ? retry.pauses : new Backoff(TICK, ROUND);
       retry = new Retry(pauses, scheduler.deadline(pauses.next()));
+      return false;
     }
   }
 

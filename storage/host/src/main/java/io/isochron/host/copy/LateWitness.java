@@ -62,7 +62,7 @@ final class LateWitness {
   }
 
   private static long settled(Table table, ColdRange range) {
-    return Math.max(range.after(), table.history().kept());
+    return Math.max(range.after(), table.history().oldestStored());
   }
 
   private void compareNext() {

@@ -30,7 +30,9 @@ final class Programs {
 
   /** Whether a program uses the cold store. */
   static boolean movesHistory(Program program) {
-    return program instanceof Program.Export || program instanceof Program.Confirm;
+    return program instanceof Program.Export
+        || program instanceof Program.Confirm
+        || program instanceof Program.Weigh;
   }
 
   /** Roughly what a program takes while it waits. A join's small side may travel in it. */
@@ -50,13 +52,16 @@ final class Programs {
       case Program.Versions _ -> new VersionPages(rows);
       case Program.Digest(long salt) ->
           onePage(Codec.of(ScrubDigest.class).encode(ScrubDigest.of(rows, salt, lookUp)));
-      case Program.Cut(int rowsEach) ->
-          onePage(Codec.of(Program.Cuts.class).encode(Exports.cut(rows, rowsEach)));
+      case Program.Cut cut ->
+          onePage(Codec.of(Program.Cuts.class).encode(Exports.cut(request.scan(), cut, rows)));
+      case Program.Weigh weigh ->
+          onePage(Codec.of(Program.Size.class).encode(Exports.weigh(request.scan(), weigh, rows)));
       case Program.Export export ->
           onePage(
-              Codec.of(Program.Files.class).encode(exports.write(request.copy(), export, rows)));
+              Codec.of(Program.Files.class)
+                  .encode(exports.write(request.copy(), request.scan(), export, rows)));
       case Program.Confirm confirm -> {
-        exports.confirm(request.copy(), request.scan(), confirm.files(), rows);
+        exports.confirm(request.copy(), request.scan(), confirm.files(), confirm.thinning(), rows);
         yield onePage(Bytes.EMPTY);
       }
     };

@@ -159,7 +159,12 @@ public final class ScanServer {
             request.program().backfills(),
             scan ->
                 cold.scan(
-                    handle, request.copy(), scan, share::addForCursor, share::addForColdFiles));
+                    handle,
+                    request.copy(),
+                    scan,
+                    request.program().needs(),
+                    share::addForCursor,
+                    share::addForColdFiles));
     return request.program() instanceof Program.Fragment ? share.withRoomForLongRows(rows) : rows;
   }
 
@@ -175,7 +180,7 @@ public final class ScanServer {
             () -> {},
             share,
             false,
-            () -> VersionScan.open(peers, route, request.scan().inOrder()),
+            () -> VersionScan.ofWhatIsLeft(peers, route, request.scan().inOrder()),
             (rows, check) ->
                 programs.run(request, rows, _ -> StoredRow.ABSENT, share.forProgram(), check)));
   }
