@@ -270,6 +270,12 @@
         <version>1.6.8</version>
       </dependency>
       <dependency>
+        <!-- The version that Calcite brings. -->
+        <groupId>com.fasterxml.jackson.core</groupId>
+        <artifactId>jackson-core</artifactId>
+        <version>2.18.6</version>
+      </dependency>
+      <dependency>
         <groupId>ch.randelshofer</groupId>
         <artifactId>fastdoubleparser</artifactId>
         <version>2.0.1</version>

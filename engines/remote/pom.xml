@@ -18,5 +18,9 @@
       <groupId>io.isochron</groupId>
       <artifactId>isochron-engine-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-pg-values</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -36,10 +36,8 @@
       <version>${prometheus.version}</version>
     </dependency>
     <dependency>
-      <!-- The version that Calcite brings. -->
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-core</artifactId>
-      <version>2.18.6</version>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

@@ -23,6 +23,10 @@
       <artifactId>isochron-engine-api</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-pg-values</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.github.davidmoten</groupId>
       <artifactId>aws-lightweight-client-java</artifactId>
     </dependency>

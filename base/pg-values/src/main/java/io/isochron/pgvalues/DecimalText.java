@@ -43,7 +43,9 @@ final class DecimalText implements ValueFormat, PlainNumbers {
 
   @Override
   public void parse(byte[] source, int from, int to, Vector out) {
-    if (!parsePlain(source, from, to, out)) {
+    if (!(type.precision() == 0
+        ? parseShort(source, from, to, out)
+        : parsePlain(source, from, to, out))) {
       if (strict) {
         Numeral.requireUnrounded(source, from, Ascii.trimEnd(source, from, to));
       }
@@ -98,6 +100,22 @@ final class DecimalText implements ValueFormat, PlainNumbers {
           negative ? ~high + (low == 0 ? 1 : 0) : high, negative ? -low : low, (BytesVector) out);
     }
     return true;
+  }
+
+  /** Takes a NUMERIC of digits and perhaps a point, if they fit in a long. */
+  private static boolean parseShort(byte[] source, int from, int to, Vector out) {
+    int first = from < to && source[from] == '-' ? from + 1 : from;
+    int point = Ascii.skipDigits(source, first, to);
+    int digits = Math.max(0, to - point - 1);
+    if (point == first || to - first > Ascii.SAFE_DIGITS || point < to && source[point] != '.') {
+      return false;
+    }
+    long fraction = digits == 0 ? 0 : Ascii.digits(source, point + 1, to);
+    if (fraction >= 0) {
+      long unscaled = Ascii.digits(source, first, point) * Ascii.powerOfTen(digits) + fraction;
+      Decimals.appendNumeric(first == from ? unscaled : -unscaled, digits, (BytesVector) out);
+    }
+    return fraction >= 0;
   }
 
   private BigDecimal parseAny(byte[] source, int from, int to) {

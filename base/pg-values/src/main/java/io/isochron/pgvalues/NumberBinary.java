@@ -9,7 +9,6 @@ import io.isochron.core.schema.Moments;
 
 /** The types that are one big-endian number. Dates and timestamps count from 2000-01-01. */
 final class NumberBinary implements ValueFormat, PlainNumbers {
-  private static final long EPOCH_DAY = 10_957;
 
   private final DataType type;
   private final int width;
@@ -26,13 +25,14 @@ final class NumberBinary implements ValueFormat, PlainNumbers {
     this.isReal = type.equals(DataType.REAL);
     this.epoch =
         switch (type.kind()) {
-          case DATE -> EPOCH_DAY;
-          case TIMESTAMP, TIMESTAMPTZ -> EPOCH_DAY * Moments.DAY;
+          case DATE -> Moments.POSTGRES_EPOCH_DAY;
+          case TIMESTAMP, TIMESTAMPTZ -> Moments.POSTGRES_EPOCH_DAY * Moments.DAY;
           default -> 0;
         };
     long[] range =
         switch (type.kind()) {
           case BOOLEAN -> new long[] {0, 1};
+          case TIME -> new long[] {0, Moments.DAY};
           case DATE -> new long[] {Moments.FIRST_DAY, Moments.LAST_DAY};
           case TIMESTAMP, TIMESTAMPTZ ->
               new long[] {
@@ -55,6 +55,7 @@ final class NumberBinary implements ValueFormat, PlainNumbers {
               Double.doubleToLongBits(
                   isReal ? Float.intBitsToFloat((int) sent) : Double.longBitsToDouble(sent));
           case DATE -> date(sent);
+          case TIME -> time(sent);
           case TIMESTAMP, TIMESTAMPTZ -> timestamp(sent);
           default -> sent;
         };
@@ -65,6 +66,13 @@ final class NumberBinary implements ValueFormat, PlainNumbers {
   public long parsePlain(byte[] source, int from, int to) {
     long value = to - from == width ? BigEndian.read(source, from, width) + epoch : NOT_PLAIN;
     return value >= least && value <= greatest ? value : NOT_PLAIN;
+  }
+
+  private static long time(long sent) {
+    if (sent < 0 || sent > Moments.DAY) {
+      throw Moments.outOfRange("time");
+    }
+    return sent;
   }
 
   private long date(long sent) {

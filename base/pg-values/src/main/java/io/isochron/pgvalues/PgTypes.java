@@ -1,5 +1,7 @@
 package io.isochron.pgvalues;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.DataType.Kind;
 import java.util.Arrays;
@@ -18,13 +20,18 @@ public final class PgTypes {
   private static final int NO_TYPMOD = -1;
   private static final int VARIABLE_SIZE = -1;
 
+  /** Each enum takes two OIDs from here on: its own and its array's. */
+  public static final int FIRST_ENUM_OID = 2_000_000_000;
+
   private record Entry(int oid, String name, int size, int arrayOid) {}
 
   /** Every type, with no limit on length or digits, and each followed by its array. */
   public static final List<DataType> ALL =
-      Arrays.stream(Kind.values())
-          .filter(kind -> kind != Kind.ARRAY)
-          .map(kind -> new DataType(kind, 0, 0))
+      Stream.concat(
+              Arrays.stream(Kind.values())
+                  .filter(kind -> kind != Kind.ARRAY && kind != Kind.ENUM)
+                  .map(kind -> new DataType(kind, 0, 0)),
+              Stream.of(DataType.REAL))
           .flatMap(type -> Stream.of(type, DataType.arrayOf(type)))
           .toList();
 
@@ -54,6 +61,14 @@ public final class PgTypes {
       case UUID -> new Entry(2950, "uuid", 16, 2951);
       case BYTEA -> new Entry(17, "bytea", VARIABLE_SIZE, 1001);
       case INTERVAL -> new Entry(1186, "interval", 16, 1187);
+      case CHAR -> new Entry(1042, "bpchar", VARIABLE_SIZE, 1014);
+      case TIME -> new Entry(1083, "time", 8, 1183);
+      case JSON -> new Entry(114, "json", VARIABLE_SIZE, 199);
+      case JSONB -> new Entry(3802, "jsonb", VARIABLE_SIZE, 3807);
+      case ENUM -> {
+        int oid = FIRST_ENUM_OID + 2 * requireNonNull(type.enumeration()).id();
+        yield new Entry(oid, type.toString(), 4, oid + 1);
+      }
     };
   }
 
@@ -75,6 +90,10 @@ public final class PgTypes {
   public static int typmod(DataType type) {
     if (type.equals(type.unlimited())) {
       return NO_TYPMOD;
+    } else if (type.isArray()) {
+      return typmod(type.element());
+    } else if (type.hasSeconds()) {
+      return type.secondDigits();
     }
     return TYPMOD_BASE
         + (type.kind() == Kind.DECIMAL ? type.precision() << 16 | type.scale() : type.precision());
@@ -88,13 +107,18 @@ public final class PgTypes {
   /** The inverse of {@link #oid} and {@link #typmod}; null if we have no such type. */
   public static @Nullable DataType fromOid(int oid, int typmod) {
     DataType type = TYPES.get(oid);
-    if (type == null) {
-      return null;
-    }
+    return type == null
+        ? null
+        : type.isArray() ? modified(type.element(), typmod).array() : modified(type, typmod);
+  }
+
+  private static DataType modified(DataType type, int typmod) {
     int modifier = typmod < TYPMOD_BASE ? 0 : typmod - TYPMOD_BASE;
     return switch (type.kind()) {
       case DECIMAL -> DataType.decimal(modifier >>> 16, modifier & 0xFFFF);
       case VARCHAR -> DataType.varchar(modifier);
+      case CHAR -> DataType.character(modifier);
+      case TIME, TIMESTAMP, TIMESTAMPTZ -> typmod < 0 ? type : type.withSecondDigits(typmod);
       default -> type;
     };
   }

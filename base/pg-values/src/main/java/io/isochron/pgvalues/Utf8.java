@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.SqlState;
+import java.util.Arrays;
 import java.util.HexFormat;
 
 /** Checks that bytes are what a text value may hold: well-formed UTF-8 with no zero byte. */
@@ -84,5 +85,18 @@ public final class Utf8 {
       valid = next >= least && next <= most;
     }
     return valid ? length : -length;
+  }
+
+  /** Where text ends, less the blanks at its end. */
+  public static int withoutPadding(byte[] source, int from, int to) {
+    int end = to;
+    while (end > from && source[end - 1] == ' ') {
+      end--;
+    }
+    return end;
+  }
+
+  public static byte[] withoutPadding(byte[] text) {
+    return Arrays.copyOf(text, withoutPadding(text, 0, text.length));
   }
 }

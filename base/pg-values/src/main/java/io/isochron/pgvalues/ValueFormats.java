@@ -27,8 +27,12 @@ public final class ValueFormats {
       case DOUBLE -> new DoubleText(type);
       case VARCHAR, TEXT -> new CharacterString(type, strict);
       case DATE -> new DateText(strict);
-      case TIMESTAMP -> new TimestampText(false, zone, strict);
-      case TIMESTAMPTZ -> new TimestampText(true, zone, strict);
+      case TIME -> RoundedTime.of(type, new TimeText(strict));
+      case TIMESTAMP -> RoundedTime.of(type, new TimestampText(false, zone, strict));
+      case TIMESTAMPTZ -> RoundedTime.of(type, new TimestampText(true, zone, strict));
+      case CHAR -> PaddedString.of(type, strict);
+      case JSON, JSONB -> new JsonFormat(type, false);
+      case ENUM -> new EnumLabel(type);
       case UUID -> new UuidText();
       case BYTEA -> new ByteaText(strict);
       case INTERVAL -> new IntervalText();
@@ -38,8 +42,11 @@ public final class ValueFormats {
 
   public static ValueFormat binary(DataType type) {
     return switch (type.kind()) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DOUBLE, DATE, TIMESTAMP, TIMESTAMPTZ ->
-          new NumberBinary(type);
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DOUBLE, DATE -> new NumberBinary(type);
+      case TIME, TIMESTAMP, TIMESTAMPTZ -> RoundedTime.of(type, new NumberBinary(type));
+      case CHAR -> PaddedString.of(type, false);
+      case JSON, JSONB -> new JsonFormat(type, type.equals(DataType.JSONB));
+      case ENUM -> new EnumLabel(type);
       case DECIMAL -> new DecimalBinary(type);
       case VARCHAR, TEXT -> new CharacterString(type, false);
       case UUID, BYTEA -> new OctetsBinary(type);

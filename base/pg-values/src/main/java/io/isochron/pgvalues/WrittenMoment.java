@@ -47,6 +47,7 @@ final class WrittenMoment {
               time ->
                   Pattern.compile("(?:[\\s,]+|\\s*t\\s*)" + time + "(?!\\d)(?:\\s*([ap])m\\b)?"))
           .toList();
+  private static final Pattern TIME_FIRST = Pattern.compile("t?(\\d+:|\\d{4}(\\d\\d)?(\\.\\d+)?$)");
   private static final Pattern ERA = Pattern.compile("\\s*(bc|ad)\\b");
   private static final List<Pattern> OFFSETS =
       Stream.of("(\\d{1,9}):(\\d\\d?)(?::(\\d\\d?))?", "(\\d\\d?)(\\d\\d)?()")
@@ -61,13 +62,31 @@ final class WrittenMoment {
 
   private long day;
   private long time;
+  private boolean hasTime;
   private @Nullable ZoneId zone;
   private @Nullable String zoneName;
 
+  /** Reads a time, which may have a date before it and a zone after it. */
+  static long timeOfDay(byte[] source, int from, int to) {
+    String phrase = Ascii.phrase(source, from, to).replace("allballs", "00:00");
+    boolean hasDate = !TIME_FIRST.matcher(phrase).lookingAt();
+    WrittenMoment moment =
+        new WrittenMoment(
+            "time", Ascii.quoted(source, from, to), hasDate ? phrase : "2000-01-01 " + phrase);
+    if (!moment.hasTime) {
+      throw moment.badSyntax();
+    }
+    return moment.time;
+  }
+
   WrittenMoment(String typeName, byte[] source, int from, int to) {
+    this(typeName, Ascii.quoted(source, from, to), Ascii.phrase(source, from, to));
+  }
+
+  private WrittenMoment(String typeName, String quoted, String text) {
     this.typeName = typeName;
-    this.quoted = Ascii.quoted(source, from, to);
-    this.text = Ascii.phrase(source, from, to);
+    this.quoted = quoted;
+    this.text = text;
     switch (text) {
       case "epoch" -> zone = ZoneOffset.UTC;
       case "infinity", "+infinity", "-infinity" -> throw IsoDates.infinite();
@@ -105,6 +124,7 @@ final class WrittenMoment {
     Matcher clock = next(TIMES);
     if (clock != null) {
       time = timeOf(clock);
+      hasTime = true;
     }
     era = era == null ? next(List.of(ERA)) : era;
     readZone();

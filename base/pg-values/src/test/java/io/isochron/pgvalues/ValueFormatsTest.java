@@ -157,6 +157,6 @@ class ValueFormatsTest {
         .allMatch(type -> type.equals(PgTypes.fromOid(PgTypes.oid(type), PgTypes.typmod(type))));
     assertThat(PgTypes.typmod(DataType.decimal(12, 2))).isEqualTo(786_438);
     assertThat(PgTypes.typmod(DataType.varchar(5))).isEqualTo(9);
-    assertThat(PgTypes.fromOid(114)).isNull();
+    assertThat(PgTypes.fromOid(142)).isNull();
   }
 }

@@ -31,10 +31,8 @@ record ParsedStatement(
   private static final int UNSPECIFIED = 0;
   private static final int UNKNOWN = 705;
 
-  // PostgreSQL's types that no column has here, but a parameter may.
+  // A type of PostgreSQL's that no column has here, but a parameter may.
   private static final int NAME = 19;
-  private static final int FLOAT4 = 700;
-  private static final int BPCHAR = 1042;
 
   private static final int NAME_BYTES = 63;
 
@@ -56,13 +54,7 @@ record ParsedStatement(
 
   /** The type that a client declared for a parameter, or null if it left that to the server. */
   static @Nullable DataType declaredType(int oid) {
-    DataType type =
-        switch (oid) {
-          case NAME -> DataType.TEXT;
-          case BPCHAR -> DataType.UNPADDED;
-          case FLOAT4 -> DataType.REAL;
-          default -> PgTypes.fromOid(oid);
-        };
+    DataType type = oid == NAME ? DataType.TEXT : PgTypes.fromOid(oid);
     if (type == null && oid != UNSPECIFIED && oid != UNKNOWN) {
       throw SqlState.NOT_SUPPORTED.error(
           "parameters of the type with OID "
@@ -156,13 +148,10 @@ record ParsedStatement(
     return value;
   }
 
-  /**
-   * A {@code bpchar} ends before its padding, and a {@code name} with the last letter that fits.
-   */
+  /** A {@code name} ends with the last letter that fits. */
   private static int endOfValue(int oid, byte[] bytes, int from, int to) {
     int end = oid == NAME ? Math.min(to, from + NAME_BYTES) : to;
-    while (end > from
-        && (oid == BPCHAR ? bytes[end - 1] == ' ' : end < to && (bytes[end] & 0xC0) == 0x80)) {
+    while (end > from && end < to && (bytes[end] & 0xC0) == 0x80) {
       end--;
     }
     return end;

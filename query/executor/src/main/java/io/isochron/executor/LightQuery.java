@@ -104,7 +104,10 @@ public final class LightQuery {
   }
 
   private static boolean hasFixedSize(DataType type) {
-    return !Types.isText(type.kind()) && type.kind() != DataType.Kind.BYTEA && !type.isArray();
+    return !Types.isText(type.kind())
+        && !Types.isJson(type.kind())
+        && type.kind() != DataType.Kind.BYTEA
+        && !type.isArray();
   }
 
   public TableRef table() {

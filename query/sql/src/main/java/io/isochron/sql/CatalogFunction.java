@@ -45,9 +45,7 @@ public enum CatalogFunction {
   OBJ_DESCRIPTION(TEXT, 1, BIGINT, TEXT),
   COL_DESCRIPTION(TEXT, 2, BIGINT, INTEGER),
   PG_TABLE_SIZE(BIGINT, 1, BIGINT),
-  PG_SIZE_PRETTY(TEXT, 1, BIGINT),
-  /** Can be planned, and is refused when it runs. */
-  JSON_BUILD_OBJECT(TEXT, 1, TEXT);
+  PG_SIZE_PRETTY(TEXT, 1, BIGINT);
 
   private final DataType type;
   private final int required;

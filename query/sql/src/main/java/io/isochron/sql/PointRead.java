@@ -1,5 +1,6 @@
 package io.isochron.sql;
 
+import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.SqlState;
@@ -8,6 +9,7 @@ import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.KeyCodec;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.TableRef;
+import io.isochron.pgvalues.Utf8;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
@@ -106,9 +108,13 @@ public final class PointRead {
   }
 
   private static Vector value(Expr operand, IntFunction<Vector> parameters) {
-    return operand instanceof Expr.Parameter parameter
-        ? parameters.apply(parameter.index())
-        : ((Expr.Literal) operand).toVector();
+    if (!(operand instanceof Expr.Parameter(int index, DataType type))) {
+      return ((Expr.Literal) operand).toVector();
+    }
+    Vector given = parameters.apply(index);
+    return type.kind() == DataType.Kind.CHAR && !given.isNull(0)
+        ? BytesVector.of(Utf8.withoutPadding(((BytesVector) given).get(0)))
+        : given;
   }
 
   private static boolean fits(Vector part, DataType type) {

@@ -4,15 +4,12 @@ select * from (select * from t for update) u
 select * from t for update skip locked
 select * into copied from t
 select * from t tablesample system (10)
-select array[1.5]
 select '{{1}}'::int[]
 select (1, 2)
 select t from t
 select 'a' similar to 'a'
-select '{}'::jsonb
-select 1::real
-select 'a'::char(2)
-select time '12:00'
+select '$.a'::jsonpath
+select time with time zone '12:00'
 select x'ff'
 select @ -1
 select (select sum(t.a)) from t
@@ -42,7 +39,7 @@ create table x (a int primary key, b int unique)
 create table x (a int primary key, b int check (b > 0))
 create table x (a int primary key, b timestamptz default now())
 create table x (a int primary key, b int default 1 + 1)
-create table x (a int primary key, b numeric)
+create table x (a interval primary key)
 create table x (a double precision primary key)
 alter table t alter column a type bigint
 alter table t rename to other

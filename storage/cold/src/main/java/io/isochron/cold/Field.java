@@ -23,10 +23,12 @@ record Field(int id, String name, DataType type, boolean required) {
     fields.add(new Field(ColumnIds.SYS_FROM, "sys_from", DataType.BIGINT, true));
     fields.add(new Field(ColumnIds.SYS_TO, "sys_to", DataType.BIGINT, true));
     for (Column column : schema.keyColumns()) {
-      fields.add(new Field(column.id(), column.name(), column.type(), true));
+      fields.add(new Field(column.id(), column.name(), column.type().withEnumAsText(), true));
     }
     for (int id : schema.valueIds()) {
-      fields.add(new Field(id, schema.column(id).name(), schema.column(id).type(), false));
+      fields.add(
+          new Field(
+              id, schema.column(id).name(), schema.column(id).type().withEnumAsText(), false));
     }
     return fields;
   }
@@ -44,12 +46,13 @@ record Field(int id, String name, DataType type, boolean required) {
     return switch (type.kind()) {
       case BOOLEAN -> Form.BITS;
       case SMALLINT, INTEGER, DATE -> Form.FOUR_BYTES;
-      case BIGINT, DOUBLE, TIMESTAMP, TIMESTAMPTZ -> Form.EIGHT_BYTES;
-      case DECIMAL -> type.holdsBytes() ? Form.SIXTEEN_BYTES : Form.EIGHT_BYTES;
+      case BIGINT, DOUBLE, TIME, TIMESTAMP, TIMESTAMPTZ -> Form.EIGHT_BYTES;
+      case DECIMAL ->
+          type.equals(DataType.NUMERIC)
+              ? Form.SIZED
+              : type.holdsBytes() ? Form.SIXTEEN_BYTES : Form.EIGHT_BYTES;
       case UUID -> Form.SIXTEEN_BYTES;
-      case VARCHAR, TEXT, BYTEA -> Form.SIZED;
-      case INTERVAL, ARRAY ->
-          throw new IllegalArgumentException("no table has a column of " + type);
+      case VARCHAR, TEXT, BYTEA, CHAR, JSON, JSONB, ENUM, INTERVAL, ARRAY -> Form.SIZED;
     };
   }
 }

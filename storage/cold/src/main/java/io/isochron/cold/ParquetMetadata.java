@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.schema.DataType;
+import io.isochron.pgvalues.PortableText;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,6 +26,7 @@ import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.IntType;
+import org.apache.parquet.format.JsonType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.MicroSeconds;
 import org.apache.parquet.format.PageHeader;
@@ -33,6 +35,7 @@ import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.StringType;
+import org.apache.parquet.format.TimeType;
 import org.apache.parquet.format.TimeUnit;
 import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Type;
@@ -144,7 +147,7 @@ final class ParquetMetadata {
     if (field.form() == Field.Form.SIXTEEN_BYTES) {
       element.setType_length(16);
     }
-    return switch (type.kind()) {
+    return switch (PortableText.isNeeded(type) ? DataType.Kind.TEXT : type.kind()) {
       case SMALLINT ->
           element
               .setLogicalType(LogicalType.INTEGER(new IntType((byte) Short.SIZE, true)))
@@ -155,7 +158,16 @@ final class ParquetMetadata {
               .setConverted_type(ConvertedType.DECIMAL)
               .setScale(type.scale())
               .setPrecision(type.precision());
-      case VARCHAR, TEXT ->
+      case JSON, JSONB ->
+          element
+              .setLogicalType(LogicalType.JSON(new JsonType()))
+              .setConverted_type(ConvertedType.JSON);
+      case TIME ->
+          element
+              .setLogicalType(
+                  LogicalType.TIME(new TimeType(false, TimeUnit.MICROS(new MicroSeconds()))))
+              .setConverted_type(ConvertedType.TIME_MICROS);
+      case VARCHAR, TEXT, CHAR, ENUM ->
           element
               .setLogicalType(LogicalType.STRING(new StringType()))
               .setConverted_type(ConvertedType.UTF8);

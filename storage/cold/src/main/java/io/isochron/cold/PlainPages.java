@@ -7,6 +7,7 @@ import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.schema.DataType;
+import io.isochron.pgvalues.PortableText;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -24,7 +25,9 @@ final class PlainPages {
       writeLevels(vector, out);
       present = withoutNulls(vector);
     }
-    switch (present) {
+    switch (PortableText.isNeeded(field.type())
+        ? PortableText.print(field.type(), present)
+        : present) {
       case LongVector longs -> writeLongs(field.form(), longs, out);
       case BytesVector strings -> writeStrings(field, strings, out);
     }
@@ -145,6 +148,11 @@ final class PlainPages {
     for (int i = 0; i < count; i++) {
       int length = sized ? in.readInt() : WIDE;
       strings.append(in.array(), in.skip(length), length);
+    }
+    if (PortableText.isNeeded(field.type())) {
+      BytesVector values = new BytesVector(count);
+      PortableText.parse(field.type(), strings, values);
+      return values;
     }
     flipSigns(field, strings.data(), 0, count);
     return strings;

@@ -39,7 +39,7 @@ class ArchitectureTest {
     "engine, core pgvalues",
     "catalog, core rpc",
     "memorycatalog, core rpc catalog",
-    "cold, core catalog engine",
+    "cold, core pgvalues catalog engine",
     "nodeapi, core rpc catalog engine",
     "host, core rpc catalog engine cold nodeapi",
     "coordinator, core rpc catalog engine nodeapi",

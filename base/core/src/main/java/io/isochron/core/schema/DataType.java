@@ -1,19 +1,32 @@
 package io.isochron.core.schema;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
+import io.isochron.core.bytes.Since;
 import io.isochron.core.error.SqlState;
+import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A SQL type, and with it how its values lie in a vector.
  *
- * @param precision a DECIMAL's digits or a VARCHAR's length; 0 is unlimited
- * @param scale a DECIMAL's digits after the point; an ARRAY's kind of element, by its place
+ * @param precision a DECIMAL's digits, a VARCHAR's or CHAR's length, or one more than the digits
+ *     that a time keeps of a second; 0 is unlimited
+ * @param scale a DECIMAL's digits after the point
+ * @param arrayElement an ARRAY's type of element
+ * @param enumeration an ENUM's name and labels
  */
-public record DataType(Kind kind, int precision, int scale) {
+public record DataType(
+    Kind kind,
+    int precision,
+    int scale,
+    @Since(3) @Nullable DataType arrayElement,
+    @Since(3) @Nullable EnumType enumeration) {
   /** The families of types, each with its physical form. */
   public enum Kind {
     /** A long, 0 or 1. */
@@ -38,14 +51,28 @@ public record DataType(Kind kind, int precision, int scale) {
     /** Sixteen bytes, most significant first. */
     UUID,
     BYTEA,
-    /** In expressions only. Sixteen bytes: little-endian microseconds (8), days (4), months (4). */
+    /** Sixteen bytes: little-endian microseconds (8), days (4), months (4). */
     INTERVAL,
-    /** In expressions only. Bytes, as {@link Elements} says. */
-    ARRAY
+    /** Bytes, as {@link Elements} says. */
+    ARRAY,
+    /**
+     * As VARCHAR. With a length, a value lies without the blanks at its end, so that it compares as
+     * bytes, and is padded when it is shown. With none, each value keeps its own blanks.
+     */
+    CHAR,
+    /** A long: microseconds since midnight, up to and including a whole day. */
+    TIME,
+    /** Valid JSON in UTF-8, as it was written. */
+    JSON,
+    /** JSON in the one spelling in which PostgreSQL prints a {@code jsonb}. */
+    JSONB,
+    /** The label, in UTF-8. */
+    ENUM
   }
 
   public static final int MAX_LONG_DIGITS = 18;
   public static final int MAX_DIGITS = 38;
+  public static final int MAX_SECOND_DIGITS = 6;
 
   public static final DataType BOOLEAN = of(Kind.BOOLEAN);
   public static final DataType SMALLINT = of(Kind.SMALLINT);
@@ -59,20 +86,31 @@ public record DataType(Kind kind, int precision, int scale) {
   public static final DataType UUID = of(Kind.UUID);
   public static final DataType BYTEA = of(Kind.BYTEA);
   public static final DataType INTERVAL = of(Kind.INTERVAL);
+  public static final DataType TIME = of(Kind.TIME);
+  public static final DataType JSON = of(Kind.JSON);
+  public static final DataType JSONB = of(Kind.JSONB);
 
-  /** In expressions only: a decimal of any size, whose every value has its own scale. */
+  /** A decimal of any size, whose every value has its own scale. */
   public static final DataType NUMERIC = of(Kind.DECIMAL);
 
-  /** Of parameters, and what is computed from them alone: a double that a float holds exactly. */
+  /** A double that a float holds exactly. */
   public static final DataType REAL = new DataType(Kind.DOUBLE, 24, 0);
 
-  /** Of parameters: text that was padded with blanks, as {@code char(n)} is, and has lost them. */
-  public static final DataType UNPADDED = new DataType(Kind.TEXT, 0, 1);
+  /** CHAR with no length. */
+  public static final DataType BPCHAR = of(Kind.CHAR);
 
   /**
    * Of the catalogs: text that lists small numbers between blanks, and takes a subscript from 0.
    */
   public static final DataType INT2VECTOR = new DataType(Kind.TEXT, 0, 2);
+
+  public DataType(Kind kind, int precision, int scale) {
+    this(kind, precision, scale, null, null);
+  }
+
+  public static DataType of(EnumType enumeration) {
+    return new DataType(Kind.ENUM, 0, 0, null, enumeration);
+  }
 
   private static DataType of(Kind kind) {
     return new DataType(kind, 0, 0);
@@ -86,13 +124,36 @@ public record DataType(Kind kind, int precision, int scale) {
     return new DataType(Kind.VARCHAR, length, 0);
   }
 
+  public static DataType character(int length) {
+    return new DataType(Kind.CHAR, length, 0);
+  }
+
+  /** This type of time, with so many digits after a second's point. */
+  public DataType withSecondDigits(int digits) {
+    return new DataType(kind, digits + 1, 0);
+  }
+
+  /** Whether it is TIME or a timestamp. */
+  public boolean hasSeconds() {
+    return kind == Kind.TIME || kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
+  }
+
+  /** How many digits after a second's point a type of time keeps. */
+  public int secondDigits() {
+    return precision == 0 ? MAX_SECOND_DIGITS : precision - 1;
+  }
+
   /** The array of a type, less any limit on its length or digits. */
-  @SuppressWarnings("EnumOrdinal") // No array type is ever stored.
   public static DataType arrayOf(DataType element) {
-    if (element.isArray()) {
+    return element.unlimited().array();
+  }
+
+  /** The array of just this type. */
+  public DataType array() {
+    if (isArray()) {
       throw SqlState.NOT_SUPPORTED.error("an array of arrays is not supported");
     }
-    return new DataType(Kind.ARRAY, 0, element.kind.ordinal());
+    return new DataType(Kind.ARRAY, 0, 0, this, null);
   }
 
   public boolean isArray() {
@@ -100,21 +161,39 @@ public record DataType(Kind kind, int precision, int scale) {
   }
 
   /** The type of an ARRAY's elements. */
-  @SuppressWarnings("EnumOrdinal")
   public DataType element() {
-    return of(Kind.values()[scale]);
+    return requireNonNull(arrayElement);
+  }
+
+  /** The type of an ARRAY's elements, or else this one. */
+  public DataType scalar() {
+    return arrayElement == null ? this : arrayElement;
+  }
+
+  /** An ENUM's labels, in their order. */
+  public List<String> labels() {
+    return requireNonNull(enumeration).labels();
   }
 
   /** This type with no limit on length or digits. */
   public DataType unlimited() {
-    return kind == Kind.DECIMAL || kind == Kind.VARCHAR ? of(kind) : this;
+    return switch (kind) {
+      case DECIMAL, VARCHAR, CHAR, TIME, TIMESTAMP, TIMESTAMPTZ -> precision == 0 ? this : of(kind);
+      case ARRAY -> arrayOf(element());
+      default -> this;
+    };
+  }
+
+  /** What a file or another database, which knows no enum of ours, calls these values. */
+  public DataType withEnumAsText() {
+    return scalar().kind != Kind.ENUM ? this : isArray() ? TEXT.array() : TEXT;
   }
 
   /** Whether values lie in a {@code BytesVector}; otherwise they lie in a {@code LongVector}. */
   public boolean holdsBytes() {
     return switch (kind) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DOUBLE, DATE, TIMESTAMP, TIMESTAMPTZ -> false;
-      case VARCHAR, TEXT, UUID, BYTEA, INTERVAL, ARRAY -> true;
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DOUBLE, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> false;
+      case VARCHAR, TEXT, UUID, BYTEA, INTERVAL, ARRAY, CHAR, JSON, JSONB, ENUM -> true;
       case DECIMAL -> precision == 0 || precision > MAX_LONG_DIGITS;
     };
   }
@@ -130,8 +209,12 @@ public record DataType(Kind kind, int precision, int scale) {
       case DECIMAL -> precision == 0 ? "numeric" : "numeric(" + precision + "," + scale + ")";
       case VARCHAR -> "character varying" + (precision == 0 ? "" : "(" + precision + ")");
       case DOUBLE -> equals(REAL) ? "real" : "double precision";
-      case TIMESTAMP -> "timestamp without time zone";
-      case TIMESTAMPTZ -> "timestamp with time zone";
+      case CHAR -> precision == 0 ? "bpchar" : "character(" + precision + ")";
+      case TIME, TIMESTAMP, TIMESTAMPTZ ->
+          (kind == Kind.TIME ? "time" : "timestamp")
+              + (precision == 0 ? "" : "(" + secondDigits() + ")")
+              + (kind == Kind.TIMESTAMPTZ ? " with time zone" : " without time zone");
+      case ENUM -> requireNonNull(enumeration).name();
       case ARRAY -> element() + "[]";
       default -> kind.name().toLowerCase(Locale.ROOT);
     };

@@ -71,4 +71,15 @@ public final class Decimals {
             "A field with precision %d, scale %d must round to an absolute value less than 10^%d."
                 .formatted(type.precision(), type.scale(), type.precision() - type.scale()));
   }
+
+  /** Appends a {@link DataType#NUMERIC}. */
+  public static void appendNumeric(long unscaled, int scale, BytesVector out) {
+    int length = (Long.SIZE - Long.numberOfLeadingZeros(unscaled ^ unscaled >> 63)) / Byte.SIZE + 1;
+    int at = out.appendRoom(Integer.BYTES + length);
+    byte[] data = out.data();
+    Bytes.setInt(data, at, scale);
+    for (int i = 0; i < length; i++) {
+      data[at + Integer.BYTES + i] = (byte) (unscaled >> Byte.SIZE * (length - 1 - i));
+    }
+  }
 }

@@ -42,10 +42,10 @@ public final class KeyCodec {
       case BOOLEAN -> 1;
       case SMALLINT -> 2;
       case INTEGER, DATE -> 4;
-      case BIGINT, TIMESTAMP, TIMESTAMPTZ -> 8;
+      case BIGINT, TIME, TIMESTAMP, TIMESTAMPTZ -> 8;
       case DECIMAL, UUID -> type.holdsBytes() ? 16 : 8;
-      case VARCHAR, TEXT, BYTEA -> VARIABLE;
-      case DOUBLE, INTERVAL, ARRAY ->
+      case VARCHAR, TEXT, BYTEA, CHAR, ENUM, ARRAY -> VARIABLE;
+      case DOUBLE, INTERVAL, JSON, JSONB ->
           throw new IllegalArgumentException(type + " cannot be in a key");
     };
   }

@@ -15,6 +15,9 @@ public final class Moments {
   public static final long HOUR = 60 * MINUTE;
   public static final long DAY = 24 * HOUR;
 
+  /** 2000-01-01, from which PostgreSQL counts. */
+  public static final long POSTGRES_EPOCH_DAY = 10_957;
+
   public static final long FIRST_DAY = LocalDate.of(-4713, 11, 24).toEpochDay();
   public static final long LAST_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
 
@@ -38,6 +41,18 @@ public final class Moments {
       throw outOfRange("timestamp");
     }
     return whole * DAY + Math.floorMod(micros, DAY);
+  }
+
+  /**
+   * A time with only the digits of its type. As in PostgreSQL, a half goes away from the year 2000.
+   */
+  public static long rounded(long micros, DataType type) {
+    if (type.precision() == 0) {
+      return micros;
+    }
+    long unit = Math.powExact(10L, DataType.MAX_SECOND_DIGITS - type.secondDigits());
+    boolean halfGoesUp = type.kind() == DataType.Kind.TIME || micros >= POSTGRES_EPOCH_DAY * DAY;
+    return Math.floorDiv(micros + (halfGoesUp ? unit : unit - 1) / 2, unit) * unit;
   }
 
   public static long day(long micros) {

@@ -112,7 +112,7 @@ final class Pages implements BatchCursor {
   private Deque<Place> chooseEnds() {
     String size =
         wanted.values().stream()
-                .filter(field -> WireType.of(field.type()).equals(WireType.STRING))
+                .filter(field -> WireType.of(field.type()).form() == WireType.Form.STRING)
                 .map(field -> " + ifNull(length(%s), 0)".formatted(Table.value(field).name()))
                 .collect(Collectors.joining("", "length(sys_key) + length(sys_rest)", " + "))
             + Long.BYTES * (4 + wanted.values().size());

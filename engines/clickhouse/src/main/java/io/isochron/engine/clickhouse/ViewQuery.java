@@ -9,6 +9,7 @@ import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Decimals;
 import io.isochron.engine.server.TableView;
+import io.isochron.pgvalues.PortableText;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -152,7 +153,7 @@ record ViewQuery(TableView view, Namespace namespace, boolean isCurrent) {
     DataType type = column.type();
     boolean isZero = value instanceof BytesVector bytes && bytes.length(0) == 0;
     String text =
-        switch (type.kind()) {
+        switch (PortableText.isNeeded(type) ? DataType.Kind.TEXT : type.kind()) {
           case DECIMAL -> Sql.literal(isZero ? "0" : Decimals.get(type, value, 0).toPlainString());
           case DOUBLE ->
               "reinterpretAsFloat64(unhex('%s'))"
@@ -161,7 +162,12 @@ record ViewQuery(TableView view, Namespace namespace, boolean isCurrent) {
           case UUID ->
               "UUIDNumToString(toFixedString(%s, 16))"
                   .formatted(Sql.literal(((BytesVector) value).get(0)));
-          case VARCHAR, TEXT, BYTEA -> Sql.literal(((BytesVector) value).get(0));
+          case VARCHAR, TEXT, CHAR, JSON, JSONB, BYTEA ->
+              Sql.literal(
+                  (PortableText.isNeeded(type)
+                          ? PortableText.print(type, value)
+                          : (BytesVector) value)
+                      .get(0));
           default -> Long.toString(((LongVector) value).get(0));
         };
     return "CAST(%s AS %s)".formatted(text, WireType.of(type).name());

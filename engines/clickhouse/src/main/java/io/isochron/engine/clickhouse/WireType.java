@@ -7,14 +7,24 @@ import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.schema.DataType;
+import io.isochron.pgvalues.PortableText;
+import io.isochron.pgvalues.ValueFormat;
+import io.isochron.pgvalues.ValueFormats;
+import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A type of ClickHouse's, and how its values lie in the format {@code Native}.
  *
  * @param base its name, less any {@code Nullable}
  * @param width the bytes of one value, unless it is a string
+ * @param printed the type of the values, if they travel as {@link PortableText}
  */
-record WireType(String base, Form form, int width, boolean nullable) {
+record WireType(String base, Form form, int width, boolean nullable, @Nullable DataType printed) {
+  WireType(String base, Form form, int width, boolean nullable) {
+    this(base, form, width, nullable, null);
+  }
+
   /** How a value is turned into bytes. */
   enum Form {
     /** Little-endian and signed. */
@@ -35,13 +45,16 @@ record WireType(String base, Form form, int width, boolean nullable) {
 
   /** Dates and times are numbers, since ClickHouse's own types silently cut off their range. */
   static WireType of(DataType type) {
+    if (PortableText.isNeeded(type)) {
+      return new WireType(STRING.base, Form.STRING, 0, false, type);
+    }
     return switch (type.kind()) {
       case BOOLEAN -> number("UInt8", 1);
       case SMALLINT -> number("Int16", 2);
       case INTEGER, DATE -> INT32;
-      case BIGINT, TIMESTAMP, TIMESTAMPTZ -> INT64;
+      case BIGINT, TIME, TIMESTAMP, TIMESTAMPTZ -> INT64;
       case DOUBLE -> number("Float64", 8);
-      case VARCHAR, TEXT, BYTEA -> STRING;
+      case VARCHAR, TEXT, CHAR, JSON, JSONB, BYTEA -> STRING;
       case UUID -> new WireType("UUID", Form.UUID, 16, false);
       case DECIMAL -> {
         String name = "Decimal(%s, %s)".formatted(type.precision(), type.scale());
@@ -58,7 +71,7 @@ record WireType(String base, Form form, int width, boolean nullable) {
   }
 
   WireType orNull() {
-    return new WireType(base, form, width, true);
+    return new WireType(base, form, width, true, printed);
   }
 
   String name() {
@@ -71,7 +84,7 @@ record WireType(String base, Form form, int width, boolean nullable) {
 
   /** Writes the values, in which a NULL is zero or empty. */
   void write(Vector vector, ByteSink out) {
-    switch (vector) {
+    switch (printed == null ? vector : PortableText.print(printed, vector)) {
       case LongVector longs -> writeLongs(longs.values(), longs.size(), out);
       case BytesVector strings -> {
         for (int row = 0; row < strings.size(); row++) {
@@ -105,6 +118,7 @@ record WireType(String base, Form form, int width, boolean nullable) {
 
   /** Appends one column of a block to a vector. */
   void read(ByteSource in, int rows, Vector out) {
+    ValueFormat format = printed == null ? null : ValueFormats.text(printed, ZoneOffset.UTC);
     byte[] bytes = in.array();
     int flags = nullable ? in.skip(rows) : -1;
     for (int row = 0; row < rows; row++) {
@@ -114,6 +128,8 @@ record WireType(String base, Form form, int width, boolean nullable) {
         out.appendNull();
       } else if (out instanceof LongVector longs) {
         longs.append(readLong(bytes, at));
+      } else if (format != null && length > 0) { // A key's columns are empty in a head.
+        format.parse(bytes, at, at + length, out);
       } else if (form == Form.STRING) {
         ((BytesVector) out).append(bytes, at, length);
       } else {

@@ -3,6 +3,7 @@ package io.isochron.engine.postgres;
 import io.isochron.core.schema.DataType;
 import io.isochron.engine.server.Layout;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** A {@link Layout}'s columns as SQL. */
@@ -17,7 +18,9 @@ final class Columns {
   /** Text is compared by its bytes, whatever the database's locale. */
   static String definition(Layout.Field field) {
     DataType type = field.type();
-    boolean isText = type.kind() == DataType.Kind.TEXT || type.kind() == DataType.Kind.VARCHAR;
+    boolean isText =
+        Set.of(DataType.Kind.TEXT, DataType.Kind.VARCHAR, DataType.Kind.CHAR)
+            .contains(type.scalar().kind());
     return quoted(field.name()) + " " + type + (isText ? " COLLATE \"C\"" : "");
   }
 

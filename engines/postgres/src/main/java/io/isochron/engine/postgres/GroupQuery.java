@@ -103,7 +103,7 @@ record GroupQuery(VersionQuery marks, Aggregation wanted) {
   /** A long string is cut, but stays too long to pass. */
   private String key(int id) {
     return switch (field(id).type().kind()) {
-      case TEXT, VARCHAR, BYTEA ->
+      case TEXT, VARCHAR, CHAR, BYTEA ->
           "substr(%s, 1, %s)".formatted(name(id), Aggregation.MOST_KEY_BYTES + 1);
       default -> name(id);
     };

@@ -82,7 +82,8 @@ public record Layout(List<Field> keys, List<Field> values, int[] restIds) {
             && !name.startsWith("sys_")
             && !RESERVED.contains(name)
             && others.stream().noneMatch(other -> other.name.equals(name));
-    return new Field(column.id(), usable ? name : "sys_column_" + column.id(), column.type());
+    return new Field(
+        column.id(), usable ? name : "sys_column_" + column.id(), column.type().withEnumAsText());
   }
 
   /** Only those value columns that are among these ascending ids. */

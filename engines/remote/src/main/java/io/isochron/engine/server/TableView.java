@@ -68,6 +68,7 @@ public record TableView(
   public List<Column> columns() {
     return schema.columns().stream()
         .filter(column -> parts.stream().noneMatch(part -> part.packs(column.id())))
+        .map(it -> new Column(it.id(), it.name(), it.type().withEnumAsText(), it.notNull(), null))
         .toList();
   }
 

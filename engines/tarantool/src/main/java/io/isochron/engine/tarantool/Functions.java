@@ -9,6 +9,7 @@ import io.isochron.core.schema.Column;
 import io.isochron.core.schema.KeyCodec;
 import io.isochron.engine.server.TableView;
 import io.isochron.engine.server.Views;
+import io.isochron.pgvalues.PortableText;
 import java.util.List;
 
 /** For each table, a stored function of its name, whose body is {@code view.lua}. */
@@ -30,7 +31,7 @@ record Functions(Requests requests, String prefix) implements Views {
             .toList();
     List<?> values =
         view.columns().stream()
-            .filter(it -> !view.schema().isKey(it))
+            .filter(it -> !view.schema().isKey(it) && !PortableText.isNeeded(it.type()))
             .map(
                 it ->
                     List.of(

@@ -40,8 +40,7 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
               .orElseThrow(
                   () -> SqlState.UNDEFINED_TABLE.error("relation \"" + text + "\" does not exist"));
       case TO_REGCLASS -> relation(text).orElse(null);
-      case JSON_BUILD_OBJECT ->
-          throw SqlState.NOT_SUPPORTED.error("function json_build_object is not supported");
+
       case TO_REGTYPE ->
           PgTypes.ALL.stream()
               .filter(
@@ -59,7 +58,7 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
                   () -> SqlState.UNDEFINED_OBJECT.error("schema \"" + text + "\" does not exist"));
       case REGCLASSOUT ->
           objects.get().find(oid).map(objects.get()::sqlName).orElse(Long.toString(oid));
-      case REGTYPEOUT -> typeName(oid, 0).orElse(Long.toString(oid));
+      case REGTYPEOUT -> typeName(oid, -1).orElse(Long.toString(oid));
       case REGNAMESPACEOUT ->
           objects.get().schemas().entrySet().stream()
               .filter(it -> it.getValue() == oid)
@@ -67,7 +66,8 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
               .findAny()
               .orElse(Long.toString(oid));
       case QUOTE_IDENT -> identifier(text);
-      case FORMAT_TYPE -> typeName(oid, number(in, 1, row)).orElse("???");
+      case FORMAT_TYPE ->
+          typeName(oid, in.column(1).isNull(row) ? -1 : number(in, 1, row)).orElse("???");
       case PG_TABLE_IS_VISIBLE ->
           objects.get().find(oid).map(objects.get()::isVisible).orElse(null);
       case PG_TYPE_IS_VISIBLE -> true;

@@ -35,7 +35,7 @@ public final class Accumulators {
           case "count" -> new Count();
           case "sum", "avg" ->
               switch (types.getFirst().kind()) {
-                case DOUBLE -> new DoubleSum(mean);
+                case DOUBLE -> new DoubleSum(mean, call.type().equals(DataType.REAL));
                 case INTERVAL -> new SpanSum(mean);
                 default -> new ExactSum(types.getFirst(), call.type(), mean);
               };
@@ -48,6 +48,8 @@ public final class Accumulators {
           case "corr", "covar_pop", "covar_samp", "regr_slope", "regr_intercept" ->
               new Covariance(call.name());
           case "string_agg" -> new Joined();
+          case "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg" ->
+              new JoinedJson(call);
           case "array_agg" -> new Gathered();
           case "percentile_cont" -> new Percentile(types.getFirst(), true);
           case "percentile_disc" -> new Percentile(types.getFirst(), false);

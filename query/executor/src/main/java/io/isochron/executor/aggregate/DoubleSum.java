@@ -11,10 +11,12 @@ import java.util.List;
 /** The sum or mean of doubles, from their exact sum rounded once. */
 final class DoubleSum extends Counted {
   private final boolean mean;
+  private final boolean real;
   private final List<DoubleTotal> totals = new ArrayList<>();
 
-  DoubleSum(boolean mean) {
+  DoubleSum(boolean mean, boolean real) {
     super(96);
+    this.real = real;
     this.mean = mean;
   }
 
@@ -38,7 +40,9 @@ final class DoubleSum extends Counted {
   void appendResult(int group, long count, Vector out) {
     double sum = totals.get(group).rounded();
     // PostgreSQL begins a mean, but not a sum, with 0.0.
-    ((LongVector) out).append(Double.doubleToLongBits(mean ? (0.0 + sum) / count : sum));
+    ((LongVector) out)
+        .append(
+            Double.doubleToLongBits(mean ? (0.0 + sum) / count : real ? Doubles.toReal(sum) : sum));
   }
 
   @Override

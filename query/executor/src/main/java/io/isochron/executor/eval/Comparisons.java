@@ -72,6 +72,10 @@ final class Comparisons {
         (comparison.holds(-1) ? 1 : 0)
             | (comparison.holds(0) ? 2 : 0)
             | (comparison.holds(1) ? 4 : 0);
+    boolean needsOrder =
+        comparison.holds(-1) == comparison.holds(1)
+            ? ValueOrder.isLoose(type)
+            : !ValueOrder.sortsAsStored(type);
     ValueOrder order = ValueOrder.of(type);
     return rows -> {
       long[] out = new long[rows.count()];
@@ -83,7 +87,7 @@ final class Comparisons {
       if (fixed && other.isNull(0)) {
         return new Selection(out.length).keep(_ -> false).spread(new LongVector(0));
       }
-      if (ValueOrder.isLoose(type)) {
+      if (needsOrder) {
         for (int row = 0; row < out.length; row++) {
           if (!one.isNull(row) && !other.isNull(row & mask)) {
             out[row] =

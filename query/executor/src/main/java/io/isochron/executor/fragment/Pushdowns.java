@@ -11,6 +11,7 @@ import io.isochron.executor.plan.AggregateCall;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ScanColumn;
 import io.isochron.executor.rows.Rows;
+import io.isochron.executor.value.ValueOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -40,11 +41,12 @@ public final class Pushdowns {
       return Optional.empty();
     }
     Layout layout = program.layout();
-    // Doubles that are equal can differ, as 0 and -0 do.
+    // Equal values of a loose type can differ, as 0 and -0 do, and arrays can be long.
     List<ScanColumn.Stored> keys =
         group.keys().stream()
             .flatMap(key -> stored(key, layout).stream())
-            .filter(column -> column.type().kind() != DataType.Kind.DOUBLE)
+            .filter(column -> !ValueOrder.isLoose(column.type()) && !column.type().isArray())
+            .filter(column -> !column.type().equals(DataType.JSON))
             .toList();
     List<Aggregation.Measure> measures =
         group.calls().stream().flatMap(call -> measure(call, layout).stream()).toList();
@@ -75,6 +77,7 @@ public final class Pushdowns {
         ? Optional.of(new Aggregation.Measure(ColumnIds.KEY, false))
         : stored(call.arguments().getFirst(), layout)
             .filter(column -> !summed || EXACT.contains(column.type().kind()))
+            .filter(column -> !summed || !ValueOrder.isLoose(column.type()))
             .map(column -> new Aggregation.Measure(column.id(), summed));
   }
 

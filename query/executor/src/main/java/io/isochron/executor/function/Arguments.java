@@ -8,11 +8,13 @@ import io.isochron.core.batch.Vector;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Decimals;
+import io.isochron.core.schema.Elements;
 import io.isochron.core.schema.Interval;
 import io.isochron.executor.rows.Rows;
 import io.isochron.executor.value.Doubles;
 import io.isochron.executor.value.Numerics;
 import io.isochron.executor.value.SmallDecimals;
+import io.isochron.pgvalues.Json;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.Arrays;
@@ -33,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public record Arguments(
     Rows rows, List<DataType> types, DataType result, ZoneId zone, Allowance allowance) {
   static final int MAX_TEMPLATE = 1000;
+
+  /** How many times its size a JSON array of digits takes as a list. */
+  private static final int JSON_COPIES = 16;
 
   /** Rows of at most so many bytes are quick enough to be counted by the batch. */
   private static final int SHORT_BYTES = 64;
@@ -97,6 +102,18 @@ public record Arguments(
     if (bytes > SHORT_BYTES) {
       allowance.spend(bytes * bytes / Long.BYTES);
     }
+  }
+
+  /** The elements of an array that is not NULL. */
+  Vector elements(int argument, int row) {
+    allowance.use((long) ArrayFunctions.UNPACKED_COPIES * bytes(argument).length(row));
+    return Elements.unpack(types.get(argument), vector(argument), row);
+  }
+
+  /** Makes room for taking the value apart. */
+  Json json(int argument, int row) {
+    allowance.use((long) JSON_COPIES * bytes(argument).length(row));
+    return Json.at(vector(argument), row);
   }
 
   Interval span(int argument, int row) {

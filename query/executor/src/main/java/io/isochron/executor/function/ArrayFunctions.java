@@ -12,7 +12,6 @@ import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
-import io.isochron.executor.rows.Rows;
 import io.isochron.executor.rows.Selection;
 import io.isochron.pgvalues.ValueFormat;
 import io.isochron.pgvalues.ValueFormats;
@@ -57,9 +56,16 @@ public enum ArrayFunctions implements Kernel {
         array instanceof Expr.Untyped untyped
             ? new Expr.Untyped(untyped.text())
             : new Expr.Input(0, array.type().element());
-    DataType compared = ((Expr.Compare) Exprs.compare(comparison, value, sample)).left().type();
-    DataType type = DataType.arrayOf(compared);
-    List<Expr> arguments = List.of(Exprs.coerce(value, type.element()), Exprs.coerce(array, type));
+    Expr left = ((Expr.Compare) Exprs.compare(comparison, value, sample)).left();
+    DataType type = DataType.arrayOf(left.type());
+    boolean unpadded =
+        value.type().kind() == DataType.Kind.CHAR
+            && (array instanceof Expr.Untyped || sample.type().kind() == DataType.Kind.VARCHAR);
+    Expr elements = unpadded ? Exprs.coerce(array, DataType.BPCHAR.array()) : array;
+    List<Expr> arguments =
+        List.of(
+            Exprs.coerce(sample.type().kind() == DataType.Kind.CHAR ? left : value, type.element()),
+            Exprs.coerce(elements, type));
     return new Expr.Call(comparison.name() + ANY, arguments, DataType.BOOLEAN);
   }
 
@@ -75,6 +81,9 @@ public enum ArrayFunctions implements Kernel {
       Expr field = Functions.call("nullif", Functions.call("greatest", next, zero), zero);
       Expr digits = Functions.call("split_part", array, Expr.Literal.text(" "), field);
       return Exprs.cast(Functions.call("nullif", digits, Expr.Literal.text("")), DataType.SMALLINT);
+    }
+    if (array.type().equals(DataType.JSONB)) {
+      return Functions.call("#>", array, Functions.call("array", Exprs.cast(index, DataType.TEXT)));
     }
     if (!array.type().isArray()) {
       throw SqlState.TYPE_MISMATCH.error("cannot subscript type " + array.type());
@@ -131,7 +140,7 @@ public enum ArrayFunctions implements Kernel {
             write(in, row, value);
             values.append(value.array(), 0, value.size());
           } else {
-            int count = elements(in, row).size();
+            int count = in.elements(0, row).size();
             if (this == CARDINALITY || count > 0 && in.integer(1, row) == 1) {
               ((LongVector) out).append(count);
             } else {
@@ -144,7 +153,7 @@ public enum ArrayFunctions implements Kernel {
   private void write(Arguments in, int row, ByteSink out) {
     if (this == ARRAY_TO_STRING) {
       ValueFormat format = ValueFormats.text(in.types().getFirst().element(), in.zone());
-      Vector values = elements(in, row);
+      Vector values = in.elements(0, row);
       byte[] separator = Bytes.EMPTY;
       for (int i = 0; i < values.size(); i++) {
         if (!values.isNull(i)) {
@@ -166,23 +175,14 @@ public enum ArrayFunctions implements Kernel {
     }
   }
 
-  private static Vector elements(Arguments in, int row) {
-    in.allowance().use((long) UNPACKED_COPIES * in.bytes(0).length(row));
-    return Elements.unpack(in.types().getFirst(), in.vector(0), row);
-  }
-
   /** Converts the elements of one array, NULLs apart. */
-  static byte[] convert(Arguments in, int row) {
+  static byte[] convert(Arguments in, int row, boolean explicit) {
     DataType from = in.types().getFirst().element();
     DataType to = in.result().element();
-    if (Casts.changesNothing(from, to)) {
-      return in.bytes(0).get(row);
-    }
-    Vector values = elements(in, row);
+
+    Vector values = in.elements(0, row);
     Selection present = new Selection(values.size());
     present.keep(i -> !values.isNull(present.get(i)));
-    Kernel cast = Casts.kernel(new Expr.Cast(new Expr.Input(0, from), to, true));
-    Rows given = present.of(new Rows(values.size(), values));
-    return Elements.pack(present.spread(cast.apply(in.with(given, List.of(from), to))));
+    return Elements.pack(present.spread(Casts.convert(in, present.of(values), from, to, explicit)));
   }
 }

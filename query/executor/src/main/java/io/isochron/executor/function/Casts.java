@@ -7,15 +7,23 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.DataType.Kind;
 import io.isochron.core.schema.Decimals;
+import io.isochron.core.schema.Interval;
 import io.isochron.core.schema.Moments;
 import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Types;
+import io.isochron.executor.rows.Rows;
+import io.isochron.executor.value.Doubles;
 import io.isochron.executor.value.SmallDecimals;
+import io.isochron.pgvalues.Json;
+import io.isochron.pgvalues.Utf8;
 import io.isochron.pgvalues.ValueFormat;
 import io.isochron.pgvalues.ValueFormats;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.List;
+import java.util.Locale;
 import java.util.UUID;
 
 /** The conversions that {@link Types} allows. */
@@ -25,18 +33,58 @@ public final class Casts {
 
   private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
 
+  /** Only the planner calls it. */
+  private static final String PADDED = "bpchar.padded";
+
   private Casts() {}
 
   /** Whether every value of one type is stored just as it would be in the other. */
   public static boolean changesNothing(DataType from, DataType to) {
     if (Types.isText(from.kind()) && Types.isText(to.kind())) {
-      return to.precision() == 0 || from.precision() > 0 && from.precision() <= to.precision();
+      boolean fits =
+          to.precision() == 0 || from.precision() > 0 && from.precision() <= to.precision();
+      return fits && !pads(from, to) && !trims(from, to);
+    }
+    if (from.kind() == to.kind() && from.hasSeconds()) {
+      return from.secondDigits() <= to.secondDigits();
+    }
+    if (from.isArray() && to.isArray()) {
+      return changesNothing(from.element(), to.element());
+    }
+    if (from.kind() == Kind.ENUM) {
+      return to.kind() == Kind.ENUM && to.labels().containsAll(from.labels());
     }
     return from.equals(to)
+        || from.equals(DataType.REAL) && to.equals(DataType.DOUBLE)
         || losesNothing(from, to)
             && from.scale() == to.scale()
             && from.holdsBytes() == to.holdsBytes()
             && !to.equals(DataType.NUMERIC);
+  }
+
+  private static boolean pads(DataType from, DataType to) {
+    return isUnpadded(from) && to.equals(DataType.BPCHAR);
+  }
+
+  private static boolean trims(DataType from, DataType to) {
+    return from.equals(DataType.BPCHAR) ? !to.equals(from) : isUnpadded(to) && !isUnpadded(from);
+  }
+
+  private static boolean isUnpadded(DataType type) {
+    return type.kind() == Kind.CHAR && type.precision() > 0;
+  }
+
+  /**
+   * A CHAR as text with its blanks, which patterns and a few functions see. Anything else as it is.
+   */
+  static Expr padded(Expr value) {
+    return value.type().kind() == Kind.CHAR
+        ? Functions.call(PADDED, Exprs.coerce(value, DataType.BPCHAR))
+        : value;
+  }
+
+  static void addTo(Overloads table) {
+    table.add(PADDED, List.of(Kind.CHAR), Kind.TEXT, in -> in.vector(0));
   }
 
   /** Whether the conversion between exact numbers can neither fail nor round. */
@@ -79,6 +127,9 @@ public final class Casts {
     if (Types.isText(from)) {
       return in -> parse(in, in.bytes(0));
     }
+    if (from == Kind.JSONB && cast.type().kind() != Kind.JSON) {
+      return Casts::ofJsonScalar;
+    }
     return switch (cast.type().kind()) {
       case BOOLEAN -> in -> in.toBooleans(row -> in.integer(0, row) != 0);
       case SMALLINT, INTEGER, BIGINT ->
@@ -89,19 +140,46 @@ public final class Casts {
               : Casts::rescale;
       case DOUBLE ->
           cast.type().equals(DataType.REAL)
-              ? in -> in.toDoubles(row -> toReal(toDouble(in, row)))
+              ? in -> in.toDoubles(row -> Doubles.toReal(toDouble(in, row)))
               : in -> in.toDoubles(row -> toDouble(in, row));
-      case DATE, TIMESTAMP, TIMESTAMPTZ -> in -> in.toLongs(row -> toMoment(in, from, row));
-      case ARRAY -> in -> in.toBytes(row -> ArrayFunctions.convert(in, row));
-      case VARCHAR, TEXT, UUID, BYTEA, INTERVAL ->
+      case DATE -> in -> in.toLongs(row -> toMoment(in, from, row));
+      case TIME, TIMESTAMP, TIMESTAMPTZ ->
+          in -> in.toLongs(row -> Moments.rounded(toMoment(in, from, row), in.result()));
+      case INTERVAL -> in -> in.toSpans(row -> new Interval(0, 0, in.integer(0, row)));
+      case JSON, JSONB -> in -> parse(in, in.bytes(0));
+      case ARRAY -> in -> in.toBytes(row -> ArrayFunctions.convert(in, row, cast.explicit()));
+      case VARCHAR, TEXT, CHAR, UUID, BYTEA, ENUM ->
           throw new IllegalArgumentException("no cast " + cast);
     };
+  }
+
+  private static Vector ofJsonScalar(Arguments in) {
+    boolean truth = in.result().kind() == Kind.BOOLEAN;
+    for (int row = 0; row < in.count(); row++) {
+      Json.Kind kind = Json.at(in.vector(0), row).kind();
+      if (kind != (truth ? Json.Kind.BOOLEAN : Json.Kind.NUMBER)) {
+        throw SqlState.INVALID_PARAMETER.error(
+            "cannot cast jsonb %s to type %s"
+                .formatted(kind.name().toLowerCase(Locale.ROOT), in.result()));
+      }
+    }
+    DataType own = truth ? DataType.BOOLEAN : DataType.NUMERIC;
+    return convert(
+        in, parse(in.with(in.rows(), in.types(), own), in.bytes(0)), own, in.result(), true);
+  }
+
+  /** Converts values that are not NULL, for another kernel. */
+  static Vector convert(Arguments in, Vector values, DataType from, DataType to, boolean explicit) {
+    return changesNothing(from, to)
+        ? values
+        : kernel(new Expr.Cast(new Expr.Input(0, from), to, explicit))
+            .apply(in.with(new Rows(values.size(), values), List.of(from), to));
   }
 
   private static Vector toText(Arguments in, boolean explicit) {
     DataType from = in.types().getFirst();
     BytesVector texts;
-    if (Types.isText(from.kind())) {
+    if (Types.isText(from.kind()) && !pads(from, in.result())) {
       texts = in.bytes(0);
     } else if (from.kind() == Kind.BOOLEAN) {
       texts = (BytesVector) in.toTexts(row -> Boolean.toString(in.integer(0, row) != 0));
@@ -119,13 +197,17 @@ public final class Casts {
       }
       texts = new BytesVector(out.array(), offsets, in.count());
     }
+    BytesVector whole =
+        from.equals(DataType.BPCHAR)
+            ? (BytesVector) in.toBytes(row -> Utf8.withoutPadding(texts.get(row)))
+            : texts;
     int length = in.result().precision();
-    if (length == 0) {
-      return texts;
+    if (length > 0 && explicit) {
+      BytesVector cut =
+          (BytesVector) in.build((row, out) -> Characters.appendRange(whole, row, 0, length, out));
+      return isUnpadded(in.result()) ? parse(in, cut) : cut;
     }
-    return explicit
-        ? in.build((row, out) -> Characters.appendRange(texts, row, 0, length, out))
-        : parse(in, texts);
+    return length == 0 ? whole : parse(in, whole);
   }
 
   private static Vector parse(Arguments in, BytesVector texts) {
@@ -175,14 +257,6 @@ public final class Casts {
         .stripTrailingZeros();
   }
 
-  private static double toReal(double value) {
-    float real = (float) value;
-    if (Double.isFinite(value) && Float.isInfinite(real) || real == 0 && value != 0) {
-      throw SqlState.NUMBER_OUT_OF_RANGE.error("value is out of range for type real");
-    }
-    return real;
-  }
-
   private static double toDouble(Arguments in, int row) {
     if (in.types().getFirst().kind() == Kind.DOUBLE) {
       return in.real(0, row);
@@ -199,7 +273,13 @@ public final class Casts {
   }
 
   private static long toMoment(Arguments in, Kind from, int row) {
+    if (from == Kind.INTERVAL) {
+      return Moments.timeOfDay(in.span(0, row).micros());
+    }
     long value = in.integer(0, row);
+    if (from == in.result().kind()) {
+      return value;
+    }
     long local =
         switch (from) {
           case DATE -> Moments.timestamp(value, 0);
@@ -208,6 +288,7 @@ public final class Casts {
         };
     return switch (in.result().kind()) {
       case DATE -> Moments.day(local);
+      case TIME -> Moments.timeOfDay(local);
       case TIMESTAMPTZ -> Moments.toInstant(local, in.zone());
       default -> local;
     };

@@ -24,6 +24,10 @@ public final class Functions {
   /** What PostgreSQL computes in single precision. A double's result, rounded, is the same. */
   private static final Set<String> OF_REALS = Set.of("+", "-", "*", "/", "abs");
 
+  /** To these, the blanks at the end of a CHAR are part of it. */
+  private static final Set<String> SEE_PADDING =
+      Set.of("like", "ilike", "~", "~*", "!~", "!~*", "octet_length");
+
   static {
     IntegerFunctions.addTo(OVERLOADS);
     DecimalFunctions.addTo(OVERLOADS);
@@ -34,6 +38,11 @@ public final class Functions {
     TimeFunctions.addTo(OVERLOADS);
     NumberTemplate.addTo(OVERLOADS);
     TimeReader.addTo(OVERLOADS);
+    Casts.addTo(OVERLOADS);
+    JsonReads.addTo(OVERLOADS);
+    JsonEdits.addTo(OVERLOADS);
+    JsonBuilders.addTo(OVERLOADS);
+    ArraySearches.addTo(OVERLOADS);
   }
 
   private Functions() {}
@@ -49,6 +58,13 @@ public final class Functions {
    * {@code least}. Comparisons, logic, IN, CASE, COALESCE and casts are in {@link Exprs}.
    */
   public static Expr call(String name, List<Expr> arguments) {
+    Expr composed =
+        name.contains("json")
+            ? JsonBuilders.call(name, arguments)
+            : ArraySearches.call(name, arguments);
+    if (composed != null) {
+      return composed;
+    }
     boolean joinsArrays =
         name.equals("||") && arguments.stream().anyMatch(it -> it.type().isArray());
     ArrayFunctions ofArrays = joinsArrays ? ArrayFunctions.ARRAY_CAT : ArrayFunctions.named(name);
@@ -66,7 +82,8 @@ public final class Functions {
               && Types.isInteger(first.kind())
               && Types.isInteger(call.type().kind());
       // And it compares VARCHAR as TEXT.
-      boolean text = generic == GenericFunction.NULLIF && Types.isText(call.type().kind());
+      boolean text =
+          generic == GenericFunction.NULLIF && call.type().kind() == DataType.Kind.VARCHAR;
       if (generic == GenericFunction.NULLIF && first.equals(DataType.TIMESTAMP)) {
         return new Expr.Call(name, List.of(arguments.getFirst(), coerced.getLast()), first);
       }
@@ -77,6 +94,10 @@ public final class Functions {
       return Exprs.coerce(call, narrower ? first : text ? DataType.TEXT : call.type());
     }
     List<Expr> given = name.equals("||") ? TextFunctions.joinable(arguments) : arguments;
+    if (SEE_PADDING.contains(name) && !given.isEmpty()) {
+      given = new ArrayList<>(given);
+      given.set(0, Casts.padded(given.getFirst()));
+    }
     if (OVERLOADS.signatures(name).isEmpty()) {
       MissingFunctions.refuse(name);
     }
@@ -148,16 +169,22 @@ public final class Functions {
     if (seesNulls && !filter.equals(Expr.Literal.TRUE)) {
       throw SqlState.NOT_SUPPORTED.error("FILTER is not supported for " + name + "; use WHERE");
     }
-    Signature signature = GroupSignatures.aggregate(name, arguments);
-    List<Expr> coerced = signature.coerce(arguments);
+    if (distinct) {
+      arguments.forEach(it -> Types.requireEquality(it.type()));
+    }
+    boolean json = JsonBuilders.isAggregate(name);
+    List<Expr> given = json ? JsonBuilders.itemAndSeparator(name, arguments) : arguments;
+    Signature signature = GroupSignatures.aggregate(name, given);
+    List<Expr> coerced = signature.coerce(given);
     if (name.equals("array_agg")) {
       coerced = ExprTrees.map(coerced, it -> Exprs.coerce(it, it.type().unlimited()));
     }
     List<SortKey> keys = new ArrayList<>();
-    if (Set.of("array_agg", "string_agg", "percentile_cont", "percentile_disc").contains(name)) {
+    if (json
+        || Set.of("array_agg", "string_agg", "percentile_cont", "percentile_disc").contains(name)) {
       keys.addAll(order);
       if (distinct) { // PostgreSQL finds the distinct values by sorting them.
-        coerced.forEach(it -> keys.add(SortKey.ascending(it)));
+        (json ? arguments : coerced).forEach(it -> keys.add(SortKey.ascending(it)));
       }
     }
     return new AggregateCall(

@@ -49,7 +49,7 @@ enum GenericFunction implements Kernel {
 
   /** A cast spells a BOOLEAN out, but concat prints it as a result would be. */
   private static Expr printed(Expr value) {
-    Expr text = Exprs.cast(value, DataType.TEXT);
+    Expr text = Exprs.cast(Casts.padded(value), DataType.TEXT);
     return value.type().kind() == Kind.BOOLEAN
         ? Functions.call("left", text, Expr.Literal.of(DataType.INTEGER, 1))
         : text;

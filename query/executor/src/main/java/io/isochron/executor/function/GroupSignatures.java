@@ -41,7 +41,7 @@ final class GroupSignatures {
               Signature.of(DataType.BIGINT, INTEGER),
               Signature.of(Types.decimal(DataType.MAX_DIGITS, 0), BIGINT),
               new Signature(List.of(DECIMAL), it -> sumOf(it.getFirst().type())),
-              Signature.of(DataType.DOUBLE, DOUBLE),
+              new Signature(List.of(DOUBLE), GroupSignatures::likeFirst),
               Signature.of(DataType.INTERVAL, INTERVAL));
       case "avg" ->
           Stream.concat(statistic(), Stream.of(Signature.of(DataType.INTERVAL, INTERVAL))).toList();
@@ -50,7 +50,10 @@ final class GroupSignatures {
       case "corr", "covar_pop", "covar_samp", "regr_slope", "regr_intercept" ->
           List.of(Signature.of(DataType.DOUBLE, DOUBLE, DOUBLE));
       case "min", "max" ->
-          List.of(new Signature(List.of(any == VARCHAR ? TEXT : any), GroupSignatures::likeFirst));
+          List.of(
+              new Signature(
+                  List.of(any == VARCHAR || Types.isJson(any) ? TEXT : any),
+                  GroupSignatures::likeFirst));
       case "single_value" -> List.of(new Signature(List.of(any), GroupSignatures::likeFirst));
       case "bool_and", "bool_or", "every" -> List.of(Signature.of(DataType.BOOLEAN, BOOLEAN));
       case "string_agg" -> List.of(Signature.of(DataType.TEXT, TEXT, TEXT));
@@ -68,7 +71,10 @@ final class GroupSignatures {
       case "percentile_disc" ->
           List.of(new Signature(List.of(any, DOUBLE), GroupSignatures::likeFirst));
       case "sys_checksum" -> List.of(new Signature(given, _ -> DataType.TEXT));
-      default -> List.of();
+      default ->
+          JsonBuilders.isAggregate(name)
+              ? List.of(Signature.of(JsonBuilders.typeOf(name), TEXT, TEXT))
+              : List.of();
     };
   }
 

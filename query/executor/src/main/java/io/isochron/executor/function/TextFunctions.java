@@ -136,7 +136,11 @@ final class TextFunctions {
     boolean asText =
         operands.stream().anyMatch(it -> Types.isText(it.type().kind()))
             && !operands.stream()
-                .allMatch(it -> it instanceof Expr.Untyped || it.type().kind() == BYTEA);
+                .allMatch(
+                    it ->
+                        it instanceof Expr.Untyped
+                            || it.type().kind() == BYTEA
+                            || it.type().equals(DataType.JSONB));
     return asText ? ExprTrees.map(operands, it -> Exprs.cast(it, DataType.TEXT)) : operands;
   }
 

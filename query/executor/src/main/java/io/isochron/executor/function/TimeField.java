@@ -94,6 +94,13 @@ enum TimeField {
         : BigDecimal.valueOf(ofDay(Moments.day(local), type));
   }
 
+  BigDecimal ofTimeOfDay(long time) {
+    if (this != EPOCH && !isWithinDay()) {
+      throw unsupported(DataType.TIME);
+    }
+    return this == EPOCH ? BigDecimal.valueOf(time, MICRO_DIGITS) : ofTime(time);
+  }
+
   BigDecimal ofSpan(Interval span) {
     if (isWithinDay()) {
       return ofTime(span.micros());

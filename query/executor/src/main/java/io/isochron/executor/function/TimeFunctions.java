@@ -6,6 +6,7 @@ import static io.isochron.core.schema.DataType.Kind.DOUBLE;
 import static io.isochron.core.schema.DataType.Kind.INTEGER;
 import static io.isochron.core.schema.DataType.Kind.INTERVAL;
 import static io.isochron.core.schema.DataType.Kind.TEXT;
+import static io.isochron.core.schema.DataType.Kind.TIME;
 import static io.isochron.core.schema.DataType.Kind.TIMESTAMP;
 import static io.isochron.core.schema.DataType.Kind.TIMESTAMPTZ;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -94,6 +95,7 @@ final class TimeFunctions {
         TIMESTAMPTZ,
         in -> in.toLongs(row -> sinceEpoch(in.real(0, row))));
 
+    addTimesOfDay(table);
     List<Kind> spans = List.of(INTERVAL, INTERVAL);
     table.add("+", spans, INTERVAL, in -> in.toSpans(row -> in.span(0, row).plus(in.span(1, row))));
     table.add(
@@ -114,6 +116,49 @@ final class TimeFunctions {
         List.of(INTERVAL, DOUBLE),
         INTERVAL,
         in -> in.toSpans(row -> divide(in.span(0, row), in.real(1, row))));
+  }
+
+  private static void addTimesOfDay(Overloads table) {
+    commutative(table, "+", TIME, INTERVAL, TIME, in -> moveInDay(in, 1));
+    commutative(
+        table,
+        "+",
+        DATE,
+        TIME,
+        TIMESTAMP,
+        in -> in.toLongs(row -> Moments.timestamp(in.integer(0, row), in.integer(1, row))));
+    table.add("-", List.of(TIME, INTERVAL), TIME, in -> moveInDay(in, -1));
+    table.add(
+        "-",
+        List.of(TIME, TIME),
+        INTERVAL,
+        in -> in.toSpans(row -> new Interval(0, 0, in.integer(0, row) - in.integer(1, row))));
+    fields(table, TIME, (field, in, row) -> field.ofTimeOfDay(in.integer(1, row)));
+    table.add(
+        "make_time",
+        List.of(INTEGER, INTEGER, DOUBLE),
+        TIME,
+        in -> in.toLongs(row -> time(in.integer(0, row), in.integer(1, row), in.real(2, row))));
+  }
+
+  private static Vector moveInDay(Arguments in, int sign) {
+    return in.toLongs(
+        row ->
+            Moments.timeOfDay(
+                in.integer(0, row) + sign * (in.span(1, row).micros() % Moments.DAY)));
+  }
+
+  private static long time(long hour, long minute, double second) {
+    long micros =
+        hour * Moments.HOUR + minute * Moments.MINUTE + (long) Math.rint(second * Moments.SECOND);
+    if (hour < 0
+        || minute < 0
+        || minute > 59
+        || !(second >= 0 && second <= 60)
+        || micros > Moments.DAY) {
+      throw Moments.outOfRange("time field value");
+    }
+    return micros;
   }
 
   private static void commutative(

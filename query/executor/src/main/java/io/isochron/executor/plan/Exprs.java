@@ -5,6 +5,7 @@ import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.DataType.Kind;
+import io.isochron.pgvalues.Utf8;
 import io.isochron.pgvalues.ValueFormats;
 import java.math.BigDecimal;
 import java.time.ZoneId;
@@ -32,18 +33,19 @@ public final class Exprs {
 
   /** CAST, or {@code ::}. */
   public static Expr cast(Expr operand, DataType type) {
-    boolean arrays = operand.type().isArray() && type.isArray();
-    DataType from = arrays ? operand.type().element() : operand.type();
-    if (!Types.convertsExplicitly(from.kind(), (arrays ? type.element() : type).kind())) {
+    if (!Types.convertsExplicitly(operand.type(), type)) {
       throw SqlState.CANNOT_CAST.error("cannot cast type " + operand.type() + " to " + type);
     }
-    return convert(operand, type, true);
+    // Text is read as elements of any length, which the cast may then cut.
+    return convert(
+        type.isArray() && !operand.type().isArray() ? coerce(operand, type.unlimited()) : operand,
+        type,
+        true);
   }
 
   /** The value as it is stored in a column of this type; also for LIMIT and the like. */
   public static Expr assign(Expr operand, DataType type, String target) {
-    if (!(operand instanceof Expr.Untyped)
-        && !Types.convertsOnAssignment(operand.type().kind(), type.kind())) {
+    if (!(operand instanceof Expr.Untyped) && !Types.convertsOnAssignment(operand.type(), type)) {
       throw SqlState.TYPE_MISMATCH.error(
           "%s is of type %s but expression is of type %s; cast the expression"
               .formatted(target, type, operand.type()));
@@ -60,7 +62,7 @@ public final class Exprs {
     if (operand instanceof Expr.Untyped(Expr.Literal(_, byte[] text), String zone, boolean inDoubt)
         && text != null
         && zone != null
-        && (type.isArray() ? type.element() : type).kind() == Kind.TIMESTAMPTZ) {
+        && type.scalar().kind() == Kind.TIMESTAMPTZ) {
       if (inDoubt
           && !instant(text, type, ZoneOffset.UTC)
               .equals(instant(text, type, ZoneOffset.ofHours(1)))) {
@@ -110,11 +112,31 @@ public final class Exprs {
     return new Expr.Compare(comparison, both.getFirst(), both.getLast());
   }
 
-  public static Expr in(Expr operand, List<Expr> candidates) {
+  public static Expr in(Expr operand, List<Expr> given) {
+    // PostgreSQL gives several constants the type of a REAL, though it compares one as a double.
+    boolean reals =
+        operand.type().equals(DataType.REAL)
+            && given.stream().filter(Exprs::readsNoColumn).count() > 1
+            && given.stream()
+                .filter(Exprs::readsNoColumn)
+                .noneMatch(it -> it.type().equals(DataType.DOUBLE));
+    List<Expr> candidates =
+        !reals
+            ? given
+            : ExprTrees.map(
+                given,
+                it ->
+                    readsNoColumn(it) && Types.isExact(it.type().kind())
+                        ? coerce(it, DataType.REAL)
+                        : it);
     List<Expr> all =
         comparable(
             Stream.concat(Stream.of(operand), candidates.stream()).toList(), Comparison.EQUAL);
     return new Expr.In(all.getFirst(), all.subList(1, all.size()));
+  }
+
+  private static boolean readsNoColumn(Expr expr) {
+    return ExprTrees.walk(expr).noneMatch(Expr.Input.class::isInstance);
   }
 
   public static Expr not(Expr operand) {
@@ -182,15 +204,20 @@ public final class Exprs {
   }
 
   private static List<Expr> comparable(List<Expr> values, Comparison comparison) {
+    values.forEach(it -> Types.requireEquality(it.type()));
     boolean decimals = values.stream().anyMatch(it -> it.type().kind() == Kind.DECIMAL);
     boolean unpadded =
-        values.stream().anyMatch(it -> it.type().equals(DataType.UNPADDED))
+        values.stream().anyMatch(it -> it.type().kind() == Kind.CHAR)
             && values.stream()
                 .noneMatch(it -> !(it instanceof Expr.Untyped) && it.type().equals(DataType.TEXT));
     return convertAll(
         values.stream()
             .map(it -> decimals && it instanceof Expr.Literal ? asDecimal(it) : it)
-            .map(it -> unpadded ? withoutPadding(it) : it)
+            .map(
+                it ->
+                    it.type().kind() == Kind.CHAR || unpadded && Types.isText(it.type().kind())
+                        ? withoutPadding(it)
+                        : it)
             .toList(),
         (one, other) ->
             Types.comparable(one, other)
@@ -203,9 +230,11 @@ public final class Exprs {
 
   /** Beside {@code char(n)}, PostgreSQL compares a VARCHAR or a quoted string as one of those. */
   private static Expr withoutPadding(Expr value) {
-    return value instanceof Expr.Untyped || value.type().kind() == Kind.VARCHAR
-        ? new Expr.Call("rtrim", List.of(coerce(value, DataType.TEXT)), DataType.TEXT)
-        : value;
+    if (value instanceof Expr.Untyped(Expr.Literal(_, byte[] text), _, _)) {
+      return new Expr.Literal(DataType.TEXT, text == null ? null : Utf8.withoutPadding(text));
+    }
+    return coerce(
+        value.type().kind() == Kind.CHAR ? value : coerce(value, DataType.BPCHAR), DataType.TEXT);
   }
 
   private static List<Expr> convertAll(List<Expr> values, BinaryOperator<DataType> combine) {

@@ -1,5 +1,6 @@
 package io.isochron.executor.plan;
 
+import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.DataType.Kind;
 import java.util.List;
@@ -15,7 +16,19 @@ public final class Types {
   private Types() {}
 
   public static boolean isText(Kind kind) {
-    return kind == Kind.TEXT || kind == Kind.VARCHAR;
+    return kind == Kind.TEXT || kind == Kind.VARCHAR || kind == Kind.CHAR;
+  }
+
+  public static boolean isJson(Kind kind) {
+    return kind == Kind.JSON || kind == Kind.JSONB;
+  }
+
+  /** Refuses to group or sort by JSON, whose text says little about its value. */
+  public static void requireEquality(DataType type) {
+    if (type.scalar().kind() == Kind.JSON) {
+      throw SqlState.UNDEFINED_FUNCTION.error(
+          "could not identify an equality operator for type " + type + "; cast it to jsonb");
+    }
   }
 
   public static boolean isInteger(Kind kind) {
@@ -27,9 +40,9 @@ public final class Types {
     return isInteger(kind) || kind == Kind.DECIMAL;
   }
 
-  /** The type of a kind with no limit on length or digits. */
+  /** The type of a kind with no limit on length or digits. An array is of text. */
   public static DataType unlimited(Kind kind) {
-    return new DataType(kind, 0, 0);
+    return kind == Kind.ARRAY ? DataType.TEXT.array() : new DataType(kind, 0, 0);
   }
 
   /** The DECIMAL with so many digits before and after the point, or NUMERIC if none is so wide. */
@@ -52,23 +65,45 @@ public final class Types {
   public static boolean convertsImplicitly(Kind from, Kind to) {
     return from == to
         || isText(from) && isText(to)
+        || from == Kind.TIME && to == Kind.INTERVAL
         || Stream.of(NUMBERS, INSTANTS)
             .anyMatch(ladder -> ladder.contains(from) && ladder.indexOf(from) < ladder.indexOf(to));
   }
 
   /** Whether values convert when they are stored in a column. */
-  public static boolean convertsOnAssignment(Kind from, Kind to) {
+  public static boolean convertsOnAssignment(DataType source, DataType target) {
+    Kind from = source.kind();
+    Kind to = target.kind();
+    if (from == to) {
+      return source.isArray()
+          ? convertsOnAssignment(source.element(), target.element())
+          : !areOtherEnums(source, target);
+    }
     return isText(to)
         || convertsImplicitly(from, to)
-        || !isText(from) && convertsImplicitly(to, from);
+        || !isText(from) && convertsImplicitly(to, from)
+        || source.hasSeconds() && to == Kind.TIME
+        || isJson(from) && isJson(to);
   }
 
   /** Whether CAST converts values. */
-  public static boolean convertsExplicitly(Kind from, Kind to) {
-    return convertsOnAssignment(from, to)
+  public static boolean convertsExplicitly(DataType source, DataType target) {
+    if (source.isArray() && target.isArray()) {
+      return convertsExplicitly(source.element(), target.element());
+    }
+    Kind from = source.kind();
+    Kind to = target.kind();
+    return convertsOnAssignment(source, target)
         || isText(from)
         || from == Kind.INTEGER && to == Kind.BOOLEAN
-        || from == Kind.BOOLEAN && to == Kind.INTEGER;
+        || from == Kind.BOOLEAN && to == Kind.INTEGER
+        || from == Kind.JSONB && (to == Kind.BOOLEAN || NUMBERS.contains(to));
+  }
+
+  private static boolean areOtherEnums(DataType one, DataType other) {
+    return one.enumeration() != null
+        && other.enumeration() != null
+        && one.enumeration().id() != other.enumeration().id();
   }
 
   /**
@@ -90,6 +125,11 @@ public final class Types {
   public static Optional<DataType> comparable(DataType one, DataType other) {
     if (one.equals(other)) {
       return Optional.of(one);
+    }
+    if (one.kind() == Kind.ENUM && other.kind() == Kind.ENUM) {
+      // An enum only ever gains labels, so at two deltas the longer list has them all.
+      return Optional.of(one.labels().size() < other.labels().size() ? other : one)
+          .filter(_ -> !areOtherEnums(one, other));
     }
     if (one.isArray() && other.isArray()) {
       return comparable(one.element(), other.element()).map(DataType::arrayOf);

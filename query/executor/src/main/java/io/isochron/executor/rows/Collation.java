@@ -1,24 +1,17 @@
 package io.isochron.executor.rows;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.KeySort;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
-import io.isochron.core.bytes.Bytes;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.DataType.Kind;
-import io.isochron.core.schema.Decimals;
-import io.isochron.core.schema.Interval;
-import io.isochron.core.schema.KeyCodec;
-import io.isochron.core.schema.Moments;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.SortKey;
-import io.isochron.executor.value.Doubles;
+import io.isochron.executor.value.SortBytes;
 import io.isochron.executor.value.ValueOrder;
-import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,11 +26,14 @@ public final class Collation {
 
   private final List<SortKey> keys;
   private final ValueOrder[] orders;
+  private final SortBytes[] writers;
 
   /** Column i of the rows holds the value of key i. */
   public Collation(List<SortKey> keys) {
     this.keys = keys;
     orders = keys.stream().map(key -> ValueOrder.of(key.value().type())).toArray(ValueOrder[]::new);
+    writers = new SortBytes[orders.length];
+    Arrays.setAll(writers, i -> SortBytes.of(keys.get(i).value().type()));
   }
 
   public static Collation ascending(List<DataType> types) {
@@ -119,65 +115,14 @@ public final class Collation {
         out.writeByte(rank);
         if (rank == PRESENT) {
           int start = out.size();
-          encode(key.value().type(), rows.column(i), row, out);
+          writers[i].write(rows.column(i), row, out);
           if (key.descending()) {
-            invert(out, start);
+            SortBytes.invert(out, start);
           }
         }
       }
       offsets[row + 1] = out.size();
     }
     return new BytesVector(out.array(), offsets, rows.count());
-  }
-
-  /** No value's bytes are the start of another's. */
-  private static void encode(DataType type, Vector values, int row, ByteSink out) {
-    if (values instanceof LongVector longs) {
-      encode(type.kind() == Kind.DOUBLE ? Doubles.sortable(longs.get(row)) : longs.get(row), out);
-    } else if (type.kind() == Kind.INTERVAL) {
-      Interval span = Interval.get(values, row);
-      encode(span.wholeDays(), out);
-      encode(Moments.timeOfDay(span.micros()), out);
-    } else if (type.equals(DataType.NUMERIC)) {
-      encode(Decimals.get(type, values, row), out);
-    } else if (type.kind() == Kind.BYTEA) {
-      KeyCodec.encodeEscaped((BytesVector) values, row, out);
-    } else {
-      // Text holds no zero byte, and the other types are of one length.
-      BytesVector strings = (BytesVector) values;
-      out.write(strings.data(), strings.start(row), strings.length(row));
-      out.writeByte(0);
-    }
-  }
-
-  private static void encode(long value, ByteSink out) {
-    int at = out.extend(Long.BYTES);
-    Bytes.setBigEndian(out.array(), at, value ^ Long.MIN_VALUE);
-  }
-
-  /** The sign, the place of the first digit, then the digits without trailing zeros. */
-  private static void encode(BigDecimal value, ByteSink out) {
-    out.writeByte(value.signum() + 1);
-    if (value.signum() != 0) {
-      int start = out.size();
-      byte[] digits = value.unscaledValue().abs().toString().getBytes(UTF_8);
-      encode((long) digits.length - value.scale(), out);
-      int length = digits.length;
-      while (digits[length - 1] == '0') {
-        length--;
-      }
-      out.write(digits, 0, length);
-      out.writeByte(0);
-      if (value.signum() < 0) {
-        invert(out, start);
-      }
-    }
-  }
-
-  private static void invert(ByteSink out, int from) {
-    byte[] bytes = out.array();
-    for (int at = from; at < out.size(); at++) {
-      bytes[at] ^= (byte) 0xFF;
-    }
   }
 }

@@ -54,7 +54,8 @@ final class KeyWords {
         case BytesVector strings when type.kind() == Kind.INTERVAL -> spans(words, strings, first);
         case BytesVector strings when type.kind() == Kind.DECIMAL ->
             decimals(words, type, strings, first, add);
-        case BytesVector strings -> strings(words, strings, first, add);
+        case BytesVector strings ->
+            strings(words, (BytesVector) RowHashes.canonical(strings, type), first, add);
       }
       for (int row = 0; values.mayHaveNulls() && row < rows.count(); row++) {
         if (values.isNull(row)) {

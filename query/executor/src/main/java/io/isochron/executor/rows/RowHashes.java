@@ -114,7 +114,8 @@ public final class RowHashes {
     return order;
   }
 
-  private static Vector canonical(Vector values, DataType type) {
+  /** The values in a form in which equal ones are the same. */
+  static Vector canonical(Vector values, DataType type) {
     return ValueOrder.isLoose(type)
         ? Collation.ascending(List.of(type)).encode(new Rows(values.size(), values))
         : values;

@@ -12,6 +12,7 @@ import io.isochron.executor.plan.Plan;
 import io.isochron.executor.plan.ScanColumn;
 import io.isochron.executor.plan.SortKey;
 import io.isochron.executor.plan.TableRef;
+import io.isochron.executor.value.ValueOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -153,6 +154,9 @@ public record Pipeline(Plan.TableScan scan, List<Expr> conditions, List<Expr> co
     return order.size() <= natural.size()
         && IntStream.range(0, order.size())
             .allMatch(
-                i -> !order.get(i).descending() && gives(order.get(i).value(), natural.get(i)));
+                i ->
+                    !order.get(i).descending()
+                        && ValueOrder.sortsAsStored(order.get(i).value().type())
+                        && gives(order.get(i).value(), natural.get(i)));
   }
 }

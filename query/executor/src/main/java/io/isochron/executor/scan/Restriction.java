@@ -57,12 +57,17 @@ record Restriction(ScanColumn.Stored column, Comparison comparison, List<Expr> v
   private static @Nullable Restriction of(
       Expr operand, Comparison comparison, List<Expr> values, List<ScanColumn> columns) {
     ScanColumn.Stored column = columnOf(operand, columns);
-    return column != null && values.stream().allMatch(Evaluators::isConstant)
+    return column != null
+            && (comparison == Comparison.EQUAL || ValueOrder.sortsAsStored(column.type()))
+            && values.stream().allMatch(Evaluators::isConstant)
         ? new Restriction(column, comparison, values)
         : null;
   }
 
-  /** The column that an expression gives, in its own or a wider type, if it sorts as stored. */
+  /**
+   * The column that an expression gives, in its own or a wider type, if equal values are stored
+   * alike.
+   */
   private static ScanColumn.@Nullable Stored columnOf(Expr expr, List<ScanColumn> columns) {
     return Casts.widened(expr) instanceof Expr.Input input
             && columns.get(input.index()) instanceof ScanColumn.Stored stored
@@ -73,7 +78,11 @@ record Restriction(ScanColumn.Stored column, Comparison comparison, List<Expr> v
 
   /** How many values there are, or {@code ofArray} if that is not known before the query runs. */
   long count(long ofArray) {
-    return values.stream().anyMatch(it -> it.type().isArray()) ? ofArray : values.size();
+    return values.stream().anyMatch(this::listsValues) ? ofArray : values.size();
+  }
+
+  private boolean listsValues(Expr value) {
+    return value.type().isArray() && !column.type().isArray();
   }
 
   /** For each value that is not NULL, the nearest that the column can hold. */
@@ -81,7 +90,7 @@ record Restriction(ScanColumn.Stored column, Comparison comparison, List<Expr> v
     Vector out = column.type().newVector(values.size());
     for (Expr value : values) {
       Vector given = evaluators.value(value);
-      boolean many = value.type().isArray() && !given.isNull(0);
+      boolean many = listsValues(value) && !given.isNull(0);
       evaluators.allowance().use(many ? ArrayFunctions.UNPACKED_COPIES * given.byteSize() : 0);
       Vector all = many ? Elements.unpack(value.type(), given, 0) : given;
       for (int row = 0; row < all.size(); row++) {

@@ -57,7 +57,7 @@ public final class WantedKeys {
         return new Expr.In(key, listed);
       }
     }
-    if (ValueOrder.isLoose(type)) {
+    if (!ValueOrder.sortsAsStored(type)) {
       return Expr.Literal.TRUE;
     }
     return Exprs.and(

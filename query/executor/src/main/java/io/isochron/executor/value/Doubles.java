@@ -25,4 +25,13 @@ public final class Doubles {
   public static IsochronException underflow() {
     return SqlState.NUMBER_OUT_OF_RANGE.error("value out of range: underflow");
   }
+
+  /** The nearest value that a REAL holds. */
+  public static double toReal(double value) {
+    float real = (float) value;
+    if (Double.isFinite(value) && Float.isInfinite(real) || real == 0 && value != 0) {
+      throw SqlState.NUMBER_OUT_OF_RANGE.error("value is out of range for type real");
+    }
+    return real;
+  }
 }

@@ -93,18 +93,8 @@ public final class SmallDecimals {
     } else if (type.precision() > 0) {
       Decimals.appendWide(value >> 63, value, (BytesVector) out);
     } else {
-      appendNumeric(value, scale, (BytesVector) out);
+      Decimals.appendNumeric(value, scale, (BytesVector) out);
     }
     return true;
-  }
-
-  private static void appendNumeric(long unscaled, int scale, BytesVector out) {
-    int length = (Long.SIZE - Long.numberOfLeadingZeros(unscaled ^ unscaled >> 63)) / Byte.SIZE + 1;
-    int at = out.appendRoom(Integer.BYTES + length);
-    byte[] data = out.data();
-    Bytes.setInt(data, at, scale);
-    for (int i = 0; i < length; i++) {
-      data[at + Integer.BYTES + i] = (byte) (unscaled >> Byte.SIZE * (length - 1 - i));
-    }
   }
 }

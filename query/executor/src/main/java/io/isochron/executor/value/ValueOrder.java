@@ -3,15 +3,17 @@ package io.isochron.executor.value;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
+import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.DataType.Kind;
 import io.isochron.core.schema.Decimals;
 import io.isochron.core.schema.Interval;
+import java.util.Arrays;
 
 /** An order on the values of one type. Neither value may be NULL. */
 @FunctionalInterface
 public interface ValueOrder {
-  /** By the stored form, which is SQL's order for every type that is not {@link #isLoose}. */
+  /** By the stored form. */
   ValueOrder STORED =
       (one, row, other, otherRow) ->
           one instanceof LongVector longs
@@ -24,12 +26,20 @@ public interface ValueOrder {
   static boolean isLoose(DataType type) {
     return type.kind() == Kind.DOUBLE
         || type.kind() == Kind.INTERVAL
-        || type.equals(DataType.NUMERIC);
+        || type.kind() == Kind.JSONB
+        || type.equals(DataType.NUMERIC)
+        || type.equals(DataType.BPCHAR)
+        || type.isArray() && isLoose(type.element());
+  }
+
+  /** Whether {@link #STORED} is SQL's order for this type. */
+  static boolean sortsAsStored(DataType type) {
+    return !isLoose(type) && type.scalar().kind() != Kind.ENUM;
   }
 
   /** The order of SQL's comparisons. */
   static ValueOrder of(DataType type) {
-    if (!isLoose(type)) {
+    if (sortsAsStored(type)) {
       return STORED;
     }
     return switch (type.kind()) {
@@ -41,7 +51,19 @@ public interface ValueOrder {
       case INTERVAL ->
           (one, row, other, otherRow) ->
               Interval.get(one, row).compareTo(Interval.get(other, otherRow));
-      default -> ValueOrder::compareNumerics;
+      case DECIMAL -> ValueOrder::compareNumerics;
+      case ENUM -> new EnumOrder(type);
+      default -> by(SortBytes.of(type));
+    };
+  }
+
+  private static ValueOrder by(SortBytes bytes) {
+    return (one, row, other, otherRow) -> {
+      ByteSink both = new ByteSink();
+      bytes.write(one, row, both);
+      int middle = both.size();
+      bytes.write(other, otherRow, both);
+      return Arrays.compareUnsigned(both.array(), 0, middle, both.array(), middle, both.size());
     };
   }
 

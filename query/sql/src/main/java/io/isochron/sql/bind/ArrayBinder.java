@@ -5,19 +5,21 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.function.ArrayFunctions;
 import io.isochron.executor.function.Functions;
+import io.isochron.executor.function.JsonReads;
 import io.isochron.executor.plan.AggregateCall;
 import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Plan;
-import io.isochron.executor.value.ValueOrder;
 import io.isochron.sql.logical.Definition;
 import io.isochron.sql.logical.Node;
 import io.isochron.sql.logical.Relation;
 import io.isochron.sql.logical.Workspace;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlFunction;
 import org.apache.calcite.sql.SqlNode;
@@ -34,18 +36,6 @@ final class ArrayBinder {
   ArrayBinder(ExprBinder binder) {
     this.binder = binder;
     workspace = binder.queries.workspace;
-  }
-
-  /**
-   * Arrays are compared as bytes, which is wrong for elements that have several forms. So only
-   * {@link #operand} gives such arrays.
-   */
-  static Expr comparable(Expr expr) {
-    if (expr.type().isArray() && ValueOrder.isLoose(expr.type().element())) {
-      throw SqlState.NOT_SUPPORTED.error(
-          "type " + expr.type() + " is supported only in ANY, ALL and unnest");
-    }
-    return expr;
   }
 
   /** An array that is only taken apart. */
@@ -66,7 +56,7 @@ final class ArrayBinder {
     }
     List<Expr> elements =
         ExprTrees.map(binder.bindAll(call.getOperandList()), it -> Exprs.cast(it, type.element()));
-    return elements.isEmpty() ? empty(type) : Functions.call("array", elements);
+    return elements.isEmpty() ? empty(type) : Exprs.cast(Functions.call("array", elements), type);
   }
 
   /** {@code ARRAY(query)}. */
@@ -87,13 +77,37 @@ final class ArrayBinder {
 
   /** {@code unnest(array, ...)} in FROM, in which shorter arrays are filled up with NULLs. */
   Relation unnest(List<SqlNode> nodes) {
-    List<Expr> arrays = nodes.stream().map(this::operand).toList();
+    return unnest(
+        Collections.nCopies(nodes.size(), "unnest"), nodes.stream().map(this::operand).toList());
+  }
+
+  /** {@code jsonb_each(value)} or the like in FROM. */
+  Relation partsOfJson(String name, List<SqlNode> arguments) {
+    Map<String, Expr> columns = JsonReads.columns(name, binder.bindAll(arguments));
+    return unnest(
+        List.copyOf(columns.keySet()), columns.values().stream().map(workspace::again).toList());
+  }
+
+  /** The same in a select list. */
+  Expr partOfJson(String name, List<SqlNode> arguments) {
+    ExprBinder inner =
+        new ExprBinder(binder.queries, binder.scope, name, binder.grouping, binder.windows);
+    SequencedMap<String, Expr> columns = JsonReads.columns(name, inner.bindAll(arguments));
+    if (binder.expansion == null || columns.size() > 1) {
+      throw SqlState.NOT_SUPPORTED.error(name + " is not supported here; put it in FROM");
+    }
+    Expr array = columns.sequencedValues().getFirst();
+    return ArrayFunctions.subscript(
+        array, binder.expansion.upTo(Functions.call("cardinality", workspace.again(array))));
+  }
+
+  private Relation unnest(List<String> names, List<Expr> arrays) {
     List<Expr> sizes =
         ExprTrees.map(arrays, it -> Functions.call("cardinality", workspace.again(it)));
     Expr.Input index = workspace.newColumn(DataType.INTEGER);
     return new Relation(
         countTo(Functions.call("greatest", sizes), index),
-        Collections.nCopies(arrays.size(), "unnest"),
+        names,
         ExprTrees.map(arrays, it -> ArrayFunctions.subscript(it, index)));
   }
 

@@ -1,8 +1,10 @@
 package io.isochron.sql.bind;
 
+import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.function.Functions;
+import io.isochron.executor.function.JsonReads;
 import io.isochron.executor.plan.AggregateCall;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Exprs;
@@ -101,6 +103,9 @@ final class CallBinder {
     if (Set.of("unnest", "generate_subscripts", ArrayBinder.EXPAND).contains(name)) {
       return new ArrayBinder(binder).element(name, arguments);
     }
+    if (JsonReads.returnsSet(name)) {
+      return new ArrayBinder(binder).partOfJson(name, arguments);
+    }
     if (name.equals("grouping")) {
       List<Expr> keys = new ExprBinder(binder.queries, binder.scope, "GROUPING").bindAll(arguments);
       requireOwnColumns(Nodes.uses(keys), "GROUPING");
@@ -172,14 +177,13 @@ final class CallBinder {
     return switch (name) {
       case "coalesce" -> arguments.isEmpty() ? Functions.call(name) : Exprs.coalesce(arguments);
       case "position" -> Functions.call("strpos", arguments.reversed());
-      case "current_timestamp", "transaction_timestamp" -> scalar("now", arguments);
+      case "transaction_timestamp" -> scalar("now", arguments);
+      case "current_timestamp" -> now(DataType.TIMESTAMPTZ, arguments);
+      case "localtime" -> now(DataType.TIME, arguments);
       case "current_date" -> Exprs.cast(scalar("now", arguments), DataType.DATE);
-      case "localtimestamp" -> Exprs.cast(scalar("now", arguments), DataType.TIMESTAMP);
+      case "localtimestamp" -> now(DataType.TIMESTAMP, arguments);
       case "user", "session_user", "current_role" -> scalar("current_user", arguments);
       case "current_catalog" -> scalar("current_database", arguments);
-      // SQLAlchemy names it in a subquery that never has rows.
-      case "json_build_object" ->
-          new Expr.SessionCall(name, List.of(Constants.typed(Exprs.untyped(""))), DataType.TEXT);
       case "current_schemas" -> schemas(arguments);
 
       case "generate_series", "changes" ->
@@ -196,6 +200,19 @@ final class CallBinder {
                                       name, arguments, it.arguments(arguments.size()), it.type())))
               .orElseGet(() -> Functions.call(name, arguments));
     };
+  }
+
+  /** The transaction's time, with as many digits of a second as an argument says. */
+  private Expr now(DataType type, List<Expr> digits) {
+    if (digits.size() == 1
+        && digits.getFirst() instanceof Expr.Literal(DataType given, byte[] count)
+        && given.equals(DataType.INTEGER)
+        && count != null) {
+      return now(
+          type.withSecondDigits(Math.clamp(Bytes.getLong(count, 0), 0, DataType.MAX_SECOND_DIGITS)),
+          List.of());
+    }
+    return Exprs.cast(scalar("now", digits), type);
   }
 
   private static Expr schemas(List<Expr> withImplicit) {

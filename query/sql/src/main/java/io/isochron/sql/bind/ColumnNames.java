@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.function.ArrayFunctions;
+import io.isochron.pgvalues.PgTypes;
 import io.isochron.sql.syntax.Syntax;
-import java.util.Locale;
 import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlFunction;
@@ -68,15 +68,6 @@ final class ColumnNames {
   }
 
   private static String of(DataType type) {
-    return switch (type.kind()) {
-      case BOOLEAN -> "bool";
-      case SMALLINT -> "int2";
-      case INTEGER -> "int4";
-      case BIGINT -> "int8";
-      case DECIMAL -> "numeric";
-      case DOUBLE -> "float8";
-      case ARRAY -> of(type.element());
-      default -> type.kind().name().toLowerCase(Locale.ROOT);
-    };
+    return PgTypes.name(type.scalar());
   }
 }

@@ -4,6 +4,7 @@ import io.isochron.core.batch.Vector;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.function.Casts;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
@@ -88,11 +89,14 @@ final class Constants {
     DataType.Kind from = literal.type().kind();
     if (value == null
         || (Types.isInteger(from) && type.equals(DataType.BIGINT))
-        || (Types.isText(from) && Types.isText(type.kind()) && type.precision() == 0)) {
+        || (Types.isText(from)
+            && type.precision() == 0
+            && Casts.changesNothing(literal.type(), type))) {
       return new Expr.Literal(type, value);
     }
     if (!Types.isText(from)
-        || (type.isArray() ? type.element() : type).equals(DataType.TIMESTAMPTZ)
+        || from == DataType.Kind.CHAR
+        || type.scalar().kind() == DataType.Kind.TIMESTAMPTZ
         || (explicit && Types.isText(type.kind()))) {
       return expr;
     }

@@ -107,7 +107,7 @@ final class ExprBinder {
     try {
       queries.workspace.spend(Workspace.EXPRESSION_STEPS);
       Expr bound = queries.binding.parameters().learn(queries.binding.nested(binder));
-      return asKey(ArrayBinder.comparable(Constants.foldOperands(bound)));
+      return asKey(Constants.foldOperands(bound));
     } catch (IsochronException e) {
       throw syntax.locate(e, node);
     }

@@ -112,6 +112,13 @@ final class FromBinder {
     List<String> names = from.everything().names();
     // A function that gives one column lends it its alias.
     boolean series = names.size() == 1 && parts.getFirst().getKind() == SqlKind.COLLECTION_TABLE;
+    if (series && parts.size() == 2 && names.contains("value") && !alias.equals("value")) {
+      // The elements of JSON keep their name, and answer to the alias as well.
+      Field value = from.columns().getFirst();
+      return From.of(
+          from.node(),
+          new Range(alias, List.of(value), List.of(new Field(alias, value.column())), List.of()));
+    }
     names = queries.rename(series ? List.of(alias) : names, parts.subList(2, parts.size()));
     List<Field> columns = fields(names, from.columns().stream().map(Field::column).toList());
     return From.of(from.node(), new Range(alias, columns, range.hidden(), range.key()));

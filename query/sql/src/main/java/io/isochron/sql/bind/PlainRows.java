@@ -88,7 +88,7 @@ final class PlainRows {
 
   private @Nullable Expr value() {
     if (TypeNames.atTypedLiteral(tokens) && !tokens.at("interval")) {
-      DataType type = TypeNames.read(tokens);
+      DataType type = TypeNames.readForLiteral(tokens);
       return Constants.fold(Exprs.cast(binding.string(tokens.string()), type));
     }
     Token token = tokens.next();

@@ -6,6 +6,7 @@ import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Plan;
+import io.isochron.executor.plan.Types;
 import io.isochron.sql.Tables;
 import io.isochron.sql.logical.Node;
 import io.isochron.sql.logical.Relation;
@@ -221,6 +222,9 @@ final class QueryBinder {
     List<List<Expr>> rows = unify(List.of(left.values(), right.values()), operator.name());
     rows.forEach(binding.parameters()::learn);
     List<Expr.Input> columns = newColumns(ExprTrees.types(rows.getFirst()));
+    if (operator != Plan.SetOperator.UNION || !((SqlSetOperator) call.getOperator()).isAll()) {
+      columns.forEach(it -> Types.requireEquality(it.type()));
+    }
     Node node =
         new Node.Combine(
             operator,

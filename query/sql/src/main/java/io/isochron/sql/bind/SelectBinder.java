@@ -7,6 +7,7 @@ import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.SortKey;
+import io.isochron.executor.plan.Types;
 import io.isochron.executor.plan.WindowCall;
 import io.isochron.sql.bind.FromBinder.From;
 import io.isochron.sql.lex.Token;
@@ -177,7 +178,9 @@ final class SelectBinder {
                   && id.isSimple()
                   && scope.ownColumn(id.getSimple()) != null;
           Expr named = isInput ? null : output(syntax, key, names, output, "GROUP BY");
-          return Constants.typed(named == null ? binder.bind(key) : named);
+          Expr value = Constants.typed(named == null ? binder.bind(key) : named);
+          Types.requireEquality(value.type());
+          return value;
         };
     return new GroupingSets(term)
         .of(select.getGroup() == null ? SqlNodeList.EMPTY : select.getGroup());
@@ -237,6 +240,7 @@ final class SelectBinder {
     SqlNode directed = placesNulls ? ((SqlCall) term).operand(0) : term;
     boolean descending = directed.getKind() == SqlKind.DESCENDING;
     Expr value = binder.apply(descending ? ((SqlCall) directed).operand(0) : directed);
+    Types.requireEquality(value.type());
     return new SortKey(value, descending, placesNulls ? nulls == SqlKind.NULLS_FIRST : descending);
   }
 
@@ -272,6 +276,7 @@ final class SelectBinder {
     Relation columns =
         queries.workspace.materialize(
             rows.withValues(ExprTrees.map(rows.values(), Constants::typed)));
+    columns.values().forEach(it -> Types.requireEquality(it.type()));
     List<Definition<Expr>> distinct =
         columns.values().stream()
             .distinct()

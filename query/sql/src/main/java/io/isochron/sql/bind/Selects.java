@@ -88,8 +88,16 @@ public final class Selects {
     }
     return switch (constant) {
       case Expr.Literal _, Expr.Parameter _ -> constant;
+      case Expr.Cast(Expr.Cast(Expr.Parameter given, DataType padded, _), DataType result, _)
+          when padded.equals(DataType.BPCHAR)
+              && result.equals(DataType.TEXT)
+              && Types.isText(given.type().kind()) ->
+          new Expr.Parameter(given.index(), padded);
       case Expr.Cast cast
           when cast.type().precision() == 0
+              // A lookup drops the padding itself, but only of a parameter that is called CHAR.
+              && (!cast.operand().type().equals(DataType.BPCHAR)
+                  || cast.operand() instanceof Expr.Parameter)
               && Types.convertsImplicitly(cast.operand().type().kind(), cast.type().kind()) ->
           plain(cast.operand(), type);
       default -> null;
@@ -99,6 +107,7 @@ public final class Selects {
   private static boolean sameForm(DataType one, DataType other) {
     return one.equals(other)
         || (Types.isInteger(one.kind()) && Types.isInteger(other.kind()))
+        || (one.hasSeconds() && one.kind() == other.kind())
         || (Types.isText(one.kind()) && Types.isText(other.kind()));
   }
 

@@ -6,6 +6,7 @@ import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.function.JsonReads;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Plan;
@@ -81,6 +82,12 @@ final class TableBinder {
     if (function.equals("unnest") && !arguments.isEmpty()) {
       Relation rows =
           new ArrayBinder(new ExprBinder(queries, outer, "functions in FROM")).unnest(arguments);
+      return FromBinder.of(function, queries.workspace.materialize(rows));
+    }
+    if (JsonReads.returnsSet(function)) {
+      Relation rows =
+          new ArrayBinder(new ExprBinder(queries, outer, "functions in FROM"))
+              .partsOfJson(function, arguments);
       return FromBinder.of(function, queries.workspace.materialize(rows));
     }
     if (function.equals("pg_get_keywords") && arguments.isEmpty()) {

@@ -2,6 +2,7 @@ package io.isochron.sql.lex;
 
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.value.ValueOrder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,10 @@ public final class TypeNames {
   public static final Set<String> INTERVAL_FIELDS =
       Keywords.of("year month day hour minute second");
 
+  private static final Set<String> CHARACTER = Keywords.of("char character nchar");
+  private static final Set<String> SIZED =
+      Keywords.of(
+          "bpchar char character decimal interval numeric time timestamp timestamptz varchar");
   private static final int MAX_VARCHAR = 10_485_760;
 
   private static final Map<String, DataType> PLAIN = new HashMap<>();
@@ -23,9 +28,8 @@ public final class TypeNames {
   private static final Set<String> UNSUPPORTED =
       Keywords.of(
           """
-          bigserial bit bpchar char character cidr float4 inet json jsonb macaddr money national nchar point
-          real regclass regnamespace regproc regtype serial serial4 serial8 smallserial time timetz
-          tsvector varbit xml\
+          bigserial bit cidr inet jsonpath macaddr money point regclass regnamespace regproc regtype serial
+          serial4 serial8 smallserial timetz tsvector varbit xml\
           """);
 
   static {
@@ -36,13 +40,18 @@ public final class TypeNames {
     spell(DataType.NUMERIC, "numeric decimal dec");
     spell(DataType.DOUBLE, "float8 float");
     spell(DataType.varchar(0), "varchar");
-    spell(DataType.TEXT, "text name");
+    spell(DataType.TEXT, "text name char"); // The last is the catalogs' "char", in quotes.
     spell(DataType.DATE, "date");
     spell(DataType.TIMESTAMP, "timestamp");
     spell(DataType.TIMESTAMPTZ, "timestamptz");
     spell(DataType.UUID, "uuid");
     spell(DataType.BYTEA, "bytea");
     spell(DataType.INTERVAL, "interval");
+    spell(DataType.REAL, "real float4");
+    spell(DataType.BPCHAR, "bpchar");
+    spell(DataType.TIME, "time");
+    spell(DataType.JSON, "json");
+    spell(DataType.JSONB, "jsonb");
   }
 
   private TypeNames() {}
@@ -62,44 +71,50 @@ public final class TypeNames {
     if (first.kind() != Token.Kind.WORD) {
       return false;
     }
-    if (PLAIN.containsKey(first.text()) || UNSUPPORTED.contains(first.text())) {
-      return tokens.peek(1).kind() == Token.Kind.STRING
-          || (Set.of("timestamp", "timestamptz", "interval", "numeric", "decimal", "varchar")
-                  .contains(first.text())
-              && hasSizeThenString(tokens))
-          || tokens.at("timestamp", "with", "time")
-          || tokens.at("timestamp", "without", "time");
+    if (PLAIN.containsKey(first.text())
+        || UNSUPPORTED.contains(first.text())
+        || first.isAny(CHARACTER)) {
+      int after = 1 + (first.isAny(SIZED) ? sizeTokens(tokens) : 0);
+      boolean namesZone =
+          first.isAny(Set.of("time", "timestamp"))
+              && tokens.peek(after).isAny(Set.of("with", "without"))
+              && tokens.peek(after + 1).is("time");
+      return namesZone || tokens.peek(after).kind() == Token.Kind.STRING;
     }
     return tokens.at("double", "precision") && tokens.peek(2).kind() == Token.Kind.STRING;
   }
 
-  private static boolean hasSizeThenString(Tokens tokens) {
-    int close = tokens.peek(3).is(",") ? 5 : 3;
-    return tokens.peek(1).is("(")
-        && tokens.peek(2).kind() == Token.Kind.NUMBER
-        && tokens.peek(close).is(")")
-        && tokens.peek(close + 1).kind() == Token.Kind.STRING;
+  /** How many tokens a size in parentheses takes, if one follows the next token. */
+  private static int sizeTokens(Tokens tokens) {
+    int close =
+        tokens.peek(1).is("(") && tokens.peek(2).kind() == Token.Kind.NUMBER
+            ? (tokens.peek(3).is(",") ? 5 : 3)
+            : 0;
+    return tokens.peek(close).is(")") ? close : 0;
   }
 
   /** Reads a type that a table can store. */
   public static DataType readForColumn(Tokens tokens) {
-    DataType type = read(tokens);
-    if (type.equals(DataType.NUMERIC) || type.equals(DataType.INTERVAL)) {
-      throw tokens.unsupported(
-          type.equals(DataType.NUMERIC)
-              ? "a numeric column without a precision"
-              : "an interval column");
-    }
-    if (type.isArray()) {
-      throw tokens.unsupported("an array column");
-    }
-    return type;
+    return read(tokens);
   }
 
+  /** Equal values must have equal bytes, since those decide a row's shard. */
   public static void requireFitForKey(DataType type) {
-    if (type.equals(DataType.DOUBLE)) {
-      throw SqlState.NOT_SUPPORTED.error("a double precision column cannot be in a primary key");
+    if (type.scalar().equals(DataType.JSON)) {
+      throw SqlState.UNDEFINED_OBJECT.error("type json has no equality, so it cannot be in a key");
+    } else if (ValueOrder.isLoose(type)) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "a %s column cannot be in a primary key, since its equal values can differ in form"
+              .formatted(type));
     }
+  }
+
+  /** Reads the type before a literal, where CHAR without a length has no limit. */
+  public static DataType readForLiteral(Tokens tokens) {
+    return tokens.peek(1).kind() == Token.Kind.STRING
+            && tokens.acceptAny("char", "character", "nchar")
+        ? DataType.BPCHAR
+        : read(tokens);
   }
 
   public static DataType read(Tokens tokens) {
@@ -108,24 +123,34 @@ public final class TypeNames {
     if (type.equals(DataType.INTERVAL) && tokens.peek().isAny(INTERVAL_FIELDS)) {
       throw tokens.unsupported("a field after the type INTERVAL");
     }
-    if (type.equals(DataType.TIMESTAMP) && !tokens.accept("without", "time", "zone")) {
-      type = tokens.accept("with", "time", "zone") ? DataType.TIMESTAMPTZ : type;
+    if (type.kind() == DataType.Kind.TIME && tokens.at("with", "time")) {
+      throw tokens.unsupported("type time with time zone");
     }
-    if (tokens.accept("[", "]") || tokens.accept("array")) {
-      if (type.precision() != 0 || tokens.at("[")) {
-        throw tokens.unsupported("an array type with a size or with several dimensions");
+    if (type.hasSeconds()
+        && !tokens.accept("without", "time", "zone")
+        && tokens.accept("with", "time", "zone")) {
+      type = new DataType(DataType.Kind.TIMESTAMPTZ, type.precision(), 0);
+    }
+    // As in PostgreSQL, the sizes and the number of an array's dimensions mean nothing.
+    boolean isArray = tokens.accept("array");
+    while (tokens.accept("[")) {
+      if (!tokens.at("]")) {
+        long _ = tokens.integer();
       }
-      return DataType.arrayOf(type);
+      tokens.expect("]");
+      isArray = true;
     }
-    return type;
+    return isArray ? type.array() : type;
   }
 
   private static DataType base(Tokens tokens) {
     if (tokens.accept("double", "precision")) {
       return DataType.DOUBLE;
     }
-    if (tokens.accept("character", "varying") || tokens.accept("char", "varying")) {
-      return DataType.varchar(0);
+    if (tokens.peek(tokens.at("national") ? 1 : 0).isAny(CHARACTER)) {
+      tokens.accept("national");
+      tokens.next();
+      return tokens.accept("varying") ? DataType.varchar(0) : DataType.character(1);
     }
     if (!tokens.peek().isName()) {
       throw tokens.syntaxError();
@@ -157,11 +182,16 @@ public final class TypeNames {
                   ? DataType.decimal((int) size, (int) scale)
                   : null;
           case VARCHAR -> single && size <= MAX_VARCHAR ? DataType.varchar((int) size) : null;
-          case DOUBLE -> single && size > 24 && size <= 53 ? base : null;
-          case TIMESTAMP, TIMESTAMPTZ, INTERVAL -> single && size == 6 ? base : null;
+          case CHAR -> single && size <= MAX_VARCHAR ? DataType.character((int) size) : null;
+          case DOUBLE -> !single || size > 53 ? null : size > 24 ? base : DataType.REAL;
+          case TIME, TIMESTAMP, TIMESTAMPTZ ->
+              single
+                  ? base.withSecondDigits((int) Math.min(size, DataType.MAX_SECOND_DIGITS))
+                  : null;
+          case INTERVAL -> single && size == 6 ? base : null;
           default -> throw tokens.lexer().syntaxError(open);
         };
-    if (type == null || size == 0) {
+    if (type == null || size == 0 && !type.hasSeconds()) {
       String problem = "this size of " + base + " is not supported";
       SqlState state = type == null ? SqlState.NOT_SUPPORTED : SqlState.INVALID_PARAMETER;
       throw tokens.lexer().error(state, problem, open.start());

@@ -2,17 +2,16 @@ package io.isochron.sql.logical;
 
 import static java.util.Objects.requireNonNull;
 
-import io.isochron.core.schema.DataType;
 import io.isochron.executor.function.Casts;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Plan;
 import io.isochron.executor.plan.Plan.JoinKind;
+import io.isochron.executor.value.ValueOrder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -47,10 +46,7 @@ final class Pushdown {
         // Equal values of these types can differ in form, which a condition could tell apart.
         group.keys().stream()
             .map(Definition::column)
-            .filter(
-                it ->
-                    Set.of(DataType.NUMERIC, DataType.DOUBLE, DataType.INTERVAL)
-                        .contains(it.type()))
+            .filter(it -> ValueOrder.isLoose(it.type()))
             .forEach(it -> barred.set(it.index()));
         yield through(node, conditions, barred);
       }

@@ -1,5 +1,6 @@
 package io.isochron.sql.syntax;
 
+import io.isochron.executor.function.JsonReads;
 import io.isochron.sql.lex.Keywords;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Token.Kind;
@@ -12,7 +13,7 @@ final class KeywordCalls {
       Keywords.of(
           """
           current_catalog current_date current_role current_schema current_timestamp current_user
-          localtimestamp session_user user\
+          localtime localtimestamp session_user user\
           """);
 
   private static final Set<String> SET_RETURNING = Keywords.of("generate_series unnest");
@@ -35,7 +36,8 @@ final class KeywordCalls {
     }
     int schema = tokens.at("pg_catalog", ".") ? 2 : 0;
     if (out.awaitsTable()
-        && tokens.peek(schema).isAny(SET_RETURNING)
+        && (tokens.peek(schema).isAny(SET_RETURNING)
+            || JsonReads.returnsSet(tokens.peek(schema).text()))
         && tokens.peek(schema + 1).is("(")) {
       // Without TABLE, Calcite takes arguments that begin with a name for a list of columns.
       tokens.accept("pg_catalog", ".");
@@ -66,7 +68,16 @@ final class KeywordCalls {
     }
     switch (token.text()) {
       case "cast" -> out.write(tokens.next(), "(");
-      case "left", "right", "current_schema", "extract", "position", "substring", "overlay" ->
+      case "left",
+          "right",
+          "current_schema",
+          "current_timestamp",
+          "localtime",
+          "localtimestamp",
+          "extract",
+          "position",
+          "substring",
+          "overlay" ->
           out.name(tokens.next());
       case "trim" -> {
         Token side = tokens.peek(2);

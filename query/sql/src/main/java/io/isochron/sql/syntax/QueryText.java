@@ -45,7 +45,8 @@ final class QueryText {
           """);
   private static final Set<String> SIGNS = Keywords.of("( ) , . + - * / = < > <= >= <>");
   private static final Set<String> OPERATORS =
-      Keywords.of("% ^ || & | # << >> ~ ~* !~ !~* ~~ ~~* !~~ !~~*");
+      Keywords.of(
+          "% ^ || & | # << >> ~ ~* !~ !~* ~~ ~~* !~~ !~~* -> ->> #> #>> #- @> <@ ? ?| ?& &&");
   private static final Set<String> INFIXES = Keywords.of("+ - * / = < > <= >= <>");
   private static final Set<String> QUANTIFIERS = Keywords.of("any some all");
   private static final Set<String> VALUES = Keywords.of("null true false default");
@@ -435,7 +436,7 @@ final class QueryText {
   }
 
   private void typedLiteral(Token first) {
-    DataType type = TypeNames.read(tokens);
+    DataType type = TypeNames.readForLiteral(tokens);
     Token string = tokens.expect(Kind.STRING);
     Token unit = tokens.peek();
     if (type.equals(DataType.INTERVAL) && unit.isAny(TypeNames.INTERVAL_FIELDS)) {

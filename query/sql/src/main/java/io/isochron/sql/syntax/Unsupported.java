@@ -27,7 +27,7 @@ final class Unsupported {
     boolean afterParenthesis = last.equals("(") || last.equals(")");
     return switch (word) {
       case "overlaps", "tablesample", "variadic" -> upper(word);
-      case "current_time", "localtime" -> "type time";
+      case "current_time" -> "type time with time zone";
       case "(" -> when(last.equals("set"), "SET with a list of columns");
       case "from" ->
           opener.equals("update")

@@ -14,10 +14,10 @@ import io.isochron.client.wire.WireConnection.Field;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
-import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.loader.input.LocalCopy;
 import io.isochron.pgvalues.CopyRows;
+import io.isochron.pgvalues.PortableText;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -57,25 +57,31 @@ final class ParquetTableFile implements TableFile {
     writer = file.columnWriter();
   }
 
+  private static DataType.Kind kindOf(DataType type) {
+    return PortableText.isNeeded(type) ? DataType.Kind.TEXT : type.kind();
+  }
+
   private static PhysicalType physical(DataType type) {
-    return switch (type.kind()) {
+    return switch (kindOf(type)) {
       case BOOLEAN -> PhysicalType.BOOLEAN;
       case SMALLINT, INTEGER, DATE -> PhysicalType.INT32;
-      case BIGINT, TIMESTAMP, TIMESTAMPTZ -> PhysicalType.INT64;
-      case DOUBLE -> PhysicalType.DOUBLE;
+      case BIGINT, TIME, TIMESTAMP, TIMESTAMPTZ -> PhysicalType.INT64;
+      case DOUBLE -> type.equals(DataType.REAL) ? PhysicalType.FLOAT : PhysicalType.DOUBLE;
       case DECIMAL, UUID ->
           type.holdsBytes() ? PhysicalType.FIXED_LEN_BYTE_ARRAY : PhysicalType.INT64;
-      case VARCHAR, TEXT, BYTEA -> PhysicalType.BYTE_ARRAY;
-      default -> throw SqlState.NOT_SUPPORTED.error("Parquet has no " + type + "; export as CSV");
+      case VARCHAR, TEXT, CHAR, BYTEA, JSON, JSONB, ENUM, INTERVAL, ARRAY ->
+          PhysicalType.BYTE_ARRAY;
     };
   }
 
   private static void declare(FileSchema.Builder schema, String name, DataType type) {
     LogicalType logical =
-        switch (type.kind()) {
+        switch (kindOf(type)) {
           case SMALLINT -> LogicalType.intType(Short.SIZE, true);
           case DECIMAL -> LogicalType.decimal(type.precision(), type.scale());
-          case VARCHAR, TEXT -> LogicalType.string();
+          case VARCHAR, TEXT, CHAR -> LogicalType.string();
+          case JSON, JSONB -> LogicalType.json();
+          case TIME -> LogicalType.time(false, LogicalType.TimeUnit.MICROS);
           case DATE -> LogicalType.date();
           case TIMESTAMP, TIMESTAMPTZ ->
               LogicalType.timestamp(
@@ -136,8 +142,9 @@ final class ParquetTableFile implements TableFile {
     }
     if (vector instanceof BytesVector strings) {
       byte[][] values = new byte[nulls.length][];
-      Arrays.setAll(values, strings::get);
-      for (int row = 0; type.kind() == DataType.Kind.DECIMAL && row < nulls.length; row++) {
+      Arrays.setAll(
+          values, (PortableText.isNeeded(type) ? PortableText.print(type, strings) : strings)::get);
+      for (int row = 0; kindOf(type) == DataType.Kind.DECIMAL && row < nulls.length; row++) {
         if (!nulls[row]) {
           values[row][0] ^= (byte) 0x80; // A vector has the sign bit flipped, so that it sorts.
         }
@@ -156,6 +163,12 @@ final class ParquetTableFile implements TableFile {
       case INT32 -> {
         int[] values = Arrays.stream(longs).mapToInt(Math::toIntExact).toArray();
         yield batch -> batch.ints(index, values, nulls);
+      }
+      case FLOAT -> {
+        float[] values = new float[longs.length];
+        IntStream.range(0, longs.length)
+            .forEach(row -> values[row] = (float) Double.longBitsToDouble(longs[row]));
+        yield batch -> batch.floats(index, values, nulls);
       }
       case DOUBLE -> {
         double[] values = Arrays.stream(longs).mapToDouble(Double::longBitsToDouble).toArray();

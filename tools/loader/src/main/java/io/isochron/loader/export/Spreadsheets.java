@@ -20,10 +20,10 @@ final class Spreadsheets {
   static String values(Field field) {
     String column = Sql.identifier(field.name());
     return switch (field.type().kind()) {
-      case TEXT, VARCHAR ->
+      case TEXT, VARCHAR, CHAR, JSON, JSONB ->
           guarded(
               column,
-              "%1$s <> '' AND strpos(%2$s, left(%1$s, 1)) > 0"
+              "%1$s::text <> '' AND strpos(%2$s, left(%1$s::text, 1)) > 0"
                   .formatted(column, Sql.literal(UNSAFE_STARTS)));
       case BIGINT, DECIMAL ->
           guarded(column, "%1$s > %2$s OR %1$s < -%2$s".formatted(column, LARGEST_EXACT));

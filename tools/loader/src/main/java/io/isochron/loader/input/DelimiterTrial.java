@@ -31,7 +31,7 @@ record DelimiterTrial(List<@Nullable Field> fields) {
       return true;
     }
     return switch (field.type().kind()) {
-      case TEXT, VARCHAR, BYTEA -> true;
+      case TEXT, VARCHAR, CHAR, BYTEA, JSON, JSONB, ARRAY -> true;
       case DATE, TIMESTAMP, TIMESTAMPTZ -> Dates.looksLikeOne(cell);
       default -> TableColumns.isNumber(field) && Numbers.looksLikeOne(cell);
     };

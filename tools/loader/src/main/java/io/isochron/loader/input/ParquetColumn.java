@@ -112,7 +112,10 @@ final class ParquetColumn {
         yield truth.toString();
       }
       case LocalTime time -> {
-        require(false);
+        require(kind == DataType.Kind.TIME);
+        if (kind == DataType.Kind.TIME && !time.equals(time.truncatedTo(ChronoUnit.MICROS))) {
+          throw Dates.hasNanoseconds(time.toString());
+        }
         yield DateTimeFormatter.ISO_LOCAL_TIME.format(time);
       }
       default ->

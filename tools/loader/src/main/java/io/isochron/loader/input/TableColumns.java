@@ -97,6 +97,7 @@ public record TableColumns(String table, List<Field> fields) {
 
   static boolean isText(Field field) {
     return field.type().kind() == DataType.Kind.TEXT
-        || field.type().kind() == DataType.Kind.VARCHAR;
+        || field.type().kind() == DataType.Kind.VARCHAR
+        || field.type().kind() == DataType.Kind.CHAR;
   }
 }
