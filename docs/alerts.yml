@@ -69,6 +69,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left."
 
+      - alert: IsochronDiskFullSoon
+        expr: isochron_disk_days_left < 7
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full in {{ $value }} days. See sys.disks."
+
       - alert: IsochronOpenFiles
         expr: process_open_fds{job="isochron"} / process_max_fds{job="isochron"} > 0.8
         for: 5m

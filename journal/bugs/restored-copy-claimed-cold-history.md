@@ -6,7 +6,7 @@
 has been opened but not yet built answers 0. The asker took that floor, and was then built from the backup's files, which hold only the hot versions. So it never looked in the cold store.
 A trace in a failing run showed three copies that took the floor 0 in place of 47.
 
-**Fix.** A copy that has a backup's files does not ask its peers.
+**Fix.** A copy that has a backup's files does not ask its peers, and an empty copy refuses the question.
 
 **Tests.** `BackupTest.aClusterOfAnotherShapeHasAllThatWasThereWhileHistoryMoved` and `ReleasedFormatsTest.aBackupRestoresToTheSameAnswersOnEveryEngine` found it, but meet the race only by chance.
-No test forces it yet. An empty copy still answers 0, which can make a rebuild from peers wait for that copy and try again.
+`EmptyCopyTest` checks the refusal every time.

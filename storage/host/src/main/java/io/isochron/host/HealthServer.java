@@ -31,6 +31,7 @@ final class HealthServer {
   private final Stages stages;
   private final Engine engine;
   private final LongSupplier spareDisk;
+  private final DiskWatch diskWatch;
 
   HealthServer(
       Catalog catalog,
@@ -38,7 +39,9 @@ final class HealthServer {
       Copies copies,
       Stages stages,
       Engine engine,
+      DiskWatch diskWatch,
       LongSupplier spareDisk) {
+    this.diskWatch = diskWatch;
     this.spareDisk = spareDisk;
     this.engine = engine;
     this.catalog = catalog;
@@ -68,7 +71,7 @@ final class HealthServer {
         stages.isCrowded(),
         copies.report(),
         copies.holdUp().orElse(null),
-        engine.shortage().orElse(null));
+        engine.shortage().orElse(null), diskWatch.outlook());
   }
 
   private HealthCalls.Sizes sizes() {
@@ -95,6 +98,9 @@ final class HealthServer {
 
   private long historyFloor(CopyId id) {
     try (CopyHandle handle = copies.acquire(id)) {
+      if (handle.copy().applied() == 0) {
+        throw SqlState.UNAVAILABLE.error("the copy has yet to be built");
+      }
       return handle.copy().historyFloor();
     }
   }

@@ -158,6 +158,11 @@ public final class Host {
         catalog, scheduler, coldStore, ownership, duty, deletions, settings.coldNamesAtOnce());
     Lister.start(peers, network, coldStore, ownership, duty, settings.unlistedBytes());
     ColdScrub.start(catalog, scheduler, coldStore, ownership, duty, settings.coldNamesAtOnce());
+    DiskWatch diskWatch = new DiskWatch();
+    if (!(engine instanceof ServerEngine)) {
+      diskWatch.start(
+          catalog, scheduler, copies, () -> disk.freeBytes() - settings.stage().reserveBytes());
+    }
     HealthServer health =
         new HealthServer(
             catalog,
@@ -165,6 +170,7 @@ public final class Host {
             copies,
             stages,
             engine,
+            diskWatch,
             () -> disk.freeBytes() - 2 * settings.stage().reserveBytes());
     health.serve(network);
     return health::report;

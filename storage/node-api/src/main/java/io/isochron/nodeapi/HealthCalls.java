@@ -31,7 +31,7 @@ public final class HealthCalls {
   public static final Method<Done, Sizes> SIZES =
       Method.of("sizes", Lane.CONTROL, Done.class, Sizes.class);
 
-  /** The delta from which a serving copy has every version itself. */
+  /** The delta from which a serving copy has every version itself. An empty one refuses. */
   public static final Method<CopyId, Long> HISTORY_FLOOR =
       Method.of("history-floor", Lane.CONTROL, CopyId.class, Long.class);
 
@@ -62,6 +62,7 @@ public final class HealthCalls {
    * @param crowded its committed stages have outgrown their budget
    * @param holdUp the error or the cap that keeps its copies from applying faster, if any
    * @param shortage what its engine lacks to serve at its usual speed, if anything
+   * @param disk null if its copies are on a server's disk
    */
   public record Report(
       Boot boot,
@@ -69,7 +70,31 @@ public final class HealthCalls {
       boolean crowded,
       Map<CopyId, CopyReport> copies,
       @Nullable String holdUp,
-      @Nullable String shortage) {}
+      @Nullable String shortage,
+      @Nullable DiskOutlook disk) {}
+
+  /**
+   * How soon an engine node's disk will be too full for a write.
+   *
+   * @param copyBytes what its copies take
+   * @param freeBytes what is left until writes are refused
+   * @param watchedSeconds the time over which the rate was taken
+   * @param bytesADay how fast the disk fills, whoever writes to it; null if it is too soon to tell
+   * @param advice what would help, if it fills
+   */
+  public record DiskOutlook(
+      long copyBytes,
+      long freeBytes,
+      long watchedSeconds,
+      @Nullable Long bytesADay,
+      @Nullable String advice) {
+    /** Null unless the disk fills. */
+    public @Nullable Double daysLeft() {
+      return bytesADay == null || bytesADay <= 0
+          ? null
+          : Math.floor(100.0 * freeBytes / bytesADay) / 100;
+    }
+  }
 
   /**
    * What a node holds, and its room for more.

@@ -87,6 +87,9 @@ class AccessTest extends OnCluster {
       writer RESTORE TABLE t TO DELTA #
       writer REVERT DELTA #
       keeper CREATE TABLE made (id INT PRIMARY KEY)
+      keeper CREATE SCHEMA own
+      keeper ALTER SCHEMA own OWNER TO keeper
+      keeper DROP SCHEMA own
       keeper CREATE INDEX by_n ON t (n)
       keeper DROP INDEX by_n
       keeper CREATE VIEW shown AS SELECT 1

@@ -143,6 +143,12 @@ class MonitoringTest extends OnCluster {
   }
 
   @Test
+  void theDisksThatFillFirstAreShown() throws Exception {
+    signIn("isochron", password());
+    browser.awaitText("#disks", " the last ");
+  }
+
+  @Test
   void namesAndLabelsStayText() throws Exception {
     String markup = "<img src=x><b>&amp;</b>";
     first.run("CREATE TABLE \"" + markup + "\" (id INTEGER PRIMARY KEY)" + IN_FAST_ENGINES);

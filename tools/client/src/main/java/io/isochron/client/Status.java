@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The report of {@code isochron status}: nodes, tables, how far each engine is behind, and whether
- * the largest zone and machine could be lost.
+ * The report of {@code isochron status}: nodes, tables, how far each engine is behind, whether
+ * the largest zone and machine could be lost, and the disks that will be full first.
  */
 public final class Status {
   private static final List<String> QUERIES =
@@ -35,7 +35,8 @@ public final class Status {
           FROM (SELECT *, row_number() OVER (PARTITION BY kind ORDER BY bytes DESC, name) AS place FROM sys.failure_domains) d
           WHERE place = 1 OR NOT could_lose
           ORDER BY kind DESC, place LIMIT 12
-          """);
+          """,
+          "SELECT node, free_bytes, bytes_a_day, days_left, advice FROM sys.disks ORDER BY days_left, free_bytes, node LIMIT 3");
 
   private Status() {}
 

@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class EngineVitals implements Vitals {
   private static final Duration FAR_BEHIND = Duration.ofSeconds(30);
   private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(2);
+  private static final int FEW_DAYS = 7;
+
+  /** Over a shorter time, one load would pass for the disk's usual rate. */
+  private static final Duration LONG_WATCH = Duration.ofHours(1);
 
   /** Since when the copies that are behind have stood as they do. */
   private record Standing(int copies, long deltas, long sinceNanos) {}
@@ -76,12 +80,27 @@ public final class EngineVitals implements Vitals {
     if (report.shortage() != null) {
       checkup.add(new Trouble("The engine is full", report.shortage(), false));
     }
+    if (report.disk() != null) {
+      checkDisk(checkup, report.disk());
+    }
     checkup.put(Metric.STAGES_CROWDED, report.crowded());
     if (report.crowded()) {
       checkup.add(
           new Trouble(
               "Stages have outgrown their budget",
               "some node's copies have yet to checkpoint them; sys.shards shows which are behind or down",
+              false));
+    }
+  }
+
+  private static void checkDisk(Checkup checkup, HealthCalls.DiskOutlook disk) {
+    double days = Objects.requireNonNullElse(disk.daysLeft(), Double.POSITIVE_INFINITY);
+    checkup.put(Metric.DISK_DAYS_LEFT, days);
+    if (days < FEW_DAYS && disk.watchedSeconds() >= LONG_WATCH.toSeconds()) {
+      checkup.add(
+          new Trouble(
+              "The disk is filling",
+              "at this rate it is full in %s days; %s".formatted(days, disk.advice()),
               false));
     }
   }

@@ -21,6 +21,7 @@ public enum Metric {
   COPIES("state", "The node's copies of shards, by their state in sys.shards."),
   APPLY_LAG_SECONDS(
       "", "The age of the oldest delta that one of the node's copies has yet to apply."),
+  DISK_DAYS_LEFT("", "Until the disk is too full for a write, at its rate of the last day."),
   STAGES_CROWDED("", "1 if the node's committed stages have outgrown their budget."),
 
   SESSIONS("", "Open SQL sessions."),

@@ -28,6 +28,9 @@ final class Overview {
               "domains",
               "SELECT kind, name, bytes, could_lose, could_heal, trouble FROM sys.failure_domains ORDER BY bytes DESC, name"),
           new Query(
+              "disks",
+              "SELECT node, free_bytes, days_left, watched_seconds, advice FROM sys.disks ORDER BY days_left, free_bytes, node LIMIT 3"),
+          new Query(
               "shards",
               """
               SELECT table_name, engine, node, state, applied_delta, string_agg(shard::text, ',') AS shards

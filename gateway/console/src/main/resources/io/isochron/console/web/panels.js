@@ -53,13 +53,20 @@ function worthShowing(domains) {
   return domains.filter(it => largest.includes(it) || !it.could_lose);
 }
 
+function forecast(disk) {
+  const watched = span(disk.watched_seconds * 1000);
+  return disk.days_left == null
+    ? `It has not filled in the last ${watched}.`
+    : `Full in ${disk.days_left} days, at the rate of the last ${watched}: ${disk.advice}.`;
+}
+
 function outlook(domain) {
   if (!domain.could_lose) return `The cluster would stop: ${domain.trouble}`;
   return domain.could_heal ? 'The cluster would serve on, and heal' : `The cluster would serve on, but ${domain.trouble}`;
 }
 
 export function updatePanels(overview, copies) {
-  const {deltas, writes, nodes, domains, session: [session]} = overview;
+  const {deltas, writes, nodes, domains, disks, session: [session]} = overview;
   setHeadline(...headline(overview, copies));
   show(byId('latest'), `Delta ${whole(session.delta)}`);
   show(byId('user'), session.user_name);
@@ -86,6 +93,12 @@ export function updatePanels(overview, copies) {
     Lost: it => text(`${it.kind} ${it.name}`),
     Holds: it => text(bytes(it.bytes)),
     Then: it => el('td', 'prose', outlook(it)),
+  }));
+
+  show(byId('disks'), table(disks, 'Only a superuser sees disks.', {
+    Node: it => text(it.node),
+    Free: it => text(bytes(it.free_bytes)),
+    Forecast: it => el('td', 'prose', forecast(it)),
   }));
 
   const byNumber = new Intl.Collator('en', {numeric: true});

@@ -1,5 +1,9 @@
 package io.isochron.coordinator.read;
 
+import java.util.Optional;
+
+import java.util.LinkedHashMap;
+
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Change;
@@ -86,6 +90,22 @@ public final class Progress {
 
   public Progress(Catalog catalog, Network network, Scheduler scheduler) {
     peers = new Peers(catalog, network, scheduler);
+  }
+
+  /** How the disk of each engine node stands, if the node answers and has looked. */
+  public Map<Node, HealthCalls.DiskOutlook> disks(CatalogState state) {
+    Map<Node, CompletableFuture<HealthCalls.Report>> asked = new LinkedHashMap<>();
+    state.nodes().values().stream()
+        .filter(node -> node.isEngine() && node.up())
+        .forEach(it -> asked.put(it, peers.call(it, HealthCalls.REPORT, Done.DONE, REPORT_TIMEOUT)));
+    Map<Node, HealthCalls.DiskOutlook> disks = new LinkedHashMap<>();
+    asked.forEach(
+        (node, reply) ->
+            reply
+                .handle((report, _) -> Optional.ofNullable(report).map(HealthCalls.Report::disk))
+                .join()
+                .ifPresent(disk -> disks.put(node, disk)));
+    return disks;
   }
 
   /** What losing each zone and each machine would do, as of a moment ago. */

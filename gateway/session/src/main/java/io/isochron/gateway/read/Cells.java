@@ -51,6 +51,7 @@ public final class Cells {
       case String text -> ((BytesVector) vector).append(text.getBytes(UTF_8));
       case Enum<?> word -> append(vector, word.name().toLowerCase(Locale.ROOT));
       case Boolean truth -> append(vector, truth ? 1 : 0);
+      case Double number -> append(vector, Double.doubleToLongBits(number));
       case Instant time -> append(vector, ChronoUnit.MICROS.between(Instant.EPOCH, time));
       default -> ((LongVector) vector).append(((Number) value).longValue());
     }

@@ -1,5 +1,7 @@
 package io.isochron.gateway.read;
 
+import io.isochron.nodeapi.HealthCalls;
+
 import static io.isochron.core.error.Invariants.invariant;
 import static io.isochron.core.schema.DataType.BIGINT;
 import static io.isochron.core.schema.DataType.BOOLEAN;
@@ -144,6 +146,9 @@ enum SysView {
       BOOLEAN,
       BOOLEAN,
       TEXT),
+  DISKS(
+      "node machine copy_bytes free_bytes bytes_a_day days_left watched_seconds advice",
+      TEXT, TEXT, BIGINT, BIGINT, BIGINT, DataType.DOUBLE, BIGINT, TEXT),
   NODES(
       "name role address state is_leader machine votes trouble",
       TEXT,
@@ -187,7 +192,7 @@ enum SysView {
     CatalogState state =
         switch (this) {
           case TABLES, COLD_FILES, TAGS, USERS, GRANTS -> snapshot.state();
-          case WRITES, TRAFFIC, NODES, FAILURE_DOMAINS, DELTAS, RECENT_DELTAS, EVENTS, SHARDS ->
+          case WRITES, TRAFFIC, NODES, DISKS, FAILURE_DOMAINS, DELTAS, RECENT_DELTAS, EVENTS, SHARDS ->
               snapshot.committed();
         };
     Cluster cluster = session.cluster();
@@ -240,6 +245,12 @@ enum SysView {
               rights.isSuperuser()
                   ? cluster.progress().resilience(state).stream().map(SysView::row)
                   : Stream.empty());
+      case DISKS ->
+          cursor(
+              rights.isSuperuser()
+                  ? cluster.progress().disks(state).entrySet().stream()
+                      .map(it -> row(it.getKey(), it.getValue()))
+                  : Stream.empty());
       case NODES -> {
         String leader = cluster.catalog().leader().orElse("");
         yield cursor(
@@ -259,6 +270,10 @@ enum SysView {
         verdict.outages().isEmpty(),
         troubles.isEmpty(),
         troubles.isEmpty() ? null : String.join("; ", troubles));
+  }
+
+  private static List<@Nullable Object> row(Node node, HealthCalls.DiskOutlook disk) {
+    return Cells.row(node.name(), node.machine(), disk.copyBytes(), disk.freeBytes(), disk.bytesADay(), disk.daysLeft(), disk.watchedSeconds(), disk.advice());
   }
 
   private RowCursor cursor(Stream<List<@Nullable Object>> rows) {
