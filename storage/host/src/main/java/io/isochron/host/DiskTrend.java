@@ -65,11 +65,13 @@ final class DiskTrend {
 
   private String advice(Map<Integer, Table> tables) {
     return tables.values().stream()
-        .map(table -> Map.entry(table, growthADay(it -> it.tableBytes.getOrDefault(table.id(), 0L))))
+        .map(
+            table -> Map.entry(table, growthADay(it -> it.tableBytes.getOrDefault(table.id(), 0L))))
         .filter(it -> it.getValue() > 0)
         .max(Map.Entry.comparingByValue())
         .map(it -> "\"%s\" grows most; %s".formatted(it.getKey().name(), policyFor(it.getKey())))
-        .orElse("no table grows on this node; if the cold store shares its disk, set retain_history");
+        .orElse(
+            "no table grows on this node; if the cold store shares its disk, set retain_history");
   }
 
   private static String policyFor(Table table) {
@@ -77,6 +79,7 @@ final class DiskTrend {
       return "set its hot_history, to move old versions to the cold store";
     }
     return "shorten its hot_history of %s or add nodes, and %s its retain_history if the cold store shares this disk"
-        .formatted(table.history().hotFor(), table.history().retainFor() == null ? "set" : "shorten");
+        .formatted(
+            table.history().hotFor(), table.history().retainFor() == null ? "set" : "shorten");
   }
 }

@@ -71,7 +71,8 @@ final class HealthServer {
         stages.isCrowded(),
         copies.report(),
         copies.holdUp().orElse(null),
-        engine.shortage().orElse(null), diskWatch.outlook());
+        engine.shortage().orElse(null),
+        diskWatch.outlook());
   }
 
   private HealthCalls.Sizes sizes() {

@@ -14,10 +14,12 @@ import org.junit.jupiter.api.Test;
 class DiskTrendTest {
   private static final long DAY = 86_400;
   private static final long GB = 1_000_000_000;
-  private static final Map<Integer, Table> TABLES = Map.of(1, table(1, "large"), 2, table(2, "busy"));
+  private static final Map<Integer, Table> TABLES =
+      Map.of(1, table(1, "large"), 2, table(2, "busy"));
 
   private static Table table(int id, String name) {
-    return new Table(id, name, List.of(), List.of(), 0, 1, 0, TableHistory.whole(null, null), List.of());
+    return new Table(
+        id, name, List.of(), List.of(), 0, 1, 0, TableHistory.whole(null, null), List.of());
   }
 
   /** A disk of 1,000 GB, of which "large" takes 300, and stages up to 50 at half of all moments. */
@@ -27,7 +29,8 @@ class DiskTrendTest {
     for (long second = 0; second <= seconds; second += trend.pause().toSeconds()) {
       long busy = busyBytes.applyAsLong(second);
       long passing = Math.max(0, random.nextLong(-50 * GB, 50 * GB));
-      trend.add(new DiskTrend.Sample(second, 700 * GB - busy - passing, Map.of(1, 300 * GB, 2, busy)));
+      trend.add(
+          new DiskTrend.Sample(second, 700 * GB - busy - passing, Map.of(1, 300 * GB, 2, busy)));
     }
     return trend.outlook(TABLES);
   }

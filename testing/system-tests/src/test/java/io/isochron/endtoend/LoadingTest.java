@@ -342,6 +342,23 @@ class LoadingTest extends OnCluster {
   }
 
   @Test
+  void aNameMayHaveASchemaOrADot(@TempDir Path folder) throws Exception {
+    first.run(
+        "CREATE SCHEMA depot",
+        "CREATE TABLE bays (other TEXT PRIMARY KEY)",
+        "CREATE TABLE depot.bays (id BIGINT PRIMARY KEY, n INT NOT NULL)",
+        "CREATE TABLE \"v1.bays\" (id BIGINT PRIMARY KEY, n INT NOT NULL)");
+    Path file = folder.resolve("a.csv");
+    for (String table : List.of("Depot.\"bays\"", "\"v1.bays\"")) {
+      load(table, false, Files.writeString(file, "id,n\n1,1\n2,2\n"));
+      load(table, true, Files.writeString(file, "id,n\n2,3\n"));
+      assertThat(first.rows("TABLE " + table)).containsExactly("2,3");
+      Files.writeString(file, "id,n\n1,1\n2,\n");
+      assertThatThrownBy(() -> load(table, false, file)).hasMessageContaining("a.csv, line 3");
+    }
+  }
+
+  @Test
   void namesMayHaveLineBreaks(@TempDir Path folder) throws Exception {
     String name = "\"net\r\n\\000A \"\"kg\"\"\"";
     first.run("CREATE TABLE %1$s (id BIGINT PRIMARY KEY, %1$s INTEGER)".formatted(name));

@@ -39,6 +39,62 @@ public final class Sql {
     return new String(letters);
   }
 
+  /**
+   * One spelling for all ways to write a table's name, with or without a schema. It keeps its
+   * capitals, and has quotes only around a part that holds a dot or begins with a quote.
+   */
+  public static String tableName(String written) {
+    StringJoiner spelt = new StringJoiner(".");
+    for (String part : parts(written)) {
+      String name = name(part);
+      spelt.add(name.contains(".") || name.startsWith("\"") ? identifier(name) : name);
+    }
+    return spelt.toString();
+  }
+
+  /** A {@link #tableName} as SQL text. */
+  public static String table(String tableName) {
+    StringJoiner sql = new StringJoiner(".");
+    for (String part : parts(tableName)) {
+      sql.add(identifier(unquoted(part)));
+    }
+    return sql.toString();
+  }
+
+  /** A {@link #tableName} without its schema. */
+  public static String bareName(String tableName) {
+    return unquoted(parts(tableName).getLast());
+  }
+
+  /** A {@link #tableName} without any quotes, as fingerprints and watched folders store it. */
+  public static String plainName(String tableName) {
+    StringJoiner plain = new StringJoiner(".");
+    for (String part : parts(tableName)) {
+      plain.add(unquoted(part));
+    }
+    return plain.toString();
+  }
+
+  private static String unquoted(String part) {
+    return part.startsWith("\"") ? name(part) : part;
+  }
+
+  /** Cuts a name at each dot that is not in a quoted part. */
+  private static List<String> parts(String name) {
+    List<String> parts = new ArrayList<>();
+    int start = 0;
+    boolean quoted = false;
+    for (int i = 0; i < name.length(); i++) {
+      quoted ^= name.charAt(i) == '"' && name.charAt(start) == '"';
+      if (name.charAt(i) == '.' && !quoted) {
+        parts.add(name.substring(start, i));
+        start = i + 1;
+      }
+    }
+    parts.add(name.substring(start));
+    return parts;
+  }
+
   public static void run(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);

@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The report of {@code isochron status}: nodes, tables, how far each engine is behind, whether
- * the largest zone and machine could be lost, and the disks that will be full first.
+ * The report of {@code isochron status}: nodes, tables, how far each engine is behind, whether the
+ * largest zone and machine could be lost, and the disks that will be full first.
  */
 public final class Status {
   private static final List<String> QUERIES =

@@ -1,9 +1,5 @@
 package io.isochron.coordinator.read;
 
-import java.util.Optional;
-
-import java.util.LinkedHashMap;
-
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Change;
@@ -27,8 +23,10 @@ import io.isochron.rpc.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -97,7 +95,8 @@ public final class Progress {
     Map<Node, CompletableFuture<HealthCalls.Report>> asked = new LinkedHashMap<>();
     state.nodes().values().stream()
         .filter(node -> node.isEngine() && node.up())
-        .forEach(it -> asked.put(it, peers.call(it, HealthCalls.REPORT, Done.DONE, REPORT_TIMEOUT)));
+        .forEach(
+            it -> asked.put(it, peers.call(it, HealthCalls.REPORT, Done.DONE, REPORT_TIMEOUT)));
     Map<Node, HealthCalls.DiskOutlook> disks = new LinkedHashMap<>();
     asked.forEach(
         (node, reply) ->

@@ -134,12 +134,13 @@ public final class CopyLoad {
       }
     }
     reader =
-        new CopyReader(options, table.name(), names, types, defaults, session.settings().zone());
+        new CopyReader(
+            options, statement.table().name(), names, types, defaults, session.settings().zone());
     this.options = options;
     filter =
         statement.where() == null
             ? null
-            : new CopyFilter(session, statement.where(), table.name(), names, types);
+            : new CopyFilter(session, statement.where(), statement.table().name(), names, types);
   }
 
   /** Opens the stream before the client is told to send, which is what orders repeated keys. */

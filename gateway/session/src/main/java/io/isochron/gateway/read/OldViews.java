@@ -39,7 +39,8 @@ public final class OldViews {
     Snapshot snapshot = new Snapshot(session, Parameters.NONE).knowing(state).ignoringRights();
     Set<Integer> found = new HashSet<>();
     Statement.Query query =
-        (Statement.Query) Statements.parse("TABLE " + Statement.quoted(view.name())).getFirst();
+        (Statement.Query)
+            Statements.parse("TABLE public." + Statement.quoted(view.name())).getFirst();
     try {
       Planner.plan(
           query,

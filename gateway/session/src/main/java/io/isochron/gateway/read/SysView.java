@@ -1,7 +1,5 @@
 package io.isochron.gateway.read;
 
-import io.isochron.nodeapi.HealthCalls;
-
 import static io.isochron.core.error.Invariants.invariant;
 import static io.isochron.core.schema.DataType.BIGINT;
 import static io.isochron.core.schema.DataType.BOOLEAN;
@@ -38,6 +36,7 @@ import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.gateway.traffic.Traffic;
+import io.isochron.nodeapi.HealthCalls;
 import io.isochron.pgwire.ResultColumn;
 import io.isochron.sql.Tables;
 import java.util.ArrayList;
@@ -148,7 +147,14 @@ enum SysView {
       TEXT),
   DISKS(
       "node machine copy_bytes free_bytes bytes_a_day days_left watched_seconds advice",
-      TEXT, TEXT, BIGINT, BIGINT, BIGINT, DataType.DOUBLE, BIGINT, TEXT),
+      TEXT,
+      TEXT,
+      BIGINT,
+      BIGINT,
+      BIGINT,
+      DataType.DOUBLE,
+      BIGINT,
+      TEXT),
   NODES(
       "name role address state is_leader machine votes trouble",
       TEXT,
@@ -192,7 +198,15 @@ enum SysView {
     CatalogState state =
         switch (this) {
           case TABLES, COLD_FILES, TAGS, USERS, GRANTS -> snapshot.state();
-          case WRITES, TRAFFIC, NODES, DISKS, FAILURE_DOMAINS, DELTAS, RECENT_DELTAS, EVENTS, SHARDS ->
+          case WRITES,
+              TRAFFIC,
+              NODES,
+              DISKS,
+              FAILURE_DOMAINS,
+              DELTAS,
+              RECENT_DELTAS,
+              EVENTS,
+              SHARDS ->
               snapshot.committed();
         };
     Cluster cluster = session.cluster();
@@ -273,7 +287,15 @@ enum SysView {
   }
 
   private static List<@Nullable Object> row(Node node, HealthCalls.DiskOutlook disk) {
-    return Cells.row(node.name(), node.machine(), disk.copyBytes(), disk.freeBytes(), disk.bytesADay(), disk.daysLeft(), disk.watchedSeconds(), disk.advice());
+    return Cells.row(
+        node.name(),
+        node.machine(),
+        disk.copyBytes(),
+        disk.freeBytes(),
+        disk.bytesADay(),
+        disk.daysLeft(),
+        disk.watchedSeconds(),
+        disk.advice());
   }
 
   private RowCursor cursor(Stream<List<@Nullable Object>> rows) {

@@ -1,6 +1,7 @@
 package io.isochron.client.wire;
 
 import io.isochron.client.Gateways;
+import io.isochron.client.Sql;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
@@ -45,7 +46,7 @@ public final class ServerError extends SQLException {
 
   /** The line of a COPY into this table that was refused, or 0 if the error is not of a line. */
   public long line(String table) {
-    String prefix = "COPY " + table + ", line ";
+    String prefix = "COPY " + Sql.bareName(table) + ", line ";
     String digits =
         context.startsWith(prefix) ? context.substring(prefix.length()).split("\\D", 2)[0] : "";
     return digits.matches("\\d{1,18}") ? Long.parseLong(digits) : 0;

@@ -19,6 +19,6 @@ public record ShardRange(int part, int from, int to) {
   /** The COPY that reads these shards. */
   public String copy(String table, String selectList, String format) {
     return "COPY (SELECT %s FROM %s WHERE sys_shard >= %s AND sys_shard < %s) TO STDOUT (FORMAT %s)"
-        .formatted(selectList, Sql.identifier(table), from, to, format);
+        .formatted(selectList, Sql.table(table), from, to, format);
   }
 }

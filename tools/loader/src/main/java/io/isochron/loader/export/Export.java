@@ -88,7 +88,7 @@ public record Export(
         fixed = first.run("SET delta = " + Sql.literal(fixed) + "; SELECT read_delta()").getFirst();
         String setUp = "SET TimeZone = 'UTC'; SET delta = " + Sql.literal(fixed) + "; ";
         first.run(setUp);
-        List<Field> fields = first.describe("SELECT * FROM " + Sql.identifier(Sql.name(table)));
+        List<Field> fields = first.describe("SELECT * FROM " + Sql.table(Sql.tableName(table)));
         requireTable(first, fields);
         begun = true;
         copy(connections, turn, setUp, fields, destination.out());
@@ -109,7 +109,7 @@ public record Export(
 
   /** The rows are read by shard. A table has that as a hidden column, and a view has none. */
   private void requireTable(WireConnection connection, List<Field> shown) throws SQLException {
-    String name = Sql.identifier(Sql.name(table));
+    String name = Sql.table(Sql.tableName(table));
     if (TableColumns.names(shown).contains("sys_shard") || !hasShards(connection, name)) {
       throw SqlState.WRONG_OBJECT_TYPE.error(
           "%s is a view, and export takes only tables; in psql, use \\copy (SELECT * FROM %1$s) TO FILE CSV HEADER"
@@ -143,7 +143,7 @@ public record Export(
             : Sql.identifiers(TableColumns.names(fields));
     WorkerGroup workers = new WorkerGroup(connections::close);
     for (ShardRange shards : ShardRange.split(streams)) {
-      String copy = setUp + shards.copy(Sql.name(table), selectList, file.copyFormat());
+      String copy = setUp + shards.copy(Sql.tableName(table), selectList, file.copyFormat());
       workers.start(
           () -> {
             TableFile.Part part = file.newPart();

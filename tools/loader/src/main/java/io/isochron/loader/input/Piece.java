@@ -22,12 +22,7 @@ public interface Piece {
     public String statement(String table) {
       StringJoiner listed = new StringJoiner(", ", " (", ")").setEmptyValue("");
       options.forEach((name, value) -> listed.add(name + " " + Sql.literal(value)));
-      return "COPY "
-          + Sql.identifier(table)
-          + " ("
-          + Sql.identifiers(columns)
-          + ") FROM STDIN"
-          + listed;
+      return "COPY " + Sql.table(table) + " (" + Sql.identifiers(columns) + ") FROM STDIN" + listed;
     }
 
     /** COPY's text format. */

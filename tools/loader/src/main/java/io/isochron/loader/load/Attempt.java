@@ -134,7 +134,7 @@ final class Attempt implements AutoCloseable {
    */
   private TableColumns open(WireConnection owner) throws SQLException {
     String label = requireNonNull(load.label());
-    String table = Sql.identifier(load.tableName());
+    String table = Sql.table(load.tableName());
     owner.ask("BEGIN; SET LOCAL label = " + Sql.literal(label) + "; LOCK TABLE " + table);
     owner.askToDescribe("SELECT * FROM " + table);
     // Opens the write to other connections, while the files' heads are being read.
@@ -181,14 +181,27 @@ final class Attempt implements AutoCloseable {
     }
     // Comparing takes as long as it takes. If this process dies, the connection closes.
     owner.run("SET idle_in_transaction_session_timeout = 0");
+    List<String> name = load.schemaAndName(owner);
+    String ofTable =
+        " WHERE table_schema = %s AND table_name = %s"
+            .formatted(Sql.literal(name.getFirst()), Sql.literal(name.getLast()));
     List<String> key =
         owner.run(
-            "SELECT column_name FROM information_schema.key_column_usage WHERE table_name = "
-                + Sql.literal(load.tableName()));
+            "SELECT column_name FROM information_schema.key_column_usage"
+                + ofTable
+                + " AND constraint_name IN (SELECT constraint_name FROM information_schema.table_constraints"
+                + ofTable
+                + " AND constraint_type = 'PRIMARY KEY') ORDER BY ordinal_position");
+    if (key.isEmpty()) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "--replace compares rows by their primary key, and %s has none"
+              .formatted(load.tableName()));
+    }
     List<String> required =
         owner.run(
-            "SELECT column_name FROM information_schema.columns WHERE table_schema = 'public' AND is_nullable = 'NO' AND table_name = "
-                + Sql.literal(load.tableName()));
+            "SELECT column_name FROM information_schema.columns"
+                + ofTable
+                + " AND is_nullable = 'NO'");
     Differences differences = new Differences(connections, columns, key, required, scratch);
     long[] digests = differences.read(joined(files), load.dialect().zone(), turn, progress);
     streams.send(setUp, differences.changes());

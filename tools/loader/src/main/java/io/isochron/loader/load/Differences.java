@@ -124,7 +124,7 @@ final class Differences {
     ByteSink line = new ByteSink();
     LocalCopy copy =
         new LocalCopy(
-            table.table(),
+            Sql.bareName(table.table()),
             given.stream().map(name -> fields.get(names.indexOf(name))).toList(),
             piece.form().options(),
             zone,

@@ -277,10 +277,11 @@ public final class Loader {
       row =
           connection.run(
               "SELECT delta, fingerprint FROM sys.deltas WHERE label = " + Sql.literal(label));
+      String stored =
+          String.join(".", load.schemaAndName(connection)).replaceFirst("^public\\.", "");
       created =
           connection.run(
-              "SELECT created_delta FROM sys.tables WHERE table_name = "
-                  + Sql.literal(load.tableName()));
+              "SELECT created_delta FROM sys.tables WHERE table_name = " + Sql.literal(stored));
     }
     long delta = Long.parseLong(row.getFirst());
     if (labelGiven
@@ -311,7 +312,7 @@ public final class Loader {
     String input =
         String.join(
             "\n",
-            load.tableName(),
+            Sql.plainName(load.tableName()),
             load.dialect().signature(),
             String.valueOf(load.replace()),
             Arrays.toString(fileDigests));

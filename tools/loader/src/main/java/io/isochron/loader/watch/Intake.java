@@ -67,7 +67,9 @@ final class Intake {
   /** Throws if the folder belongs to another table or label. */
   WatchState state() {
     return WatchState.open(
-        stateFile, Sql.name(options.table()), Objects.toString(options.label(), ""));
+        stateFile,
+        Sql.plainName(Sql.tableName(options.table())),
+        Objects.toString(options.label(), ""));
   }
 
   Outcome step() throws IOException {

@@ -106,7 +106,7 @@ public final class Watcher {
     try (Connections gateways = new Connections(new Gateways(now), new Login(now))) {
       gateways
           .open(0, Retries.RECOVERY)
-          .describe("SELECT * FROM " + Sql.identifier(Sql.name(options.table())));
+          .describe("SELECT * FROM " + Sql.table(Sql.tableName(options.table())));
     } catch (SQLException e) {
       if (!ServerError.isPassing(e) && !ServerError.is(e, SqlState.UNAVAILABLE)) {
         throw e;
