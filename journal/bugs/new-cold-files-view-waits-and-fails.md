@@ -19,3 +19,5 @@ A rewrite joins at most 1 GB, so the view now keeps 2 GB of ranges read ahead of
 
 **Cost.** A read holds the records of up to 65,536 files. Only while rewrites are hundreds of moves behind can they join more than that under one read, which then gets 40001
 (`RangeWalkTest.aWalkGoesOnThoughThousandsOfSmallRangesAreJoinedMeanwhile`, expected to fail).
+
+**Later.** `RangeWalk` is gone, and that limit with it. The view reads all of a table's listings before its first row ([periods](../cold-periods.md)).

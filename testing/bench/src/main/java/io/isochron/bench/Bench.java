@@ -16,6 +16,7 @@ import io.isochron.config.NodeConfig;
 import io.isochron.core.error.SqlState;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Objects;
@@ -39,7 +40,7 @@ public final class Bench extends ScratchCommand {
       names = "--rows",
       paramLabel = "N",
       description =
-          "Rows in the table at the start. Default: 50 million; with --history, 22 million.")
+          "Rows in the table at the start. Default: 50 million; with --history, 22 million; with --day, 5 million.")
   @Nullable Long rows;
 
   @Option(
@@ -107,6 +108,8 @@ public final class Bench extends ScratchCommand {
 
   @CommandLine.Mixin WriteSweep.Options sweep = new WriteSweep.Options();
 
+  @CommandLine.Mixin HistoryOptions longRuns = new HistoryOptions();
+
   @Option(names = "--seed", paramLabel = "N", description = "Decides the data and the reads.")
   long seed = 1;
 
@@ -164,6 +167,18 @@ public final class Bench extends ScratchCommand {
             new WriteSweep(sweep, connection(scratch), seed).run();
           } else if (history) {
             runHistory(scratch);
+          } else if (longRuns.day) {
+            requireOwnCluster("--day");
+            long base = Objects.requireNonNullElse(rows, 5_000_000L);
+            Workload workload =
+                new Workload(seed, base, Objects.requireNonNullElse(deltaRows, base / 5), shape(0));
+            new SteadyDay(this, workload, start(scratch), scratch.folder()).run(longRuns.dayDeltas);
+          } else if (longRuns.years) {
+            requireOwnCluster("--years");
+            LocalCluster cluster = start(scratch);
+            try (Connection connection = cluster.connection().connect(0)) {
+              new SevenYears(cluster, connection, longRuns.weekDeltas, seed).run(longRuns.weeks);
+            }
           } else if (tpch) {
             requireOwnCluster("--tpch");
             new TpchJob(scale, scratch.folder()).run(() -> start(scratch).connection().connect(0));

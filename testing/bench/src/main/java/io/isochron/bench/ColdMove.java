@@ -62,6 +62,9 @@ final class ColdMove {
         table.checkTotals(version, judge.deltas().get(version));
       }
       System.out.printf(Locale.ROOT, "%,d lookups and every scan were right%n", judge.verdict());
+      ScrubSpeed.print(
+          cluster.folder().resolve("cold"),
+          (double) table.statistic("cold_bytes") / table.statistic("cold_rows"));
       table.purge();
     }
   }
@@ -117,6 +120,17 @@ final class ColdMove {
   private double archive() throws SQLException {
     try (Connection connection = settings.connect(0)) {
       long start = System.nanoTime();
+      if (options.longRuns.byPolicy) {
+        Sql.run(
+            connection,
+            "ALTER TABLE %s SET (hot_history = '0 deltas')".formatted(ShipmentsTable.NAME));
+        while (!Sql.column(
+                connection, "SELECT 1 FROM sys.tables WHERE oldest_hot_delta < last_delta")
+            .isEmpty()) {
+          pause(Duration.ofMillis(200));
+        }
+        return secondsSince(start);
+      }
       Sql.run(
           connection,
           "ALTER TABLE %s ARCHIVE HISTORY BEFORE DELTA %d"

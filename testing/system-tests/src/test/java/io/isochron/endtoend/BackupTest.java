@@ -45,7 +45,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest extends OnCluster {
-  private static final List<String> KEPT_ENGINES = List.of("row", "memory", "analytic");
+  static final List<String> KEPT_ENGINES = List.of("row", "memory", "analytic");
 
   private ConfigFile source() {
     return ConfigFile.in(cluster.folder());
@@ -206,7 +206,11 @@ class BackupTest extends OnCluster {
   }
 
   private LocalCluster restore(BackupLocation place, Path folder) {
-    // The second half of this class's ports.
+    return restore(cluster, place, folder);
+  }
+
+  static LocalCluster restore(LocalCluster cluster, BackupLocation place, Path folder) {
+    // The second half of that cluster's ports.
     int port = cluster.connection().gateways().getFirst().port() + 60;
     ClusterConfig config =
         ClusterConfig.local(

@@ -46,7 +46,9 @@ final class Deeds {
           case Command.SetPolicies it -> {
             TableHistory now = draft.table(it.table()).history();
             yield one(
-                "set_policy", table(before, it.table()), policies(now.hotFor(), now.retainFor()));
+                "set_policy",
+                table(before, it.table()),
+                policies(now.hotFor(), now.retainFor(), now.passesTags()));
           }
           case Command.RaiseFloor it -> Stream.of(truncation(draft.table(it.table())));
           case Command.CreateTag it ->
@@ -120,7 +122,11 @@ final class Deeds {
 
   static Deed truncation(Table table) {
     return Deed.of(
-        "truncate_history", table.name(), "the oldest readable delta is " + table.floor());
+        "truncate_history",
+        table.name(),
+        "the oldest readable delta is "
+            + table.floor()
+            + (table.history().tagged().isEmpty() ? "" : ", but for tagged ones"));
   }
 
   static Deed about(Node node, String kind) {
@@ -148,14 +154,16 @@ final class Deeds {
     return create.schema().columns().stream()
             .map(column -> column.name() + " " + column.type())
             .collect(Collectors.joining(", ", "(", "), "))
-        + policies(create.hotFor(), create.retainFor());
+        + policies(create.hotFor(), create.retainFor(), create.passesTags());
   }
 
-  private static String policies(@Nullable Age hotFor, @Nullable Age retainFor) {
+  private static String policies(
+      @Nullable Age hotFor, @Nullable Age retainFor, boolean passesTags) {
     return "hot_history: "
         + Objects.toString(hotFor, "for ever")
         + ", retain_history: "
-        + Objects.toString(retainFor, "for ever");
+        + Objects.toString(retainFor, "for ever")
+        + (passesTags ? ", keep_between_tags: false" : "");
   }
 
   private static String words(ColumnChange change) {

@@ -58,7 +58,8 @@ public final class Definitions {
             HistoryStatements.age(statement.options(), HistoryStatements.HOT),
             HistoryStatements.age(statement.options(), HistoryStatements.RETAIN),
             session.user(),
-            null);
+            null,
+            HistoryStatements.passesTags(statement.options()));
     session.definitions().takeLabel();
     try {
       submit(session, create);
@@ -171,7 +172,7 @@ public final class Definitions {
         throw SqlState.INVALID_PARAMETER.error(
             "unrecognized parameter \""
                 + option
-                + "\"; a table takes \"engines\", \"shard_by\", \"hot_history\" and \"retain_history\"");
+                + "\"; a table takes \"engines\", \"shard_by\", \"hot_history\", \"retain_history\" and \"keep_between_tags\"");
       }
     }
   }

@@ -1,13 +1,20 @@
 package io.isochron.gateway.change;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.history.Pace;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
+import io.isochron.core.schema.DataType;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.pgvalues.ValueFormats;
+import java.time.ZoneOffset;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class HistoryStatements {
   static final String HOT = "hot_history";
   static final String RETAIN = "retain_history";
+  private static final String BETWEEN_TAGS = "keep_between_tags";
 
   /** The table options that are policies. */
-  static final List<String> POLICIES = List.of(HOT, RETAIN);
+  static final List<String> POLICIES = List.of(HOT, RETAIN, BETWEEN_TAGS);
 
   private HistoryStatements() {}
 
@@ -54,7 +62,21 @@ final class HistoryStatements {
         age(set, RETAIN),
         !set.containsKey(HOT) && !reset.contains(HOT),
         !set.containsKey(RETAIN) && !reset.contains(RETAIN),
-        null);
+        set.containsKey(BETWEEN_TAGS) || reset.contains(BETWEEN_TAGS) ? passesTags(set) : null);
+  }
+
+  /** Whether some options set {@code keep_between_tags} to false. */
+  static boolean passesTags(Map<String, String> options) {
+    String text = options.getOrDefault(BETWEEN_TAGS, "true");
+    byte[] bytes = text.getBytes(UTF_8);
+    LongVector value = new LongVector(1);
+    try {
+      ValueFormats.text(DataType.BOOLEAN, ZoneOffset.UTC).parse(bytes, 0, bytes.length, value);
+    } catch (IsochronException e) {
+      throw SqlState.INVALID_PARAMETER.error(
+          "invalid value for boolean option \"%s\": %s".formatted(BETWEEN_TAGS, text), e);
+    }
+    return value.get(0) == 0;
   }
 
   /** The age that some options give a policy, if they name it. */

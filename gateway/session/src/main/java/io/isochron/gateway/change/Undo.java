@@ -143,7 +143,7 @@ public final class Undo {
             .filter(name -> !wasDroppedBy(name, delta))
             .map(name -> stillLiving(name, delta))
             .toList();
-    tables.forEach(table -> table.requireRetained(delta - 1));
+    tables.forEach(table -> table.requireEveryDeltaFrom(delta - 1));
     return tables;
   }
 

@@ -1,0 +1,44 @@
+# Cold history in periods
+
+## The problem
+
+Cold ranges are cut by `sys_to`, so a version that was valid at an old delta may be in any later range. On the release of format 2 we gave a table of
+10,000 rows 130,000 versions a "week" and archived each week (three shared cores, C1 only, medians of 31). A scan of one delta of the first week took 29 ms after two weeks
+and 94 ms after forty. A lookup of a busy key did not grow (2.4 and 1.3 ms), since the first range has it. One node scrubbed at most 181 GB a day, while 196 GB arrive.
+
+## What a snapshot is
+
+The engine's own rows already end the walk through the ranges. A snapshot is the same thing at an earlier delta: every version alive there, with no `sys_to`. A read that ends by that
+delta would show the `sys_to` as current anyway. So it is a range whose two deltas are equal, written and confirmed by the same move, and scrubbed, listed and swept by the same code.
+
+We could instead have cut each version at the period's end and stored its rest in the next, which makes a period whole by itself. But history queries
+would have to stitch versions together again, and outside readers would see ends that never happened. As it is, snapshots only repeat versions. No rewrite reads one, a damaged one is
+deleted and made again, and backups leave them out. The documented DuckDB query still holds, because its bound on `sys_to` excludes them.
+
+## When a period closes
+
+The review proposed a week. For a quiet table of three billion rows that is 80 GB a week to save nothing, and for the main job's table a scan would read 1,000 times the table. So
+a period closes by size: at ten times its snapshot. Rows alone would not do: 20 quiet rows of 20 KB beside a busy counter make a snapshot
+with few rows and most of the bytes. The catalog knows neither number, so a copy weighs the snapshot, compressing a sixteenth of it, and gives up once it is too large.
+It is weighed again when the period has grown by a quarter.
+
+The bytes are compared before the period's ranges are joined. Versions of one key compress better side by side, so the share can end above a tenth.
+
+Old files are regrouped from the newest period backwards. Each snapshot is then read from one period, where going forwards would read all later history each time.
+
+A period of over a billion versions stays several ranges. One move for 30 billion would hold up the table's archiving for hours, and a change of leader would lose it.
+The catalog also keeps 300 bytes for each listing of 512 files. A listing of listings would make that one record, at the price of another level to read, mark and mend; it would save some 25 MB in seven years.
+
+## Tags
+
+We first meant to keep a tagged delta as a snapshot. But 84 month-ends of a quiet table would then take 84 times the room that keeping every delta does. So ranges
+are thinned instead: a move leaves out the versions that no tag sees. A version that ended in a range is seen by an earlier tag only if the last such tag sees it, so
+dropping a tag rewrites only the ranges up to the next.
+
+The engines can drop only a prefix of history. Teaching nine of them holes was the other way to free hot versions; moving what the tags see to the cold store needed no change in any.
+
+A scan now says what it needs. `changes()` and `RESTORE` need only their two ends, so they work from a tag. A copy that catches up needs every delta, and is refused and rebuilt.
+
+## `sys.cold_files`
+
+It read ahead as far as a rewrite could join, which failed past 65,536 files, and periods join far more. It now reads a whole table into a spool, and when a listing has gone it reads only the ranges that are new.

@@ -1,0 +1,31 @@
+package io.isochron.bench;
+
+import picocli.CommandLine.Option;
+
+/** The part of the command line for the long runs of history. */
+final class HistoryOptions {
+  @Option(names = "--by-policy", description = "Has hot_history make the move of --history.")
+  boolean byPolicy;
+
+  @Option(
+      names = "--day",
+      description = "Times instead a day's deltas in a row, with both history policies.")
+  boolean day;
+
+  @Option(names = "--day-deltas", paramLabel = "N", description = "How many, with --day.")
+  int dayDeltas = 720;
+
+  @Option(
+      names = "--years",
+      description = "Times instead old reads and a restart after years of small deltas.")
+  boolean years;
+
+  @Option(names = "--weeks", paramLabel = "N", description = "How many, with --years.")
+  int weeks = 365;
+
+  @Option(
+      names = "--week-deltas",
+      paramLabel = "N",
+      description = "The deltas that share a week's 80,640 changes.")
+  int weekDeltas = 5040;
+}
