@@ -4,9 +4,11 @@ import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.member.CatalogServer;
+import io.isochron.catalog.member.Previews;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.member.ReplicatedLog;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.Beacon;
 import io.isochron.catalog.wire.Replicated;
 import io.isochron.catalog.wire.Standing;
 import io.isochron.core.disk.Disk;
@@ -34,7 +36,20 @@ public final class MemoryLog implements ReplicatedLog {
   /** Forms a cluster of these nodes under the disk's cluster id, and serves its catalog. */
   public static MemoryLog serve(
       String name, Network network, Scheduler scheduler, Disk disk, List<Node> nodes) {
+    return serve(name, network, scheduler, disk, nodes, Beacon.NONE);
+  }
+
+  /** The same with a beacon, which the caller closes. */
+  public static MemoryLog serve(
+      String name,
+      Network network,
+      Scheduler scheduler,
+      Disk disk,
+      List<Node> nodes,
+      Beacon beacon) {
     MemoryLog log = new MemoryLog(name, new Replica(disk, scheduler), scheduler);
+    log.replica.showOn(beacon);
+    log.replica.previewWith(new Previews(log, network, scheduler));
     log.apply(new Entry(scheduler.now(), new Request.Bootstrap(disk.clusterId(), nodes)))
         .accepted();
     new CatalogServer(name, log.replica, log, scheduler::now, scheduler).serve(network);

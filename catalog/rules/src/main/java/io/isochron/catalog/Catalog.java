@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's link to the catalog, from the moment that its start is in the log. Thread-safe.
@@ -25,6 +26,11 @@ public interface Catalog {
 
   /** The newest state that this node has heard of. It never goes back. */
   CatalogState state();
+
+  /** As {@link #state}, for a caller whom another node has asked to read at this delta. */
+  default CatalogState stateKnowing(long delta) {
+    return state();
+  }
 
   /** Raised each time that {@link #state} moves on. */
   Signal changed();
@@ -44,6 +50,11 @@ public interface Catalog {
    * CatalogState#readsAs}. So it does not wait to hear of writes that open or end a stream.
    */
   CompletableFuture<CatalogState> freshForReads(Duration limit);
+
+  /** What {@link #freshForReads} would give, if that takes no message and no wait; else null. */
+  default @Nullable CatalogState freshNow() {
+    return null;
+  }
 
   /**
    * A state with every change that a client has been told of, but perhaps for small commits.

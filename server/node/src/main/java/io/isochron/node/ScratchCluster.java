@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.Beacon;
 import io.isochron.cold.store.ColdStore;
 import io.isochron.config.NodeConfig;
 import io.isochron.config.Roles;
@@ -50,6 +51,7 @@ final class ScratchCluster implements AutoCloseable {
   private final List<CatalogClient> catalogs = new ArrayList<>();
   private final List<Engine> engines = new ArrayList<>();
   private final String password = UUID.randomUUID().toString();
+  private final Beacon beacon = Beacon.create();
   private final Gateway gateway;
 
   /** {@code trouble} is told of what would stop a real node. */
@@ -67,7 +69,12 @@ final class ScratchCluster implements AutoCloseable {
     }
     Node member = nodes.getFirst();
     MemoryLog.serve(
-        member.name(), network(member.role()), scheduler, disk.folder(member.name()), nodes);
+        member.name(),
+        network(member.role()),
+        scheduler,
+        disk.folder(member.name()),
+        nodes,
+        beacon);
     for (Node node : nodes.subList(1, nodes.size())) {
       catalogs.add(
           CatalogClient.join(
@@ -134,6 +141,7 @@ final class ScratchCluster implements AutoCloseable {
   @Override
   public void close() {
     gateway.close();
+    beacon.close();
     catalogs.forEach(CatalogClient::close);
     scheduler.close();
     networks.values().forEach(NettyNetwork::close);

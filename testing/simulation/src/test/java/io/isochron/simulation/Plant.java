@@ -159,7 +159,8 @@ enum Plant {
                 assumed::complete,
                 _ ->
                     assumed.complete(
-                        new Standing((String) arguments[0], Long.MAX_VALUE, true, null, 0, 0)));
+                        new Standing(
+                            (String) arguments[0], Long.MAX_VALUE, true, null, 0, 0, null)));
             return assumed;
           });
     }

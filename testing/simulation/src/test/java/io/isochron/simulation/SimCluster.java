@@ -6,6 +6,7 @@ import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.member.AgreedTime;
 import io.isochron.catalog.member.CatalogServer;
 import io.isochron.catalog.member.ClusterClock;
+import io.isochron.catalog.member.Previews;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods;
@@ -171,6 +172,7 @@ final class SimCluster {
   private void startMember(SimNode node, SimProcess process, Network endpoint) {
     Replica replica = new Replica(new SimDisk(0).mount(), process);
     IdealLog.Member member = log.join(process, replica);
+    replica.previewWith(new Previews(member, endpoint, process, 1, Duration.ZERO));
 
     List<String> others = members().stream().filter(name -> !name.equals(node.name())).toList();
     ClusterClock agreed = new ClusterClock(endpoint, process, () -> 0, () -> Optional.of(others));

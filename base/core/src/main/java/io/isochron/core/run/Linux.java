@@ -48,6 +48,9 @@ public final class Linux {
   private static final int FADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
   private static final int CLOCK_MONOTONIC_RAW = 4;
+  private static final int MFD_CLOEXEC = 1;
+  private static final int PTHREAD_PROCESS_SHARED = 1;
+  private static final int PTHREAD_MUTEX_ROBUST = 1;
 
   /** Linked on first use, which takes some tens of milliseconds. */
   private static final class C {
@@ -184,6 +187,44 @@ public final class Linux {
       attributes.set(JAVA_LONG, 24, sliceNanos);
       return call(C.SYSTEM_CALL, SYS_SCHED_SETATTR, (long) thread, attributes, 0L);
     }
+  }
+
+  /** The descriptor of a new file that is only in memory, or -1. */
+  static int createMemoryFile(String name) {
+    if (Linker.nativeLinker().defaultLookup().find("memfd_create").isEmpty()) {
+      return -1;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      return (int)
+          invoke(
+              function("memfd_create", ADDRESS, JAVA_INT), arena.allocateFrom(name), MFD_CLOEXEC);
+    }
+  }
+
+  static void close(int descriptor) {
+    call(C.CLOSE, descriptor);
+  }
+
+  /** Makes a mutex that Linux marks if the calling thread dies holding it, and locks it. */
+  static boolean holdRobustMutex(MemorySegment mutex) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment kind = arena.allocate(JAVA_LONG);
+      return call(function("pthread_mutexattr_init", ADDRESS), kind)
+          && call(
+              function("pthread_mutexattr_setpshared", ADDRESS, JAVA_INT),
+              kind,
+              PTHREAD_PROCESS_SHARED)
+          && call(
+              function("pthread_mutexattr_setrobust", ADDRESS, JAVA_INT),
+              kind,
+              PTHREAD_MUTEX_ROBUST)
+          && call(function("pthread_mutex_init", ADDRESS, ADDRESS), mutex, kind)
+          && call(function("pthread_mutex_lock", ADDRESS), mutex);
+    }
+  }
+
+  static void releaseMutex(MemorySegment mutex) {
+    call(function("pthread_mutex_unlock", ADDRESS), mutex);
   }
 
   /** Sleeps for a millisecond. A virtual thread keeps its carrier meanwhile. */

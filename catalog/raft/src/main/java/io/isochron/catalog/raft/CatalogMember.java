@@ -6,6 +6,7 @@ import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.member.CatalogServer;
 import io.isochron.catalog.member.ClusterClock;
 import io.isochron.catalog.member.Format2Doubts;
+import io.isochron.catalog.member.Previews;
 import io.isochron.catalog.raft.MemberMethods.Export;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.Piece;
@@ -89,6 +90,7 @@ public final class CatalogMember implements AutoCloseable {
   }
 
   private void serveRun(RatisLog log) {
+    log.replica().previewWith(new Previews(log, network, scheduler));
     new CatalogServer(settings.name(), log.replica(), log, clock, scheduler)
         .awaiting(format2Doubts)
         .serve(network);

@@ -2,6 +2,7 @@ package io.isochron.catalog.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.catalog.wire.Beacon;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Scheduler;
@@ -27,6 +28,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -118,6 +120,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   private final Installs installs;
   private final ElectionTimeouts pace;
   private final PatientVotes votes;
+  private final Beacon beacon;
   private final Mandate mandate;
   private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
   private final Map<String, FollowerInfo> followers = new ConcurrentHashMap<>();
@@ -137,6 +140,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
       Installs installs,
       ElectionTimeouts pace,
       PatientVotes votes,
+      Beacon beacon,
       Mandate mandate,
       BooleanSupplier isStopped) {
     this.network = network;
@@ -145,6 +149,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
     this.installs = installs;
     this.pace = pace;
     this.votes = votes;
+    this.beacon = beacon;
     this.mandate = mandate;
     appends = new Appends(machine);
     inbox = new Inbox(isStopped);
@@ -349,6 +354,11 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   }
 
   private CompletableFuture<byte[]> sendAppend(AppendEntriesRequestProto request) {
+    for (LogEntryProto entry : request.getEntriesList()) {
+      if (entry.hasConfigurationEntry()) {
+        beacon.showVoters(entry.getIndex());
+      }
+    }
     long began = System.nanoTime();
     CompletableFuture<byte[]> reply = send(APPEND, request.getServerRequest(), request);
     return timed(reply, request.getEntriesCount() > 0, () -> pace.appended(began));

@@ -1,5 +1,6 @@
 package io.isochron.catalog.raft;
 
+import io.isochron.catalog.wire.Beacon;
 import io.isochron.core.run.Scheduler;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,14 +22,17 @@ final class PatientVotes {
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
 
   private final Scheduler scheduler;
+  private final Beacon beacon;
   private final BooleanSupplier isStopped;
   private final Consumer<Throwable> failed;
   private final ReentrantLock writing = new ReentrantLock();
   private long storedTerm;
   private volatile boolean waiting;
 
-  PatientVotes(Scheduler scheduler, BooleanSupplier isStopped, Consumer<Throwable> failed) {
+  PatientVotes(
+      Scheduler scheduler, Beacon beacon, BooleanSupplier isStopped, Consumer<Throwable> failed) {
     this.scheduler = scheduler;
+    this.beacon = beacon;
     this.isStopped = isStopped;
     this.failed = failed;
   }
@@ -47,6 +51,7 @@ final class PatientVotes {
 
       @Override
       public void persist(RaftStorageMetadata vote) throws IOException {
+        beacon.showTerm(vote.getTerm());
         try {
           while (!tryToPersist(file, vote)) {
             scheduler.sleep(BETWEEN_TRIES);

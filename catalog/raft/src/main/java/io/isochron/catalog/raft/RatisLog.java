@@ -7,6 +7,7 @@ import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.member.ReplicatedLog;
+import io.isochron.catalog.wire.Beacon;
 import io.isochron.catalog.wire.Replicated;
 import io.isochron.catalog.wire.Standing;
 import io.isochron.core.disk.LocalDisk;
@@ -73,6 +74,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
   private final Scheduler scheduler;
   private final Map<String, String> listed;
   private final Replica replica;
+  private final Beacon beacon = Beacon.create();
   private final RatisMachine machine;
   private final Installs installs;
   private final NetworkRpc rpc;
@@ -106,6 +108,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
     this.onDismissal = onDismissal;
     this.replica = replica;
     listed = settings.listed();
+    replica.showOn(beacon);
     UUID clusterId = replica.clusterId();
     RaftGroupId group = RaftGroupId.valueOf(clusterId);
     Path folder = storage.resolve(clusterId.toString());
@@ -124,7 +127,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
     installs =
         new Installs(
             machine, new LocalDisk(folder.resolve(RaftStorageDirectory.TMP_DIR_NAME), clusterId));
-    PatientVotes votes = new PatientVotes(scheduler, stopped::get, this::fail);
+    PatientVotes votes = new PatientVotes(scheduler, beacon, stopped::get, this::fail);
     rpc =
         new NetworkRpc(
             network,
@@ -133,6 +136,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
             installs,
             pace,
             votes,
+            beacon,
             new Mandate(settings.name(), this::fail),
             stopped::get);
     try {
@@ -147,6 +151,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
               .setParameters(rpc.asParameters())
               .build();
     } catch (IOException e) {
+      beacon.close();
       throw fatalUnlessFull(e);
     }
     try {
@@ -157,6 +162,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
       throw fatalUnlessFull(e);
     }
     RatisInternals.setVoteFile(division, votes::around);
+    beacon.showTerm(division.getInfo().getCurrentTerm());
     pace.govern(division);
     RatisInternals.answerFromTheLog(division, machine::isLogThread);
     machine.follow(division.getRaftLog());
@@ -525,6 +531,7 @@ final class RatisLog implements ReplicatedLog, AutoCloseable {
   @Override
   public void close() {
     stopped.set(true);
+    beacon.close();
     // Ratis waits for ever if its state machine fails while it closes.
     invariant(
         scheduler.awaitDone(scheduler.spawn(Futures.asSupplier(this::closeServer)), CLOSING),

@@ -2,6 +2,7 @@ package io.isochron.catalog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.catalog.wire.Beacon;
 import io.isochron.core.run.SystemScheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -56,7 +57,8 @@ class PatientVotesTest {
   void twoVotesAtOnceAreStoredInTurnAndNeverLowerTheTerm(long second, String expected)
       throws Exception {
     try (SystemScheduler scheduler = new SystemScheduler(1, _ -> steps.add("halt"))) {
-      PatientVotes votes = new PatientVotes(scheduler, () -> false, _ -> steps.add("fail"));
+      PatientVotes votes =
+          new PatientVotes(scheduler, Beacon.NONE, () -> false, _ -> steps.add("fail"));
       List<FutureTask<Void>> both = List.of(begin(votes, 5), begin(votes, second));
       sync.complete(null);
       for (FutureTask<Void> vote : both) {

@@ -150,6 +150,7 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     poller.start();
     boot = start(nodeName, address, heapBytes);
     follower.guard(boot);
+    network.serve(CatalogMethods.PREVIEW, feed::preview);
     network.serve(CatalogMethods.KNOWN, _ -> CompletableFuture.completedFuture(feed.known(found)));
     network.serve(
         CatalogMethods.LAST_SEEN, _ -> CompletableFuture.completedFuture(follower.seen()));
@@ -247,6 +248,16 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   @Override
   public CompletableFuture<CatalogState> freshForReads(Duration limit) {
     return freshReads.freshForReads(limit);
+  }
+
+  @Override
+  public @Nullable CatalogState freshNow() {
+    return freshReads.freshNow();
+  }
+
+  @Override
+  public CatalogState stateKnowing(long delta) {
+    return follower.stateKnowingDelta(delta);
   }
 
   @Override

@@ -12,12 +12,15 @@ import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.CatalogMethods.Event;
 import io.isochron.catalog.wire.CatalogMethods.Known;
 import io.isochron.catalog.wire.CatalogMethods.News;
+import io.isochron.catalog.wire.CatalogMethods.Preview;
 import io.isochron.catalog.wire.Seen;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Done;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.run.Signal;
 import io.isochron.core.run.Watermark;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -30,12 +33,20 @@ final class CatalogMirror {
   /** For the nodes that poll this one, seldom more than a moment behind, and for a recovery. */
   private static final int RELAY_BYTES = 1 << 20;
 
+  /** A state that was replayed from a preview, and that follows the latest. */
+  private record Prepared(Event event, CatalogState state) {}
+
   private final Scheduler scheduler;
   private final Signal changed = new Signal();
   private final Watermark reached = new Watermark();
   private final Feed feed;
+
+  /** Held while events are replayed. The lock on this is only ever held for a moment. */
+  private final Object replaying = new Object();
+
   private volatile Runnable whenAwaited = () -> {};
   private volatile @Nullable Boot boot;
+  private volatile @Nullable Prepared prepared;
   private volatile boolean stopped;
 
   CatalogMirror(Scheduler scheduler) {
@@ -81,9 +92,11 @@ final class CatalogMirror {
 
   /** Completes once the state has this index, which must be one that the catalog has reached. */
   CompletableFuture<CatalogState> reach(long index) {
-    if (state().index() < index) {
-      whenAwaited.run();
+    CatalogState now = state();
+    if (now.index() >= index) {
+      return CompletableFuture.completedFuture(now);
     }
+    whenAwaited.run();
     return reached.reach(index).thenApply(_ -> state());
   }
 
@@ -105,9 +118,12 @@ final class CatalogMirror {
 
   /** Takes a whole state, unless it has a later one. */
   void advance(CatalogState whole) {
-    synchronized (this) {
-      if (whole.index() > state().index()) {
-        feed.reset(whole);
+    synchronized (replaying) {
+      synchronized (this) {
+        if (whole.index() > state().index()) {
+          feed.reset(whole);
+          prepared = null;
+        }
       }
     }
     announce();
@@ -115,24 +131,82 @@ final class CatalogMirror {
 
   /** Replays those that it lacks of some events, which follow a state that it has had. */
   void advance(List<Event> events) {
-    synchronized (this) {
+    boolean isNews = !events.isEmpty() && takePrepared(events.getLast().index());
+    synchronized (replaying) {
       CatalogState next = state();
       List<Feed.Kept> replayed = new ArrayList<>();
       for (Event event : events) {
         if (event.index() > next.index()) {
-          next = Rules.apply(next, event.index(), Entry.decode(event.entry()), Labels.NONE).state();
-          invariant(
-              next.index() == event.index(),
-              "an entry that changed the leader's state changes a follower's");
+          next = replay(next, event);
           replayed.add(new Feed.Kept(event, next.stampedAt()));
         }
       }
-      if (replayed.isEmpty()) {
-        return;
-      }
-      feed.publish(replayed, next);
+      isNews |= add(replayed, next);
     }
-    announce();
+    if (isNews) {
+      announce();
+    }
+  }
+
+  private static CatalogState replay(CatalogState state, Event event) {
+    CatalogState next =
+        Rules.apply(state, event.index(), Entry.decode(event.entry()), Labels.NONE).state();
+    invariant(
+        next.index() == event.index(),
+        "an entry that changed the leader's state changes a follower's");
+    return next;
+  }
+
+  /** A prepared state may have been taken while the events were replayed. */
+  private synchronized boolean add(List<Feed.Kept> events, CatalogState next) {
+    long had = state().index();
+    if (next.index() <= had) {
+      return false;
+    }
+    int known = events.getFirst().event().index() <= had ? 1 : 0;
+    feed.add(events.subList(known, events.size()), next);
+    prepared = null;
+    return true;
+  }
+
+  /** Replays an event on the side, so that nobody need wait for that once it is published. */
+  CompletableFuture<Done> preview(Preview preview) {
+    return reach(preview.after().index())
+        .thenApply(
+            _ -> {
+              synchronized (replaying) {
+                CatalogState now = state();
+                if (preview
+                    .after()
+                    .equals(new Known(now.clusterId(), now.index(), now.stampedAt()))) {
+                  prepared = new Prepared(preview.event(), replay(now, preview.event()));
+                }
+              }
+              return Done.DONE;
+            });
+  }
+
+  /** The state, given that the catalog has published this index. It waits for no replay. */
+  CatalogState stateKnowing(long published) {
+    if (takePrepared(published)) {
+      scheduler.after(Duration.ZERO, this::announce);
+    }
+    return state();
+  }
+
+  /** The same, given that the catalog has published this delta. */
+  CatalogState stateKnowingDelta(long delta) {
+    Prepared next = prepared;
+    return next == null || next.state.lastDelta() > delta
+        ? state()
+        : stateKnowing(next.state.index());
+  }
+
+  private boolean takePrepared(long published) {
+    Prepared next = prepared;
+    return next != null
+        && next.state.index() <= published
+        && add(List.of(new Feed.Kept(next.event, next.state.stampedAt())), next.state);
   }
 
   /** Answers another node's poll. One that is too far behind has to ask the leader. */
@@ -144,6 +218,7 @@ final class CatalogMirror {
   private void announce() {
     haltIfEnded();
     reached.raise(state().index());
+    feed.wakeAll();
     changed.raise();
   }
 

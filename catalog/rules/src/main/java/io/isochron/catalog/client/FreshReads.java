@@ -80,7 +80,19 @@ final class FreshReads {
   }
 
   CompletableFuture<CatalogState> freshForReads(Duration limit) {
-    return await(forReads.own.get(), limit);
+    CatalogState fresh = freshNow();
+    return fresh != null
+        ? CompletableFuture.completedFuture(fresh)
+        : await(forReads.own.get(), limit);
+  }
+
+  @Nullable CatalogState freshNow() {
+    long readIndex = freshness.readIndexNow();
+    if (readIndex == Freshness.UNKNOWN) {
+      return null;
+    }
+    CatalogState state = follower.stateKnowing(readIndex);
+    return state.index() >= readIndex ? state : null;
   }
 
   private CompletableFuture<CatalogState> await(Queue queue, Duration limit) {
@@ -143,7 +155,7 @@ final class FreshReads {
             });
 
     void serveOnceAt(long index, long check) {
-      if (follower.state().index() >= index) {
+      if (follower.stateKnowing(index).index() >= index) {
         serve(check);
       } else if (queues.stream().anyMatch(queue -> queue.oldestCheck <= check)) {
         Futures.always(follower.reach(index), () -> serve(check));

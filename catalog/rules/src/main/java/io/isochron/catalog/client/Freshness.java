@@ -5,6 +5,9 @@ import java.util.concurrent.CompletableFuture;
 /** A way to learn, resting on no clock, how far the catalog has got. */
 @FunctionalInterface
 interface Freshness {
+  /** An index that no state reaches. */
+  long UNKNOWN = Long.MAX_VALUE;
+
   /**
    * How far a node must follow the feed.
    *
@@ -18,4 +21,9 @@ interface Freshness {
    * without waiting for it.
    */
   CompletableFuture<Proof> check();
+
+  /** The read index of a proof that takes no message and no wait, or else {@link #UNKNOWN}. */
+  default long readIndexNow() {
+    return UNKNOWN;
+  }
 }

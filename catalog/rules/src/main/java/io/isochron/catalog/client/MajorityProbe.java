@@ -1,5 +1,7 @@
 package io.isochron.catalog.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.Standing;
@@ -33,6 +35,21 @@ final class MajorityProbe implements Freshness {
   /** A member is late after this many usual waits. */
   private static final int USUAL_TIMES = 4;
 
+  /**
+   * No answer depends on this time. It only makes a node that is cut off refuse its reads, even
+   * while nothing commits, so that its clients go elsewhere.
+   */
+  private static final long BEACONS_SERVE_NANOS = 100_000_000;
+
+  /** How often a node probes while beacons serve its reads... */
+  private static final long RENEWAL_NANOS = 10_000_000;
+
+  /** ...and how soon after a new entry, which a quiet majority needs it to know of. */
+  private static final long EARLY_RENEWAL_NANOS = 500_000;
+
+  /** The beacons that a probe found, and when it began. */
+  private record Nearby(Beacons.Quorum quorum, long since) {}
+
   /** A committed place in the log, with the voters there and a state that holds all before it. */
   private record Anchor(long committed, Standing.Electorate voters, Proof state) {}
 
@@ -63,7 +80,10 @@ final class MajorityProbe implements Freshness {
   private final AtomicReference<@Nullable Anchor> newest = new AtomicReference<>();
   private final MedianLatency usual =
       new MedianLatency(Duration.ofNanos(200_000), Duration.ofMillis(20));
+  private final Beacons beacons = new Beacons();
   private volatile @Nullable Roll roll;
+  private volatile @Nullable Nearby nearby;
+  private volatile long renewedAt;
 
   /** A leader and those who last confirmed it; empty until there are any. */
   private volatile List<Member> quorum = List.of();
@@ -81,6 +101,7 @@ final class MajorityProbe implements Freshness {
     this.seeds = seeds;
     this.follower = follower;
     this.leader = leader;
+    renewedAt = clock.nanoTime();
   }
 
   @Override
@@ -93,6 +114,22 @@ final class MajorityProbe implements Freshness {
     }
     round.ask(arePrompt ? few : members());
     return round.fresh;
+  }
+
+  @Override
+  public long readIndexNow() {
+    Nearby near = nearby;
+    if (near == null) {
+      return UNKNOWN;
+    }
+    long now = clock.nanoTime();
+    long readIndex = now - near.since < BEACONS_SERVE_NANOS ? near.quorum.readIndex() : UNKNOWN;
+    if (readIndex != UNKNOWN
+        && now - renewedAt > (near.quorum.hasMovedOn() ? EARLY_RENEWAL_NANOS : RENEWAL_NANOS)) {
+      renewedAt = now;
+      Futures.bestEffort(check(), "probing beside the beacons");
+    }
+    return readIndex;
   }
 
   private boolean isPrompt(Member member, long now) {
@@ -206,6 +243,9 @@ final class MajorityProbe implements Freshness {
         if (confirmed != null) {
           hasConfirmed = true;
           quorum = fewestOf(confirmed);
+          Beacons.Quorum near =
+              beacons.quorumOf(confirmed, requireNonNull(confirmed.lead()), tally.answers());
+          nearby = near == null ? null : new Nearby(near, began);
         }
       }
       if (confirmed != null) {

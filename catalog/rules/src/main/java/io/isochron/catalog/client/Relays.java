@@ -21,9 +21,6 @@ record Relays(Map<String, Node> nodes, @Nullable String parent, Duration gap) {
   private static final Duration LEAST_GAP = Duration.ofMillis(5);
   private static final Duration GAP_A_NODE = Duration.ofMillis(1).dividedBy(10);
 
-  /** Point reads wait for the nodes of this engine to hear of a commit. */
-  private static final String PROMPTEST_ENGINE = "memory";
-
   /** A gateway's clients wait for every entry, so it polls the leader, and with no pause. */
   static Relays of(Map<String, Node> nodes, String self) {
     Node own = nodes.get(self);
@@ -33,7 +30,9 @@ record Relays(Map<String, Node> nodes, @Nullable String parent, Duration gap) {
     List<Node> engines =
         nodes.values().stream()
             .filter(node -> node.isEngine() && node.up())
-            .sorted(Comparator.comparing((Node node) -> !isPrompt(node)).thenComparing(Node::name))
+            .sorted(
+                Comparator.comparing((Node node) -> !node.servesPointReads())
+                    .thenComparing(Node::name))
             .toList();
     int place = engines.indexOf(own);
     return new Relays(
@@ -42,17 +41,13 @@ record Relays(Map<String, Node> nodes, @Nullable String parent, Duration gap) {
         Collections.max(List.of(LEAST_GAP, GAP_A_NODE.multipliedBy(nodes.size()))));
   }
 
-  private static boolean isPrompt(Node node) {
-    return node.role().equals(PROMPTEST_ENGINE);
-  }
-
   /** The commit of a large write follows other entries closely, and must not fall in the gap. */
   boolean skipsGap(CatalogState state, String self) {
     Node own = nodes.get(self);
     return gap.isZero()
         || (parent == null
             && own != null
-            && isPrompt(own)
+            && own.servesPointReads()
             && state.writes().values().stream().anyMatch(write -> !write.brief()));
   }
 }

@@ -18,6 +18,10 @@ final class Tally {
     answers.add(answer);
   }
 
+  List<Standing> answers() {
+    return answers;
+  }
+
   /** A leader that nobody can have replaced, since a majority of its voters knows no later term. */
   @Nullable Standing confirmedLeader() {
     for (Standing leader : answers) {

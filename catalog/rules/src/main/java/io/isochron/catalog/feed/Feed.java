@@ -35,7 +35,6 @@ public final class Feed {
   private final NavigableMap<Long, Kept> events = new TreeMap<>();
   private Map<Poll, Scheduler.Timer> polls = new LinkedHashMap<>();
   private volatile CatalogState state = CatalogState.UNFORMED;
-  private volatile long readIndex;
   private long keptBytes;
 
   /** Every event after this index is kept. */
@@ -53,14 +52,6 @@ public final class Feed {
     return state;
   }
 
-  /**
-   * The index since which no entry has changed what a read of a table gives, though it may have
-   * opened or ended a write. It is never behind that of a {@link #state} taken earlier.
-   */
-  public long readIndex() {
-    return readIndex;
-  }
-
   /** Adds the events that led from the last state to the next. */
   public void publish(List<Kept> latest, CatalogState next) {
     add(latest, next);
@@ -69,9 +60,6 @@ public final class Feed {
 
   /** The same, but the polls that wait go on waiting until {@link #wakeAll}. */
   public synchronized void add(List<Kept> latest, CatalogState next) {
-    if (!next.readsAs(state)) {
-      readIndex = next.index();
-    }
     state = next;
     for (Kept kept : latest) {
       events.put(kept.event.index(), kept);
@@ -87,7 +75,6 @@ public final class Feed {
 
   public void reset(CatalogState next) {
     synchronized (this) {
-      readIndex = next.index();
       state = next;
       events.clear();
       keptBytes = 0;

@@ -37,7 +37,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Answers {@link CatalogMethods} from a replica and its log. */
 public final class CatalogServer {
@@ -80,7 +79,8 @@ public final class CatalogServer {
         _ ->
             CompletableFuture.completedFuture(
                 CatalogMethods.Members.among(replica.state().nodes())));
-    network.serve(CatalogMethods.SUBMIT, this::submit);
+    network.serve(
+        CatalogMethods.SUBMIT, proposal -> asLeader(proposal.clusterId(), () -> submit(proposal)));
     network.serve(CatalogMethods.FEED, this::poll);
 
     network.serve(
@@ -100,7 +100,6 @@ public final class CatalogServer {
   }
 
   private CompletableFuture<Outcome> submit(Proposal proposal) {
-    requireLeaderOf(proposal.clusterId());
     if (!(proposal.request() instanceof Request.Start
         || proposal.request() instanceof Request.Submit)) {
       throw SqlState.NOT_PERMITTED.error(
@@ -153,8 +152,7 @@ public final class CatalogServer {
 
   /** Followers hear of a commit later than the leader does, so they leave the feed to it. */
   private CompletableFuture<News> poll(Known known) {
-    requireLeaderOf(known.clusterId());
-    return source.poll(known);
+    return asLeader(known.clusterId(), () -> source.poll(known));
   }
 
   /** A run that a recovery has ended would take this log's indexes for those of its own. */
@@ -171,26 +169,52 @@ public final class CatalogServer {
     long term = log.term();
     Standing.Lead lead = log.lead(term);
     boolean quiet = log.isQuietAfter(probe.committed());
+    Replica.Published published = replica.published();
     // Once deposed, a member may take another leader's voters and commit index.
     long termAfter = log.term();
-    if (lead == null || termAfter != term) {
-      return CompletableFuture.completedFuture(standing(termAfter, quiet, null));
-    }
-    // States skip the entries that change nothing, so only the replica can tell which one is fresh.
-    return replica.reach(lead.committed()).thenApply(_ -> standing(term, quiet, lead));
+    return CompletableFuture.completedFuture(
+        new Standing(
+            name,
+            termAfter,
+            quiet,
+            lead == null || termAfter != term
+                ? null
+                : new Standing.Lead(Math.min(lead.committed(), published.entry()), lead.voters()),
+            published.stateIndex(),
+            published.readIndex(),
+            replica.beacon().name()));
   }
 
-  private Standing standing(long term, boolean quiet, Standing.@Nullable Lead lead) {
-    long stateIndex = replica.state().index();
-    return new Standing(name, term, quiet, lead, stateIndex, replica.feed().readIndex());
+  /**
+   * Answers only if this member has led in one term throughout. As a follower it may apply an entry
+   * before its leader has published that, and a probe would then miss what a client has been told.
+   */
+  private <R> CompletableFuture<R> asLeader(UUID clusterId, Supplier<CompletableFuture<R>> answer) {
+    requireCluster(clusterId);
+    long term = log.term();
+    if (log.lead(term) == null) {
+      throw notLeading();
+    }
+    return answer
+        .get()
+        .thenApply(
+            answered -> {
+              if (log.term() != term) {
+                throw notLeading();
+              }
+              return answered;
+            });
   }
 
   private <R> CompletableFuture<R> search(Known known, Supplier<R> answer) {
-    requireLeaderOf(known.clusterId());
-    if (replica.state().index() < known.index()) {
-      throw SqlState.NODE_UNREACHABLE.error(name + " is still catching up");
-    }
-    return scheduler.compute(Scheduler.Pool.LOOKUP, answer);
+    return asLeader(
+        known.clusterId(),
+        () -> {
+          if (replica.state().index() < known.index()) {
+            throw SqlState.NODE_UNREACHABLE.error(name + " is still catching up");
+          }
+          return scheduler.compute(Scheduler.Pool.LOOKUP, answer);
+        });
   }
 
   private Events events(long after) {
@@ -265,7 +289,11 @@ public final class CatalogServer {
   private void requireLeaderOf(UUID clusterId) {
     requireCluster(clusterId);
     if (!log.isLeader()) {
-      throw SqlState.NODE_UNREACHABLE.error(name + " does not lead the catalog");
+      throw notLeading();
     }
+  }
+
+  private IsochronException notLeading() {
+    return SqlState.NODE_UNREACHABLE.error(name + " does not lead the catalog");
   }
 }

@@ -7,14 +7,13 @@ import io.isochron.catalog.machine.Machine;
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Step;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.wire.Beacon;
 import io.isochron.catalog.wire.CatalogMethods.Event;
 import io.isochron.core.disk.Disk;
-import io.isochron.core.run.Done;
 import io.isochron.core.run.Scheduler;
-import io.isochron.core.run.Watermark;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * One member's copy of the catalog. One thread at a time applies, snapshots and restores, and may
@@ -24,6 +23,21 @@ public final class Replica {
   /** All that a replica holds, but for the files of its history. */
   public record Image(Machine.Image machine, History.Image history) {}
 
+  /**
+   * How far a replica has got. Nobody has heard of a later entry from it.
+   *
+   * @param entry the last that it has applied or skipped
+   * @param stateIndex that of its state there
+   * @param readIndex that of the last state that changed what a read of a table gives
+   */
+  record Published(long entry, long stateIndex, long readIndex) {}
+
+  /** Sees each entry that makes a delta before it is published, and may hold it up briefly. */
+  @FunctionalInterface
+  public interface Previewer {
+    void preview(CatalogState before, Event event, DeltaRecord delta);
+  }
+
   /** A node that is further behind than this gets a whole state. */
   private static final int FEED_BYTES = 16 << 20;
 
@@ -32,7 +46,9 @@ public final class Replica {
   private final UUID clusterId;
   private final History history;
   private final Feed feed;
-  private final Watermark applied = new Watermark();
+  private volatile Published published = new Published(0, 0, 0);
+  private volatile Beacon beacon = Beacon.NONE;
+  private volatile Previewer previewer = (_, _, _) -> {};
   private Machine machine;
   private int unannounced;
 
@@ -46,6 +62,16 @@ public final class Replica {
     history = new History(disk, segmentDeltas);
     feed = new Feed(scheduler, FEED_BYTES);
     machine = new Machine(history);
+  }
+
+  /** From now on shows its states there. Not beside {@link #apply}. */
+  public void showOn(Beacon own) {
+    own.showApplied(published.entry, published.readIndex);
+    beacon = own;
+  }
+
+  public void previewWith(Previewer chosen) {
+    previewer = chosen;
   }
 
   public UUID clusterId() {
@@ -75,26 +101,34 @@ public final class Replica {
     Entry decoded = Entry.decode(logged);
     boolean begins = decoded.audited() && term > state().lineage().term();
     Step step = machine.apply(index, begins ? decoded.beginning(term) : decoded);
-    history.skip(step.state().gaps());
+    CatalogState next = step.state();
+    Event event = new Event(index, begins ? decoded.beginning(term).encode() : logged);
+    if (!step.deltas().isEmpty()) {
+      previewer.preview(state(), event, step.deltas().getLast());
+    }
+    publish(index, next.index(), next.readsAs(state()) ? published.readIndex : next.index());
+    history.skip(next.gaps());
     step.deltas().forEach(history::add);
     step.events().forEach(history::add);
-    if (step.state().index() == index) {
-      byte[] entry = begins ? decoded.beginning(term).encode() : logged;
+    if (next.index() == index) {
       unannounced++;
-      feed.add(
-          List.of(new Feed.Kept(new Event(index, entry), step.state().stampedAt())), step.state());
+      feed.add(List.of(new Feed.Kept(event, next.stampedAt())), next);
     }
     if (index >= committed || unannounced >= MOST_UNANNOUNCED) {
       announce();
     }
-    applied.raise(index);
     return step.outcome();
+  }
+
+  private void publish(long entry, long stateIndex, long readIndex) {
+    beacon.showApplied(entry, readIndex);
+    published = new Published(entry, stateIndex, readIndex);
   }
 
   /** Passes a committed entry that is the log's own, such as the one that begins a term. */
   public void skip(long index) {
+    publish(index, published.stateIndex, published.readIndex);
     announce();
-    applied.raise(index);
   }
 
   private void announce() {
@@ -115,6 +149,8 @@ public final class Replica {
   }
 
   public void restore(Image image, History.Source source) {
+    long index = image.machine().state().index();
+    publish(index, index, index);
     history.skip(image.machine().state().gaps());
     history.restore(image.history(), source);
     machine = new Machine(image.machine(), history);
@@ -135,9 +171,12 @@ public final class Replica {
     return feed;
   }
 
-  /** Completes once the entry at this index has been applied or skipped. */
-  CompletableFuture<Done> reach(long index) {
-    return applied.reach(index);
+  Published published() {
+    return published;
+  }
+
+  Beacon beacon() {
+    return beacon;
   }
 
   History history() {

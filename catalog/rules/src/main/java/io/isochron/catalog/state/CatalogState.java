@@ -193,9 +193,22 @@ public record CatalogState(
   @SuppressWarnings("ReferenceEquality") // States share the parts that did not change.
   public boolean readsAs(CatalogState other) {
     return lastDelta == other.lastDelta
-        && tables == other.tables
         && access == other.access
-        && recoveries == other.recoveries;
+        && recoveries == other.recoveries
+        && (tables == other.tables || differOnlyInLocksAndShards(tables, other.tables));
+  }
+
+  /** Within one delta a shard changes only in where its rows are, which each copy checks itself. */
+  private static boolean differOnlyInLocksAndShards(
+      Map<Integer, Table> these, Map<Integer, Table> those) {
+    for (Table table : these.values()) {
+      Table other = those.get(table.id());
+      if (other == null
+          || !table.equals(other.withLock(table.lockedBy()).withShards(table.shards()))) {
+        return false;
+      }
+    }
+    return these.size() == those.size();
   }
 
   /** What the user of this name may do and see. */

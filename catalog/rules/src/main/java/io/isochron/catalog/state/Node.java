@@ -40,6 +40,13 @@ public record Node(
     return !role.equals(CATALOG) && !role.equals(GATEWAY);
   }
 
+  /**
+   * Whether point reads go through it while all is well, and so wait for it to hear of a commit.
+   */
+  public boolean servesPointReads() {
+    return role.equals(GATEWAY) || role.equals("memory");
+  }
+
   public Boot currentBoot() {
     return new Boot(name, boot);
   }

@@ -57,6 +57,10 @@ public final class CatalogMethods {
   public static final Method<Known, News> RELAY =
       Method.of("catalog.relay", Lane.CONTROL, Known.class, News.class);
 
+  /** Answered by every node that follows the feed, once it has replayed the entry on the side. */
+  public static final Method<Preview, Done> PREVIEW =
+      Method.of("catalog.preview", Lane.CONTROL, Preview.class, Done.class);
+
   /** Answered by every member that has passed its start gate, whether or not it leads. */
   public static final Method<Probe, Standing> PROBE =
       Method.of("catalog.probe", Lane.LOOKUP, Probe.class, Standing.class);
@@ -153,6 +157,9 @@ public final class CatalogMethods {
 
   /** An encoded entry that changed the state, and that can be replayed without the history. */
   public record Event(long index, byte[] entry) {}
+
+  /** A committed event that no client may hear of yet, and the state that it follows. */
+  public record Preview(Known after, Event event) {}
 
   /** Every event after the caller's index up to some point, or else the start of a whole state. */
   public record News(List<Event> events, @Nullable Piece state) {}

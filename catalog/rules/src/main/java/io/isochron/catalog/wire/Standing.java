@@ -1,5 +1,6 @@
 package io.isochron.catalog.wire;
 
+import io.isochron.core.run.SharedWords;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -11,9 +12,16 @@ import org.jspecify.annotations.Nullable;
  * @param lead null unless it leads in this term, and has committed in it
  * @param stateIndex that of its state, which at a leader holds all that {@code lead} has committed
  * @param readIndex that of the last state that changed what a read of a table gives
+ * @param beacon where this run's {@link Beacon} is, if it has one
  */
 public record Standing(
-    String member, long term, boolean quiet, @Nullable Lead lead, long stateIndex, long readIndex) {
+    String member,
+    long term,
+    boolean quiet,
+    @Nullable Lead lead,
+    long stateIndex,
+    long readIndex,
+    SharedWords.@Nullable Name beacon) {
 
   /** A leader's commit index, and the latest voters in its log. */
   public record Lead(long committed, Electorate voters) {}

@@ -6,6 +6,7 @@ import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Outcome;
 import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.member.CatalogServer;
+import io.isochron.catalog.member.Previews;
 import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.member.ReplicatedLog;
 import io.isochron.catalog.state.Node;
@@ -50,6 +51,7 @@ final class SimCatalog {
     final String name;
     final SimProcess process;
     final Replica replica;
+    final Network door;
     int applied;
     boolean believesItLeads;
     long term;
@@ -58,8 +60,8 @@ final class SimCatalog {
       this.name = name;
       process = processes.computeIfAbsent(name, world::newProcess);
       replica = new Replica(new SimDisk(0).mount(), process);
-      new CatalogServer(name, replica, this, process::now, process)
-          .serve(network.attach(process, name));
+      door = network.attach(process, name);
+      new CatalogServer(name, replica, this, process::now, process).serve(door);
     }
 
     Outcome catchUp() {
@@ -128,6 +130,23 @@ final class SimCatalog {
     entries.add(new Entry(Instant.EPOCH, new Request.Bootstrap(SimDisk.CLUSTER, nodes)).encode());
     MEMBERS.forEach(name -> members.put(name, new Member(name)));
     elect(leader);
+  }
+
+  /** Has the leader preview every commit. */
+  SimCatalog previewing(Duration patience) {
+    members
+        .values()
+        .forEach(it -> it.replica.previewWith(new Previews(it, it.door, it.process, 0, patience)));
+    return this;
+  }
+
+  /** Commits an entry that only this follower applies. */
+  void commitUnappliedByTheLeader(String follower) {
+    entries.add(new Entry(Instant.EPOCH, new Request.Start("gateway-2", 0, 1, 0)).encode());
+    Member member = members.get(follower);
+    member.term = members.get(leader).term;
+    member.believesItLeads = false;
+    member.catchUp();
   }
 
   /** The old leader finds out by itself after a second, as Raft's does. */

@@ -13,11 +13,11 @@ class TallyTest {
       new Electorate(2, Set.of("a", "d", "e"), Set.of("a", "b", "c"));
 
   private static Standing leader(String name, long term, Electorate voters) {
-    return new Standing(name, term, false, new Standing.Lead(9, voters), 7, 7);
+    return new Standing(name, term, false, new Standing.Lead(9, voters), 7, 7, null);
   }
 
   private static Standing follower(String name, long term) {
-    return new Standing(name, term, true, null, 0, 0);
+    return new Standing(name, term, true, null, 0, 0, null);
   }
 
   private static Tally of(Standing... answers) {

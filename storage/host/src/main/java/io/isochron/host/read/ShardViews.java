@@ -53,7 +53,7 @@ final class ShardViews {
    * before this node. The wait takes no virtual thread, since just then applies fill their cores.
    */
   <T> CompletableFuture<T> onceHeardOf(long delta, Supplier<CompletableFuture<T>> read) {
-    if (catalog.state().lastDelta() >= delta) {
+    if (catalog.stateKnowing(delta).lastDelta() >= delta) {
       return scheduler.contain(read);
     }
     BooleanSupplier heard = () -> catalog.state().lastDelta() >= delta;

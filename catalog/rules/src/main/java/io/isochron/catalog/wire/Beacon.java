@@ -1,0 +1,83 @@
+package io.isochron.catalog.wire;
+
+import io.isochron.core.run.SharedWords;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one run of a member would answer to a probe, kept where the nodes on its machine can read it
+ * at any time. The member shows each number before it acts on it. Thread-safe.
+ */
+public final class Beacon implements AutoCloseable {
+  /** That of a member which can only be probed. */
+  public static final Beacon NONE = new Beacon(null);
+
+  private static final int TERM = 0;
+  private static final int VOTERS_INDEX = 1;
+  private static final int ENTRY = 2;
+  private static final int READ_INDEX = 3;
+
+  /** Another process's beacon. */
+  public record View(SharedWords words) {
+    /** A run that has ended says nothing of the member, which may have voted since. */
+    public boolean knowsNoTermAfter(long term) {
+      return words.get(TERM) <= term && words.hasWriter();
+    }
+
+    public long votersIndex() {
+      return words.get(VOTERS_INDEX);
+    }
+
+    public long entry() {
+      return words.get(ENTRY);
+    }
+
+    public long readIndex() {
+      return words.get(READ_INDEX);
+    }
+  }
+
+  private final SharedWords.@Nullable Writer words;
+
+  private Beacon(SharedWords.@Nullable Writer words) {
+    this.words = words;
+  }
+
+  /** One that shows nothing where the system cannot share memory. */
+  public static Beacon create() {
+    return new Beacon(SharedWords.Writer.create().orElse(null));
+  }
+
+  public SharedWords.@Nullable Name name() {
+    return words == null ? null : words.name();
+  }
+
+  /** Before the member votes in a term. */
+  public void showTerm(long term) {
+    raise(TERM, term);
+  }
+
+  /** Before a leader sends anyone the entry at this index, which sets the voters. */
+  public void showVoters(long index) {
+    raise(VOTERS_INDEX, index);
+  }
+
+  /** Before the member tells anyone of an entry that it has applied. */
+  public void showApplied(long entry, long readIndex) {
+    raise(ENTRY, entry);
+    raise(READ_INDEX, readIndex);
+  }
+
+  private void raise(int word, long value) {
+    if (words != null) {
+      words.raise(word, value);
+    }
+  }
+
+  /** Before another run of the member begins. */
+  @Override
+  public void close() {
+    if (words != null) {
+      words.close();
+    }
+  }
+}
