@@ -48,6 +48,39 @@ public final class KeySort {
   }
 
   /**
+   * As {@link #lastOfEachKey}, for the first {@code count} of some signed numbers. Returns -1 if
+   * they lie too far apart to be sorted in two passes.
+   */
+  public int lastOfEachNumber(long[] numbers, int count, int[] order) {
+    reserve(count);
+    long[] words = entries;
+    System.arraycopy(numbers, 0, words, 0, count);
+    int mostBits = 2 * Math.min(MOST_DIGIT_BITS + 2, width(count) + 1);
+    int width = narrow(words, 0, count, mostBits);
+    if (width > mostBits) {
+      return -1;
+    }
+    for (int i = 0; i < count; i++) {
+      words[i] = words[i] << Integer.SIZE | i;
+    }
+    radixSort(0, count, Math.ceilDiv(width, 2));
+    int kept = 0;
+    for (int i = 0; i < count - 1; i++) {
+      order[kept] = (int) words[i];
+      kept += (int) (-((words[i] ^ words[i + 1]) >>> Integer.SIZE) >>> 63);
+    }
+    order[kept] = (int) words[count - 1];
+    return kept + 1;
+  }
+
+  private void reserve(int count) {
+    if (entries.length < count) {
+      entries = new long[count + count / 8];
+      spare = new long[entries.length];
+    }
+  }
+
+  /**
    * Of each run of equal keys in a sorted range, keeps the last row. Returns the range's new end.
    */
   public static int keepLast(BytesVector keys, int[] rows, int from, int to) {
@@ -103,9 +136,8 @@ public final class KeySort {
     rows = order;
     base = from;
     mayHaveEqualKeys = false;
-    if (to - from > FEW && entries.length < to - from) {
-      entries = new long[Math.max(to - from, entries.length + entries.length / 4)];
-      spare = new long[entries.length];
+    if (to - from > FEW) {
+      reserve(to - from);
     }
     sort(from, to, 0);
   }

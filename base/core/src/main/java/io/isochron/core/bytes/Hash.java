@@ -14,7 +14,10 @@ public final class Hash {
   }
 
   public static long of(byte[] bytes, int from, int length) {
-    return XXH3.hashBytesToLong(bytes, from, length);
+    // The commonest key gets the same hash by a shorter way.
+    return length == Long.BYTES
+        ? XXH3.hashLongToLong(Bytes.getLong(bytes, from))
+        : XXH3.hashBytesToLong(bytes, from, length);
   }
 
   public static long of(long first, long second, long third) {

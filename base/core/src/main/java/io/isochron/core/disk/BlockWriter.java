@@ -11,7 +11,8 @@ import io.isochron.core.bytes.Bytes;
  * DISK_FULL} the file may end in a torn block, and must not be appended to again.
  */
 public final class BlockWriter implements AutoCloseable {
-  private static final int BUFFER_BYTES = 256 << 10;
+  /** Small enough to stay in the processor's cache beside the rows that are being packed. */
+  private static final int BUFFER_BYTES = 64 << 10;
 
   private final Disk.Output file;
   private final ByteSink buffer = new ByteSink();

@@ -52,10 +52,12 @@ final class NarrowBytes {
     int at = out.extend(byteCount(to - from, width));
     byte[] bytes = out.array();
     long mask = mask(width);
-    int next = from;
-    for (; next <= to - Long.BYTES; next += Long.BYTES, at += width) {
-      Bytes.setLong(bytes, at, Long.compress(Bytes.getLong(data, next) - base, mask));
+    int groups = (to - from) / Long.BYTES;
+    for (int i = 0; i < groups; i++, at += width) {
+      long group = Bytes.getLong(data, from + Long.BYTES * i) - base;
+      Bytes.setLong(bytes, at, Long.compress(group, mask));
     }
+    int next = from + Long.BYTES * groups;
     Bytes.setLong(bytes, at, Long.compress(lastGroup(data, next, to, base), mask));
   }
 
@@ -81,11 +83,13 @@ final class NarrowBytes {
       return Byte.SIZE;
     }
     long used = 0;
-    int next = from;
-    for (; next <= to - Long.BYTES && (used & ~mask(WIDEST)) == 0; next += Long.BYTES) {
-      used |= Bytes.getLong(data, next) - base;
+    int groups = (to - from) / Long.BYTES;
+    for (int first = 0; first < groups && (used & ~mask(WIDEST)) == 0; first += SAMPLE) {
+      for (int i = first, end = Math.min(groups, first + SAMPLE); i < end; i++) {
+        used |= Bytes.getLong(data, from + Long.BYTES * i) - base;
+      }
     }
-    used |= lastGroup(data, next, Math.min(to, next + Long.BYTES - 1), base);
+    used |= lastGroup(data, from + Long.BYTES * groups, to, base);
     int width = 0;
     while ((used & ~mask(width)) != 0) {
       width++;

@@ -24,11 +24,38 @@ final class NumberStrings implements PackedStrings {
   }
 
   static void pack(BytesVector strings, long[] numbers, ByteSink out) {
-    for (int i = 0; i < strings.size(); i++) {
-      numbers[i] = strings.prefix(i) ^ Long.MIN_VALUE;
-    }
+    toNumbers(strings, numbers);
     out.writeByte(strings.length(0));
     PackedLongs.pack(numbers, strings.size(), out);
+  }
+
+  /** Writes the number of each of some strings, which have one length of at most a word. */
+  static void toNumbers(BytesVector strings, long[] numbers) {
+    byte[] data = strings.data();
+    int first = strings.start(0);
+    int length = strings.length(0);
+    int count = strings.size();
+    // The last few may lie too near the array's end to be read as words.
+    int whole = length == 0 ? 0 : Math.max(0, count - Long.BYTES);
+    long mask = -1L << Long.SIZE - Byte.SIZE * length;
+    for (int i = 0, at = first; i < whole; i++, at += length) {
+      numbers[i] = Bytes.getBigEndian(data, at) & mask ^ Long.MIN_VALUE;
+    }
+    for (int i = whole; i < count; i++) {
+      numbers[i] = strings.prefix(i) ^ Long.MIN_VALUE;
+    }
+  }
+
+  /** Appends the strings of a length that the first {@code count} of the picked numbers are. */
+  static void gather(long[] numbers, int[] picks, int count, int length, BytesVector out) {
+    int row = out.extend(count, count * length);
+    byte[] data = out.data();
+    int[] offsets = out.offsets();
+    for (int i = 0, at = offsets[row]; i < count; i++) {
+      Bytes.setBigEndian(data, at, numbers[picks[i]] ^ Long.MIN_VALUE);
+      at += length;
+      offsets[row + 1 + i] = at;
+    }
   }
 
   int length() {

@@ -153,10 +153,19 @@ final class PackedLongs {
   void unpack(int from, int to, long[] out, int at) {
     if (width == 0) {
       Arrays.fill(out, at, at + to - from, base);
-    } else {
-      for (int i = from; i < to; i++) {
-        out[at - from + i] = extract(i);
-      }
+    return;
+    }
+    long bit = (long) from * width;
+    int end = at + to - from;
+    int i = at;
+    for (int pairs = 2 * width <= WIDEST_PACKED ? end - 1 : at; i < pairs; i += 2) {
+      long word = wordAt(bit);
+      out[i] = base + step * (word & mask);
+      out[i + 1] = base + step * (word >>> width & mask);
+      bit += 2L * width;
+    }
+    for (; i < end; i++, bit += width) {
+      out[i] = at(bit);
     }
   }
 
@@ -169,25 +178,67 @@ final class PackedLongs {
       return;
     }
     long bit = (long) from * width;
-    for (int i = first; i < first + count; i++, bit += width) {
+    int end = first + count;
+    int i = first;
+    for (int pairs = 2 * width <= WIDEST_PACKED ? end - 1 : first; i < pairs; i += 2) {
+      long word = wordAt(bit);
+      out[places[i]] = base + step * (word & mask);
+      out[places[i + 1]] = base + step * (word >>> width & mask);
+      bit += 2L * width;
+    }
+    for (; i < end; i++, bit += width) {
       out[places[i]] = at(bit);
     }
   }
 
-  /** The same, but what is sent for a value is {@code table[offset + value]}. */
+  /** The same for a dictionary's codes, for each of which {@code table[offset + code]} is sent. */
   void scatter(int from, int count, int[] table, int offset, int[] places, int first, int[] out) {
-    for (int i = 0; i < count; i++) {
-      out[places[first + i]] = table[offset + (int) get(from + i)];
+    int end = first + count;
+    int i = first;
+    long bit = (long) from * width;
+    int least = offset + (int) base;
+    for (int fours = goesByFours() ? end - 3 : first; i < fours; i += 4) {
+      long word = wordAt(bit);
+      out[places[i]] = table[least + (int) (word & mask)];
+      out[places[i + 1]] = table[least + (int) ((word >>>= width) & mask)];
+      out[places[i + 2]] = table[least + (int) ((word >>>= width) & mask)];
+      out[places[i + 3]] = table[least + (int) (word >>> width & mask)];
+      bit += 4L * width;
+    }
+    for (; i < end; i++) {
+      out[places[i]] = table[offset + (int) get(from + i - first)];
     }
   }
 
   /** Adds some values in turn to {@code sums[first]}, and writes each sum after the last. */
   void accumulate(int from, int to, int[] sums, int first) {
     int sum = sums[first];
-    for (int i = from; i < to; i++) {
-      sum += (int) get(i);
-      sums[first + 1 - from + i] = sum;
+    int least = (int) base;
+    int end = first + 1 + to - from;
+    int i = first + 1;
+    if (width == 0) {
+      for (; i < end; i++) {
+        sums[i] = sum += least;
+      }
+      return;
     }
+    long bit = (long) from * width;
+    for (int fours = goesByFours() ? end - 3 : first; i < fours; i += 4) {
+      long word = wordAt(bit);
+      sums[i] = sum += least + (int) (word & mask);
+      sums[i + 1] = sum += least + (int) ((word >>>= width) & mask);
+      sums[i + 2] = sum += least + (int) ((word >>>= width) & mask);
+      sums[i + 3] = sum += least + (int) (word >>> width & mask);
+      bit += 4L * width;
+    }
+    for (; i < end; i++, bit += width) {
+      sums[i] = sum += (int) at(bit);
+    }
+  }
+
+  /** Whether one word holds four values, which need no multiplying. */
+  private boolean goesByFours() {
+    return step == 1 && 4 * width <= WIDEST_PACKED;
   }
 
   long[] select(int[] indexes, int selected) {
@@ -239,6 +290,11 @@ final class PackedLongs {
   }
 
   private long at(long bit) {
-    return base + step * (Bytes.getLong(bytes, start + (int) (bit >>> 3)) >>> (bit & 7) & mask);
+    return base + step * (wordAt(bit) & mask);
+  }
+
+  /** At least {@link #WIDEST_PACKED} bits from this one on, or 64 if it begins a byte. */
+  private long wordAt(long bit) {
+    return Bytes.getLong(bytes, start + (int) (bit >>> 3)) >>> (bit & 7);
   }
 }

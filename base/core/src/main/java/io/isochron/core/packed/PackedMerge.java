@@ -39,14 +39,22 @@ public final class PackedMerge implements BatchCursor {
   private final Deque<Batch> slices = new ArrayDeque<>();
 
   private final List<Integer> active = new ArrayList<>();
-  private final BytesVector keys = new BytesVector(0);
+  
   private final KeySort sorter = new KeySort();
   private final BytesVector near = new BytesVector(0);
+
+  /** The length of every key, if all are packed as numbers; or else 0. */
+  private final int numberLength;
+
+  // The window's keys, in one form or the other.
+  private final BytesVector keys = new BytesVector(0);
+  private final LongVector numbers = new LongVector(0);
+  private boolean sortedNumbers;
 
   /** The window's rows, once those that a later input overrides are gone. */
   private int rows;
 
-  /** For each place, its row among {@link #keys}. */
+  /** For each place, its row among the window's keys. */
   private int[] order = new int[0];
 
   /** For each row of each part in turn, its place; or {@link #rows} if it is overridden. */
@@ -72,6 +80,11 @@ public final class PackedMerge implements BatchCursor {
     keyColumn = Arrays.binarySearch(ids, ColumnIds.KEY);
     parts = inputs.stream().map(input -> new MergePart(input.batch)).toList();
     windows = new KeyWindows(inputs, parts.stream().map(it -> it.columns[keyColumn]).toList());
+    numberLength =
+        parts.stream()
+            .mapToInt(it -> it.columns[keyColumn].numberLength())
+            .reduce((one, other) -> one == other ? one : 0)
+            .orElseThrow();
     dictionaries = new SharedDictionary[ids.length];
     nullsRepeat = new boolean[ids.length];
     for (int i = 0; i < ids.length; i++) {
@@ -107,11 +120,17 @@ public final class PackedMerge implements BatchCursor {
   @Override
   public @Nullable Batch next(@Nullable Batch spent) {
     int[] ends = slices.isEmpty() ? windows.next() : null;
-    if (ends == null) {
-      return slices.poll();
+    if (ends != null) {
+      Batch window = merge(ends, spent != null ? spent.vectors() : Batch.newVectors(ids, 0));
+      for (int from = 0; from < rows; from += Batch.ROWS) {
+        slices.add(window.slice(from, Math.min(rows, from + Batch.ROWS)));
+      }
     }
+    return slices.poll();
+  }
+
+  private Batch merge(int[] ends, Vector[] vectors) {
     sort(ends);
-    Vector[] vectors = spent != null ? spent.vectors() : Batch.newVectors(ids, 0);
     for (int column = 0; column < ids.length; column++) {
       if (!nullsRepeat[column]) {
         placeValues(column);
@@ -125,31 +144,24 @@ public final class PackedMerge implements BatchCursor {
         vectors[column].markNulls(nulls);
       }
     }
-    Batch window = new Batch(rows, ids, vectors);
-    for (int from = 0; from < rows; from += Batch.ROWS) {
-      slices.add(window.slice(from, Math.min(rows, from + Batch.ROWS)));
-    }
-    return slices.remove();
+    return new Batch(rows, ids, vectors);
   }
 
   /** Takes the next window's keys and places its rows. */
   private void sort(int[] ends) {
     active.clear();
-    keys.truncate(0);
+    int count = 0;
     for (int i = 0; i < ends.length; i++) {
       MergePart part = parts.get(i);
       part.from = part.to;
       part.to = ends[i];
       if (part.from < part.to) {
         active.add(i);
+        count += part.to - part.from;
         touched += part.batch.touch(part.from, part.to);
       }
     }
-    for (int i : active) {
-      MergePart part = parts.get(i);
-      part.columns[keyColumn].unpackPresent(part.from, part.to, keys);
-    }
-    int count = keys.size();
+    
     if (rowPlaces.length <= count) {
       int room = count + count / 8 + 1;
       rowPlaces = new int[room];
@@ -158,12 +170,37 @@ public final class PackedMerge implements BatchCursor {
       picks = new int[room];
       nulls = new byte[room];
     }
-    rows = sorter.lastOfEachKey(keys, order);
+    rows = numberLength > 0 ? sortNumbers(count) : -1;
+    sortedNumbers = rows >= 0;
+    if (!sortedNumbers) {
+      rows = sortStrings();
+    }
     int[] placed = rowPlaces;
     Arrays.fill(placed, 0, count, rows);
     for (int place = 0; place < rows; place++) {
       placed[order[place]] = place;
     }
+  }
+
+  private int sortNumbers(int count) {
+    numbers.truncate(0);
+    numbers.extend(rowPlaces.length);
+    int at = 0;
+    for (int i : active) {
+      MergePart part = parts.get(i);
+      part.columns[keyColumn].numbers().unpack(part.from, part.to, numbers.values(), at);
+      at += part.to - part.from;
+    }
+    return sorter.lastOfEachNumber(numbers.values(), count, order);
+  }
+
+  private int sortStrings() {
+    keys.truncate(0);
+    for (int i : active) {
+      MergePart part = parts.get(i);
+      part.columns[keyColumn].unpackPresent(part.from, part.to, keys);
+    }
+    return sorter.lastOfEachKey(keys, order);
   }
 
   private void placeValues(int column) {
@@ -189,7 +226,7 @@ public final class PackedMerge implements BatchCursor {
   }
 
   private void mergeLongs(int column, LongVector out) {
-    out.extend(rows + 1);
+    out.extend(rowPlaces.length); // Overridden rows have a place too.
     if (anyNull) {
       Arrays.fill(out.values(), 0, rows, 0);
     }
@@ -207,6 +244,10 @@ public final class PackedMerge implements BatchCursor {
   }
 
   private void mergeStrings(int column, BytesVector out) {
+    if (column == keyColumn && sortedNumbers) {
+      NumberStrings.gather(numbers.values(), order, rows, numberLength, out);
+      return;
+    }
     if (column == keyColumn) {
       out.gather(keys, order, rows, longest(column));
       return;

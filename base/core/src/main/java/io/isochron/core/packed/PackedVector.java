@@ -38,10 +38,14 @@ public final class PackedVector {
     pack(vector, null, scratch, out);
   }
 
-  /** Writes only those rows whose bits are set, or all if there are no bits. */
-  public static void pack(Vector vector, long @Nullable [] kept, Scratch scratch, ByteSink out) {
+  /**
+   * Writes only those rows whose bits are set, or all if there are no bits. Returns those of them
+   * that are not NULL, which are valid until the scratch is used again.
+   */
+  public static Vector pack(Vector vector, long @Nullable [] kept, Scratch scratch, ByteSink out) {
     Vector values = scratch.compactor.split(vector, kept, scratch, out);
     packValues(values, scratch, out);
+    return values;
   }
 
   private static void packValues(Vector values, Scratch scratch, ByteSink out) {
@@ -153,7 +157,11 @@ public final class PackedVector {
 
   /** Numbers that compare as the strings do. Needs a {@link #numberLength}. */
   public void numbers(int from, int to, long[] out) {
-    ((NumberStrings) requireNonNull(strings)).numbers().unpack(from, to, out, 0);
+    numbers().unpack(from, to, out, 0);
+  }
+
+  PackedLongs numbers() {
+    return ((NumberStrings) requireNonNull(strings)).numbers();
   }
 
   /** In sorted strings with no NULL, the first row that is not below {@code value}, or the size. */

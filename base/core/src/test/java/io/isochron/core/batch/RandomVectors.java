@@ -1,5 +1,6 @@
 package io.isochron.core.batch;
 
+import io.isochron.core.bytes.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -57,6 +58,23 @@ public final class RandomVectors {
               : base + step * (random.nextLong() >>> shift));
     }
     return longs;
+  }
+
+  /** Strings of any kind, or else those of integers, which may lie close together. */
+  public static BytesVector keys(RandomGenerator random, int rows) {
+    if (random.nextBoolean()) {
+      return strings(random, rows);
+    }
+    int length = 1 + random.nextInt(Long.BYTES);
+    long span = (1L + rows) << random.nextInt(16);
+    long least = (random.nextBoolean() ? EDGES[random.nextInt(EDGES.length)] : random.nextLong()) - span / 2;
+    BytesVector keys = new BytesVector(0);
+    byte[] word = new byte[Long.BYTES];
+    for (int row = 0; row < rows; row++) {
+      Bytes.setBigEndian(word, 0, least + random.nextLong(span));
+      keys.append(word, Long.BYTES - length, length);
+    }
+    return keys;
   }
 
   /** Strings that may share a prefix, a length, a narrow alphabet or their whole value. */

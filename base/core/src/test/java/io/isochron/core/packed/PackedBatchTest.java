@@ -1,5 +1,6 @@
 package io.isochron.core.packed;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static io.isochron.core.batch.RandomVectors.forSeeds;
 import static io.isochron.core.batch.RandomVectors.show;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -57,12 +58,14 @@ class PackedBatchTest {
   }
 
   @Test
-  void hashedKeysFindTheRowsThatASearchDoes() {
+  void hashedKeysAndBitmapsFindTheRowsThatASearchDoes() {
     HashedKeys set = new HashedKeys();
+    KeyBitmap bitmap = new KeyBitmap();
+    AtomicInteger mapped = new AtomicInteger();
     forSeeds(
-        500,
+        1000,
         random -> {
-          BytesVector all = RandomVectors.strings(random, 2 + RandomVectors.size(random));
+          BytesVector all = RandomVectors.keys(random, 2 + RandomVectors.size(random));
           int[] order = KeySort.order(all);
           int[] distinct = Arrays.copyOf(order, KeySort.keepLast(all, order, 0, order.length));
           int[] some = IntStream.of(distinct).filter(_ -> random.nextBoolean()).toArray();
@@ -81,7 +84,18 @@ class PackedBatchTest {
                       .toArray());
           IntStream.range(0, count)
               .forEach(i -> assertThat(column.find(keys.get(found[i]))).isEqualTo(rows[i]));
+
+          bitmap.reset(keys);
+          if (bitmap.suits(column)) {
+            int[] sameKeys = new int[some.length];
+            int[] sameRows = new int[some.length];
+            assertThat(bitmap.findAll(column, 0, others.length, sameKeys, sameRows)).isEqualTo(count);
+            assertThat(Arrays.copyOf(sameKeys, count)).isEqualTo(Arrays.copyOf(found, count));
+            assertThat(Arrays.copyOf(sameRows, count)).isEqualTo(Arrays.copyOf(rows, count));
+            mapped.incrementAndGet();
+          }
         });
+    assertThat(mapped).hasPositiveValue();
   }
 
   @Test

@@ -18,12 +18,12 @@ class PackedMergeTest {
   @Test
   void eachKeyComesOnceInOrderWithItsLastRow() {
     forSeeds(
-        300,
+        600,
         random -> {
           int rows = 1 + random.nextInt(random.nextBoolean() ? 300 : 20_000);
           Batch all =
               RandomVectors.batch(random, rows)
-                  .with(ColumnIds.KEY, RandomVectors.strings(random, rows));
+                  .with(ColumnIds.KEY, RandomVectors.keys(random, rows));
           // Rows that claim to be wide make the windows short.
           int rowBytes = random.nextBoolean() ? 100 : 100_000;
           List<PackedMerge.Input> inputs = new ArrayList<>();

@@ -1,5 +1,7 @@
 package io.isochron.engine.columns;
 
+import io.isochron.core.packed.PackedVector;
+import io.isochron.core.packed.KeyBitmap;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.KeySort;
 import io.isochron.core.packed.HashedKeys;
@@ -24,6 +26,7 @@ public final class KeyProbe {
   /** Fewer keys than this are not worth hashing. */
   private static final int FEWEST_HASHED = 64;
 
+  private final KeyBitmap bitmap = new KeyBitmap();
   private final HashedKeys hashed = new HashedKeys();
   private BytesVector keys = new BytesVector(0);
   private boolean[] settled = new boolean[0];
@@ -33,6 +36,7 @@ public final class KeyProbe {
   private int[] foundRows = new int[0];
   private int size;
   private boolean mayHash;
+  private boolean isMapped;
   private boolean isHashed;
 
   /** Starts on some keys, in any order. */
@@ -59,6 +63,7 @@ public final class KeyProbe {
       pending[i] = i;
     }
     mayHash = true;
+    isMapped = false;
     isHashed = false;
   }
 
@@ -100,7 +105,7 @@ public final class KeyProbe {
       int first = chunk.lowerBound(keys.get(pending[from]));
       int end = Math.min(chunk.rows(), chunk.lowerBound(keys.get(pending[to - 1])) + 1);
       if (end - first < COST_OF_SEARCH * (to - from)) {
-        return hashed().findAll(chunk.packedKeys(), first, end, foundKeys, foundRows);
+        return findAll(chunk.packedKeys(), first, end);
       }
     }
     chunk.packedKeys().findSorted(keys, pending, from, to, found);
@@ -113,12 +118,19 @@ public final class KeyProbe {
     return count;
   }
 
-  private HashedKeys hashed() {
+  private int findAll(PackedVector column, int first, int end) {
+    if (!isMapped) {
+      bitmap.reset(keys);
+      isMapped = true;
+    }
+    if (bitmap.suits(column)) {
+      return bitmap.findAll(column, first, end, foundKeys, foundRows);
+    }
     if (!isHashed) {
       hashed.reset(keys);
       isHashed = true;
     }
-    return hashed;
+    return hashed.findAll(column, first, end, foundKeys, foundRows);
   }
 
   /** The first pending key from {@code low} on whose order against {@code key} exceeds a limit. */

@@ -1,5 +1,6 @@
 package io.isochron.engine.columns;
 
+import java.util.stream.LongStream;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
@@ -11,7 +12,11 @@ import java.util.Arrays;
 public record MinMax(long min, long max) {
   static final MinMax EMPTY = new MinMax(Long.MAX_VALUE, Long.MIN_VALUE);
 
-  /** Of the values that are not NULL. A string counts as its first eight bytes. */
+  /** By a string's length, the bits that it has of a big-endian word. */
+  private static final long[] PREFIX_MASKS =
+      LongStream.rangeClosed(0, Long.BYTES).map(n -> n == 0 ? 0 : -1L << -Byte.SIZE * n).toArray();
+
+  /** Of values of which none is NULL. A string counts as its first eight bytes. */
   static MinMax of(Vector vector) {
     long min = Long.MAX_VALUE;
     long max = Long.MIN_VALUE;
@@ -19,10 +24,8 @@ public record MinMax(long min, long max) {
       case LongVector longs -> {
         long[] values = longs.values();
         for (int row = 0; row < longs.size(); row++) {
-          if (!longs.isNull(row)) {
-            min = Math.min(min, values[row]);
-            max = Math.max(max, values[row]);
-          }
+          min = Math.min(min, values[row]);
+ max = Math.max(max, values[row]);
         }
       }
       case BytesVector strings -> {
@@ -32,9 +35,11 @@ public record MinMax(long min, long max) {
     return new MinMax(min, max);
   }
 
-  /** NULLs lie among the others at random, so it passes over the empty strings with no branch. */
   private static MinMax ofStrings(BytesVector strings) {
     int size = strings.size();
+    if (size == 0) {
+      return EMPTY;
+    }
     int[] offsets = strings.offsets();
     byte[] data = strings.data();
     if (data.length < offsets[size] + Long.BYTES) {
@@ -42,21 +47,18 @@ public record MinMax(long min, long max) {
     }
     long min = Long.MAX_VALUE;
     long max = Long.MIN_VALUE;
-    int empty = 0;
     for (int row = 0; row < size; row++) {
-      int length = offsets[row + 1] - offsets[row];
-      int half = Byte.SIZE / 2 * Math.min(length, Long.BYTES);
-      long prefix = Bytes.getBigEndian(data, offsets[row]) & ~(-1L >>> half >>> half);
-      int isEmpty = length - 1 >> 31;
-      min = Math.min(min, (prefix | isEmpty) ^ Long.MIN_VALUE);
-      max = Math.max(max, prefix ^ Long.MIN_VALUE);
-      empty -= isEmpty;
+      long mask = PREFIX_MASKS[Math.min(offsets[row + 1] - offsets[row], Long.BYTES)];
+      long prefix = Bytes.getBigEndian(data, offsets[row]) & mask ^ Long.MIN_VALUE;
+      // These branches are soon never taken, and so cost less than Math.min would.
+      if (prefix < min) {
+        min = prefix;
+      }
+      if (prefix > max) {
+        max = prefix;
+      }
     }
-    int present = 0;
-    for (int first = 0; first < size; first += Long.SIZE) {
-      present += Long.bitCount(strings.presentBits(first));
-    }
-    return new MinMax(present > size - empty ? Long.MIN_VALUE : min, max);
+    return new MinMax(min, max);
   }
 
   /** A span that meets that of any values among which one passes the bound. */

@@ -74,11 +74,11 @@ final class RunWriter {
     for (int id : rows.ids()) {
       Vector column = rows.column(id);
       packed.truncate(0);
-      PackedVector.pack(column, picked.bits(), scratch, packed);
+      Vector values = PackedVector.pack(column, picked.bits(), scratch, packed);
       ByteSource written = new ByteSource(packed.array(), 0, packed.size());
       PackedVector stored = PackedVector.wrap(written, picked.count(), ColumnIds.holdsBytes(id));
       Vector extremes = stored.extremes();
-      MinMax span = MinMax.of(extremes != null ? extremes : column);
+      MinMax span = MinMax.of(extremes != null ? extremes : values);
       if (id == ColumnIds.SYS_FROM) {
         sysFrom = stored.hasNulls() ? span.union(new MinMax(0, 0)) : span;
       }
