@@ -24,6 +24,12 @@ import java.util.stream.IntStream;
 final class MemoryCopy implements Copy {
   private static final MergePolicy IN_UPKEEP = new MergePolicy(8, 0.33, 0.4);
 
+  /** A merge costs several applies, and while memory is plentiful it gains only quicker scans. */
+  private static final MergePolicy WHEN_PLENTIFUL = new MergePolicy(16, 0.6, 0.67);
+
+  /** A smaller copy's merges cost too little to be worth saving. */
+  private static final long LARGE_BYTES = 4 << 20;
+
   /** An apply merges only if upkeep has fallen far behind, or memory is short. */
   private static final MergePolicy IN_APPLY = new MergePolicy(48, 0.7, 0.84);
 
@@ -150,13 +156,20 @@ final class MemoryCopy implements Copy {
   @Override
   public boolean maintain() {
     boolean inMemory =
-        resident.isEvicted() ? tryToReturn() : resident.merge(isShort() ? WHEN_SHORT : IN_UPKEEP);
+        resident.isEvicted() ? tryToReturn() : resident.merge(upkeepPolicy());
     boolean more = runs.maintain() || inMemory;
     residents.memory.trim();
     while (!more && residents.memory.prepareSlab()) {
       // A write then finds its pages ready, which in a virtual machine can halve its time.
     }
     return more;
+  }
+
+  private MergePolicy upkeepPolicy() {
+    if (resident.memoryBytes() >= LARGE_BYTES && residents.memory.freeBytes() > residents.memory.budget() / 2) {
+      return WHEN_PLENTIFUL;
+    }
+    return isShort() ? WHEN_SHORT : IN_UPKEEP;
   }
 
   private boolean tryToReturn() {

@@ -43,6 +43,23 @@ class MemoryEngineTest {
   }
 
   @Test
+  void aLargeCopyKeepsMoreGarbageWhileMemoryIsPlentiful() {
+    try (Engine roomy = new MemoryEngine.Provider().open(new SimDisk(2).mount(), 1 << 30);
+        Copy large = roomy.open(ID)) {
+      apply(large, upserts(range(0, 400_000)));
+      apply(large, upserts(range(0, 400_000)));
+      settle(large);
+      assertThat(large.looksUpInMemory(1)).isTrue();
+
+      apply(large, upserts(range(0, 400_000)));
+      apply(large, upserts(range(0, 400_000)));
+      settle(large);
+      assertThat(large.looksUpInMemory(1)).isFalse();
+      assertThat(large.looksUpInMemory(4)).isTrue();
+    }
+  }
+
+  @Test
   void recentAndUnchangedRowsAreReadFromMemory() {
     apply(copy, upserts(range(0, 20_000)));
     apply(copy, upserts(range(0, 15_000)));
