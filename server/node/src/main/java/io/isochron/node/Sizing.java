@@ -211,6 +211,8 @@ public record Sizing(
       options.add("-XX:-UseDynamicNumberOfGCThreads");
       // Its two generations then divide the threads between them.
       options.add("-XX:ConcGCThreads=" + (1 + Math.max(1, writeCores / 4)));
+      // LullCollector chooses better moments to collect before it is needed.
+      options.add("-XX:-ZProactive");
     }
     if (neighbours >= CROWD) {
       options.add("-XX:ActiveProcessorCount=" + cores);

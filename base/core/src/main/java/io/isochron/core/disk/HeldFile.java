@@ -1,5 +1,6 @@
 package io.isochron.core.disk;
 
+import io.isochron.core.run.YieldPoint;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
@@ -175,6 +176,7 @@ final class HeldFile {
         out.append(buffer, 0, length);
         if (inSteps && (at + length) % STEP_BYTES == 0) {
           out.sync();
+ YieldPoint.pass();
         }
       }
       in = below.open(name);

@@ -175,9 +175,7 @@ public final class Cores {
     };
   }
 
-  boolean answersFirst() {
-    return answersFirst;
-  }
+  
 
   @Override
   public String toString() {

@@ -3,25 +3,39 @@ package io.isochron.core.run;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
- * Collects garbage while a process has no bulk work in hand, so that the next burst finds an empty
- * heap. A collection stops lookups several times, each until every thread has reached a safepoint.
- * That takes microseconds in a lull, and many milliseconds while bulk threads wait for cores.
+ * Collects garbage while a process has no bulk work in hand, so that the next burst finds room in
+ * the heap. A collection stops the process several times, each until every thread has reached a
+ * safepoint. That takes microseconds in a lull, and up to 200 ms while bulk threads wait for cores.
  */
 final class LullCollector {
   private static final Duration TICK = Duration.ofMillis(20);
 
-  /** Garbage is worth collecting once it takes one part in this many of the heap. */
-  private static final int LEAST_GARBAGE = 5;
+  /** Right after a burst, the next is furthest away. A lull this long is not between two. */
+  static final Duration LONG_LULL = Duration.ofSeconds(2);
+
+  /** The shares of the heap at which garbage is worth collecting, after a burst and at leisure. */
+  private static final double GARBAGE_AFTER_BURST = 1.0 / 3;
+
+  private static final double GARBAGE_AT_LEISURE = 0.1;
 
   /** Collections take at most one part in this many of the time. */
   private static final int DUTY = 5;
 
-  /** What it needs to know of a heap, and to do with it. */
+  /** What a process has done since it was last asked. */
+  enum Activity {
+    NOTHING,
+    /** It has only used its disk, as when rows arrive that it will soon apply. */
+    STAGING,
+    COMPUTING
+  }
+
+  /** What the collector needs to know of a heap, and to do with it. */
   interface Heap {
     long mostBytes();
 
@@ -32,57 +46,66 @@ final class LullCollector {
 
   private final Heap heap;
   private final LongSupplier nanoTime;
-  private final LongSupplier bulkMark;
-  private final Executor withoutBackground;
-  private long lastMark = -1;
+  private final Supplier<Activity> activity;
+  private final ReentrantLock collecting = new ReentrantLock();
+  private Activity last = Activity.NOTHING;
+  private long lastActiveAt;
   private long leastUsed;
   private long nextAt;
 
-  /** {@code bulkMark} is negative while there is bulk work, and otherwise counts what was done. */
-  LullCollector(
-      Heap heap, LongSupplier nanoTime, LongSupplier bulkMark, Executor withoutBackground) {
-    this.withoutBackground = withoutBackground;
+  /** For this process's heap. */
+  LullCollector(Supplier<Activity> activity) {
+    this(new OwnHeap(), System::nanoTime, activity);
+  }
+
+  LullCollector(Heap heap, LongSupplier nanoTime, Supplier<Activity> activity) {
     this.heap = heap;
     this.nanoTime = nanoTime;
-    this.bulkMark = bulkMark;
+    this.activity = activity;
     nextAt = nanoTime.getAsLong();
+    lastActiveAt = nextAt;
   }
 
   /** Does nothing under any collector but ZGC, since the others stop a process throughout. */
-  static void start(LongSupplier bulkMark, Executor withoutBackground) {
+  void start() {
     if (ManagementFactory.getGarbageCollectorMXBeans().stream()
         .map(GarbageCollectorMXBean::getName)
         .noneMatch(name -> name.startsWith("ZGC"))) {
       return;
     }
-    LullCollector collector =
-        new LullCollector(new OwnHeap(), System::nanoTime, bulkMark, withoutBackground);
     Runnable watch =
         () -> {
           while (true) {
             LockSupport.parkNanos(TICK.toNanos());
-            collector.tick();
+            tick();
           }
         };
     Thread.ofPlatform().daemon().name("lull-collector").start(watch);
   }
 
+  /** Waits out a collection. A thread that waits is at a safepoint already, and needs no core. */
+  void giveWay() {
+    if (collecting.isLocked()) {
+      Locks.holding(collecting, () -> {});
+    }
+  }
+
   void tick() {
-    long mark = bulkMark.getAsLong();
-    boolean isLull = mark >= 0 && mark == lastMark;
-    lastMark = mark;
+    Activity now = activity.get();
+    long began = nanoTime.getAsLong();
+    boolean followsBurst = last == Activity.COMPUTING && now != Activity.COMPUTING;
+    last = now;
+    lastActiveAt = now == Activity.NOTHING ? lastActiveAt : began;
     long used = heap.usedBytes();
     leastUsed = Math.min(leastUsed, used);
-    long began = nanoTime.getAsLong();
-    if (isLull && used - leastUsed > heap.mostBytes() / LEAST_GARBAGE && began - nextAt >= 0) {
-      withoutBackground.execute(
-          () -> {
-            // The next burst may have begun while background work came to a stop.
-            if (bulkMark.getAsLong() >= 0) {
-              heap.collect();
-              leastUsed = heap.usedBytes();
-            }
-          });
+    double garbage = (double) (used - leastUsed) / heap.mostBytes();
+    boolean isDue =
+        followsBurst
+            ? garbage > GARBAGE_AFTER_BURST
+            : garbage > GARBAGE_AT_LEISURE && began - lastActiveAt >= LONG_LULL.toNanos();
+    if (isDue && began - nextAt >= 0) {
+      Locks.holding(collecting, heap::collect);
+      leastUsed = heap.usedBytes();
       nextAt = began + DUTY * (nanoTime.getAsLong() - began);
     }
   }

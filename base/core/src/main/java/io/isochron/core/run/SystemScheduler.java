@@ -1,5 +1,6 @@
 package io.isochron.core.run;
 
+import io.isochron.core.run.LullCollector.Activity;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.run.Cores.Duty;
@@ -34,6 +35,8 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
   /** A report's task has 40 MB, and all of them together may have a quarter of the heap. */
   private static final long REPORT_THREAD_BYTES = 160 << 20;
 
+  private static final List<Pool> BULK_POOLS = List.of(Pool.WRITE, Pool.SYNC, Pool.QUERY, Pool.REPORT);
+
   private static final Duration LONGEST_GIVING_WAY = Duration.ofSeconds(1);
 
   /** Loaded only when it is needed, since that takes many classes. */
@@ -46,7 +49,11 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
   private final Consumer<Throwable> report;
   private final Map<Pool, ThreadPoolExecutor> pools = new EnumMap<>(Pool.class);
   private final ScheduledThreadPoolExecutor timers;
-  private final WorkGate background = new WorkGate(Duration.ofMillis(300));
+  private final LullCollector collector = new LullCollector(this::activity);
+
+  /** For each pool, how many tasks had ended when the collector last asked. */
+  private final Map<Pool, Long> tasksSeen = new EnumMap<>(Pool.class);
+
   private volatile boolean closed;
 
   /** For a program that serves nobody else, and so calls {@code halt} for every bug. */
@@ -103,26 +110,27 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
               new LinkedBlockingQueue<>(),
               threads(name, placement, duty)));
     }
-    if (placement.answersFirst()) {
-      LullCollector.start(this::bulkMark, background::whileClosed);
-    }
+    if (!placement.equals(Cores.UNMANAGED)) {
+ collector.start();
+ }
   }
 
   /** Whether a write or a scan is using a thread just now. */
   public boolean hasBulkWork() {
-    return bulkMark() < 0;
+    return BULK_POOLS.stream().anyMatch(kind -> requireNonNull(pools.get(kind)).getActiveCount() > 0);
   }
 
-  private long bulkMark() {
-    long done = 0;
-    for (Pool kind : List.of(Pool.WRITE, Pool.SYNC, Pool.QUERY, Pool.REPORT)) {
+  private Activity activity() {
+    Activity most = Activity.NOTHING;
+    for (Pool kind : BULK_POOLS) {
       ThreadPoolExecutor pool = requireNonNull(pools.get(kind));
-      if (pool.getActiveCount() > 0) {
-        return -1;
+      Long ended = pool.getCompletedTaskCount();
+      boolean hasWorked = !ended.equals(tasksSeen.put(kind, ended)) || pool.getActiveCount() > 0;
+      if (hasWorked && most != Activity.COMPUTING) {
+        most = kind == Pool.SYNC ? Activity.STAGING : Activity.COMPUTING;
       }
-      done += pool.getCompletedTaskCount();
     }
-    return done;
+    return most;
   }
 
   /**
@@ -187,7 +195,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
   public <T> CompletableFuture<T> compute(Pool pool, Supplier<T> task) {
     return submit(
         requireNonNull(pools.get(pool)),
-        pool == Pool.BACKGROUND ? () -> background.pass(task) : task);
+        pool == Pool.BACKGROUND ? () -> YieldPoint.with(collector::giveWay, task) : task);
   }
 
   private <T> CompletableFuture<T> submit(Executor executor, Supplier<T> task) {

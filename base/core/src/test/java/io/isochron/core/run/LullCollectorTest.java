@@ -1,24 +1,20 @@
 package io.isochron.core.run;
 
+import static io.isochron.core.run.LullCollector.Activity.COMPUTING;
+import static io.isochron.core.run.LullCollector.Activity.NOTHING;
+import static io.isochron.core.run.LullCollector.Activity.STAGING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class LullCollectorTest implements LullCollector.Heap {
   private long now;
   private long used = 100;
-  private long bulkMark;
+  private LullCollector.Activity activity = NOTHING;
   private int collections;
   private Runnable meanwhile = () -> {};
-  private final LullCollector collector =
-      new LullCollector(
-          this,
-          () -> now,
-          () -> bulkMark,
-          action -> {
-            meanwhile.run();
-            action.run();
-          });
+  private final LullCollector collector = new LullCollector(this, () -> now, () -> activity);
 
   @Override
   public long mostBytes() {
@@ -32,53 +28,77 @@ class LullCollectorTest implements LullCollector.Heap {
 
   @Override
   public void collect() {
+    meanwhile.run();
     collections++;
     used = 100;
     now += 10;
   }
 
-  private void tick(long mark) {
-    bulkMark = mark;
-    now++;
-    collector.tick();
+  private void tick(LullCollector.Activity... activities) {
+    for (LullCollector.Activity next : activities) {
+      activity = next;
+      now++;
+      collector.tick();
+    }
   }
 
   @Test
   void garbageIsCollectedOnlyOnceBulkWorkHasStopped() {
     used = 800;
-    tick(-1);
-    tick(-1);
-    tick(5);
-    tick(6);
+    tick(COMPUTING, COMPUTING);
     assertThat(collections).isZero();
-
-    tick(6);
+    tick(NOTHING);
     assertThat(collections).isOne();
   }
 
   @Test
-  void aLullThatEndsWhileBackgroundWorkStopsIsLetGo() {
+  void thePauseBetweenStagingAndApplyingIsNoLull() {
+    now += LullCollector.LONG_LULL.toNanos();
     used = 800;
-    meanwhile = () -> bulkMark = -1;
-    tick(0);
-    tick(0);
+    tick(STAGING, NOTHING, NOTHING, COMPUTING);
     assertThat(collections).isZero();
   }
 
   @Test
-  void aHeapWithLittleGarbageIsLeftAlone() {
-    for (int i = 0; i < 100; i++) {
-      tick(0);
-    }
+  void littleGarbageWaitsForALongLull() {
+    used = 300;
+    tick(COMPUTING, NOTHING, NOTHING);
     assertThat(collections).isZero();
+    for (int i = 0; i < 10; i++) {
+      now += LullCollector.LONG_LULL.toNanos();
+      tick(NOTHING);
+    }
+    assertThat(collections).isOne();
   }
 
   @Test
   void collectingTakesOnlyAShareOfTheTime() {
     while (now < 1000) {
       used = 800;
-      tick(0);
+      tick(COMPUTING, NOTHING);
     }
     assertThat(collections).isBetween(10, 21);
+  }
+
+  @Test
+  void backgroundWorkWaitsAtItsNextYieldPointUntilTheCollectionEnds() {
+    CompletableFuture<Done> passed = new CompletableFuture<>();
+    Thread task =
+        new Thread(
+            () ->
+                passed.complete(
+                    YieldPoint.with(collector::giveWay, Futures.asSupplier(YieldPoint::pass))));
+    meanwhile =
+        () -> {
+          task.start();
+          while (task.getState() != Thread.State.WAITING && task.isAlive()) {
+            Thread.onSpinWait();
+          }
+          assertThat(passed).isNotDone();
+        };
+    used = 800;
+    tick(COMPUTING, NOTHING);
+    assertThat(collections).isOne();
+    assertThat(passed.join()).isEqualTo(Done.DONE);
   }
 }

@@ -1,5 +1,6 @@
 package io.isochron.engine.columns;
 
+import io.isochron.core.run.YieldPoint;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.bytes.ByteSink;
@@ -73,8 +74,9 @@ public final class RunStore {
           Batch spent = head.isEmpty() ? null : head.getLast();
           for (Batch batch = rows.next(spent); batch != null; batch = rows.next(batch)) {
             output.accept(batch);
-          }
-        };
+ YieldPoint.pass();
+ }
+ };
     List<Run> runs = new ArrayList<>();
     try {
       writeFiles(all, filters, new ArrayList<>(), runs);

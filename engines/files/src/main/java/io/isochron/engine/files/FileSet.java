@@ -1,5 +1,6 @@
 package io.isochron.engine.files;
 
+import io.isochron.core.run.YieldPoint;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.bytes.Format;
@@ -145,7 +146,7 @@ public final class FileSet<M> {
     }
     for (long number : synced) {
       try (BlockReader file = open(number)) {
-        if (!file.forEachIntact((_, _) -> {})) {
+        if (!file.forEachIntact((_, _) -> YieldPoint.pass())) {
           throw SqlState.DAMAGED.error(folder.describe(name(number)) + " fails its checksum");
         }
       }

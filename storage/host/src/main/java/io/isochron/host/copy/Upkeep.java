@@ -1,5 +1,9 @@
 package io.isochron.host.copy;
 
+import java.util.function.Supplier;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.YieldPoint;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
@@ -185,8 +189,8 @@ final class Upkeep {
   }
 
   private void withCopy(Consumer<Copy> work) {
-    Locks.holding(
-        turn, () -> context.scheduler().run(Scheduler.Pool.BACKGROUND, () -> unlessReplaced(work)));
+    Supplier<Done> task = YieldPoint.inheriting(Futures.asSupplier(() -> unlessReplaced(work)));
+    Locks.holding(turn, () -> context.scheduler().call(Scheduler.Pool.BACKGROUND, task));
   }
 
   private void unlessReplaced(Consumer<Copy> work) {

@@ -1,5 +1,7 @@
 package io.isochron.host.copy;
 
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.YieldPoint;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Locks;
 import io.isochron.core.run.Scheduler;
@@ -13,13 +15,16 @@ import java.util.function.IntSupplier;
 
 /**
  * Fits a node's checkpoints and merges in between large writes. While those flow, one merge runs at
- * a time, and one checkpoint, at a pace that follows the backlog and never begun while a commit
+ * a time, and one checkpoint, at a pace that follows the backlog and pausing while a commit
  * needs the disk. Work that falls behind all the same gets more turns, at the writes' cost.
  * Thread-safe.
  */
 public final class UpkeepPacer {
   /** Work that has waited this long no longer gives way. */
   static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** A checkpoint that has begun holds its copy's files, so it takes a step at least this often. */
+  static final Duration LONGEST_YIELD = Duration.ofSeconds(1);
 
   private static final Duration GLANCE = Duration.ofMillis(10);
   private static final int OVERDUE_AT_ONCE = 3;
@@ -41,19 +46,26 @@ public final class UpkeepPacer {
     return writes;
   }
 
-  /** Runs a checkpoint in its turn. */
+  /** Runs a checkpoint in its turn. At each yield point it leaves the disk to a commit. */
   void checkpoint(Runnable work) {
     Deadline overdue = scheduler.deadline(PATIENCE);
+    BooleanSupplier isUrgent =
+        () -> overdue.hasPassed() || writes.backlog() > BulkWrites.STEADY_BACKLOG || !hasRoom.getAsBoolean();
+    Runnable giveWay =
+        () -> {
+          Deadline nextStep = scheduler.deadline(LONGEST_YIELD);
+          while (writes.awaitsDisk() && !isUrgent.getAsBoolean() && !nextStep.hasPassed()) {
+            scheduler.sleep(GLANCE);
+          }
+        };
     checkpoints.run(
         () -> {
-          if (overdue.hasPassed()
-              || writes.backlog() > BulkWrites.STEADY_BACKLOG
-              || !hasRoom.getAsBoolean()) {
+          if (isUrgent.getAsBoolean()) {
             return OVERDUE_AT_ONCE;
           }
           return writes.awaitsDisk() || !writes.allowsCheckpoint() ? 0 : 1;
         },
-        work);
+        () -> YieldPoint.with(giveWay, Futures.asSupplier(work)));
   }
 
   /** Runs a merge in its turn. */

@@ -38,7 +38,7 @@ final class StageFiles {
 
   record Location(String file, BlockRef block) {}
 
-  private record OpenLog(String file, BlockWriter writer) {}
+  private record OpenLog(String file, BlockWriter writer, ByteSink encoded) {}
 
   private final Scheduler scheduler;
   private final Disk disk;
@@ -93,8 +93,7 @@ final class StageFiles {
 
   private List<Location> appendToOwn(List<StagedChunk> chunks) {
     List<Location> locations = new ArrayList<>();
-    ByteSink encoded =
-        new ByteSink(chunks.stream().mapToInt(it -> it.packed().length).max().orElse(0) + 64);
+    
     Locks.holding(
         writing,
         () -> {
@@ -104,7 +103,8 @@ final class StageFiles {
           try {
             for (StagedChunk chunk : chunks) {
               OpenLog open = log != null ? log : beginLog();
-              encoded.truncate(0);
+              ByteSink encoded = open.encoded;
+ encoded.truncate(0);
               CODEC.write(chunk, encoded);
               locations.add(
                   new Location(open.file, open.writer.append(encoded.array(), 0, encoded.size())));
@@ -184,7 +184,7 @@ final class StageFiles {
 
   private OpenLog beginLog() {
     String file = names.get();
-    log = new OpenLog(file, new BlockWriter(disk, file, KIND));
+    log = new OpenLog(file, new BlockWriter(disk, file, KIND), new ByteSink());
     adopt(file);
     return log;
   }

@@ -1,5 +1,6 @@
 package io.isochron.host.copy;
 
+import io.isochron.core.run.YieldPoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.core.run.Scheduler;
@@ -62,6 +63,31 @@ class UpkeepPacerTest {
           assertThat(node.begun).hasValue(1);
           node.clock.sleep(Duration.ofSeconds(3));
           assertThat(node.begun).hasValue(10);
+        });
+  }
+
+  @Test
+  void aCheckpointUnderWayLeavesTheDiskToTheNextCommitButNeverStops() {
+    play(
+        node -> {
+          AtomicInteger steps = new AtomicInteger();
+          Runnable inSteps =
+              () -> {
+                node.writes.arrived(MESSAGE);
+                for (int step = 0; step < 10; step++) {
+                  YieldPoint.pass();
+                  steps.incrementAndGet();
+                }
+              };
+          node.clock.start(() -> node.pacer.checkpoint(inSteps));
+ node.clock.sleep(STEP);
+          node.receiveFor(UpkeepPacer.LONGEST_YIELD.dividedBy(2));
+          assertThat(steps).hasValue(0);
+          node.receiveFor(UpkeepPacer.LONGEST_YIELD);
+          assertThat(steps).hasValue(1);
+          node.writes.applying(MESSAGE);
+          node.clock.sleep(STEP);
+          assertThat(steps).hasValue(10);
         });
   }
 

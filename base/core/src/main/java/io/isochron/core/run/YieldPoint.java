@@ -1,0 +1,36 @@
+package io.isochron.core.run;
+
+import java.util.function.Supplier;
+
+/**
+ * A place between two steps of long work, such as a merge or a checkpoint, at which whoever started
+ * the work may hold it back for a moment. No lookup may need a lock that is held there.
+ */
+public final class YieldPoint {
+  private static final ScopedValue<Runnable> GIVE_WAY = ScopedValue.newInstance();
+  private static final Runnable CARRY_ON = () -> {};
+
+  private YieldPoint() {}
+
+  /** Runs work that calls {@code giveWay} at each yield point, beside any that it calls already. */
+  public static <T> T with(Runnable giveWay, Supplier<T> work) {
+    Runnable outer = GIVE_WAY.orElse(CARRY_ON);
+    Runnable both =
+        () -> {
+          giveWay.run();
+          outer.run();
+        };
+    return ScopedValue.where(GIVE_WAY, both).call(work::get);
+  }
+
+  /** Work for another thread, which gives way as the calling thread would. */
+  public static <T> Supplier<T> inheriting(Supplier<T> work) {
+    Runnable giveWay = GIVE_WAY.orElse(CARRY_ON);
+    return () -> with(giveWay, work);
+  }
+
+  /** May block. */
+  public static void pass() {
+    GIVE_WAY.orElse(CARRY_ON).run();
+  }
+}
