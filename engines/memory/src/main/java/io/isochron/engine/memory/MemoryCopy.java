@@ -1,5 +1,6 @@
 package io.isochron.engine.memory;
 
+import io.isochron.engine.rows.Runs;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
@@ -27,7 +28,7 @@ final class MemoryCopy implements Copy {
   /** A merge costs several applies, and while memory is plentiful it gains only quicker scans. */
   private static final MergePolicy WHEN_PLENTIFUL = new MergePolicy(16, 0.6, 0.67);
 
-  /** A smaller copy's merges cost too little to be worth saving. */
+  /** A smaller copy is merged or loaded in a moment. */
   private static final long LARGE_BYTES = 4 << 20;
 
   /** An apply merges only if upkeep has fallen far behind, or memory is short. */
@@ -38,6 +39,9 @@ final class MemoryCopy implements Copy {
   private final RunCopy runs;
   private final Residents residents;
   private volatile ResidentRows resident;
+
+  /** Until then it does not count as a copy that memory is too short for. */
+  private volatile boolean awaitsFirstLoad;
 
   /** Held while rows are added to memory. Readers take no lock. */
   private final ReentrantLock writing = new ReentrantLock();
@@ -59,6 +63,16 @@ final class MemoryCopy implements Copy {
       throw e;
     }
     residents.countCopies(1);
+    return copy;
+  }
+
+  /** The same, but many rows are left for upkeep to read, and the runs answer until then. */
+  static MemoryCopy openAtOnce(RunCopy runs, Residents residents) {
+    if (runs.read(Runs::currentBytes) < LARGE_BYTES) {
+      return open(runs, residents);
+    }
+    MemoryCopy copy = new MemoryCopy(runs, residents);
+    copy.awaitsFirstLoad = true;
     return copy;
   }
 
@@ -173,11 +187,16 @@ final class MemoryCopy implements Copy {
   }
 
   private boolean tryToReturn() {
-    if (!writing.tryLock()) {
+    if (awaitsFirstLoad) {
+      writing.lock();
+    } else if (!writing.tryLock()) {
       return false;
     }
     try {
-      return tryToLoad();
+      boolean loaded = tryToLoad();
+      residents.countCopies(awaitsFirstLoad ? 1 : 0);
+      awaitsFirstLoad = false;
+      return loaded;
     } finally {
       writing.unlock();
     }
@@ -195,7 +214,7 @@ final class MemoryCopy implements Copy {
 
   @Override
   public void close() {
-    residents.countCopies(-1);
+    residents.countCopies(awaitsFirstLoad ? 0 : -1);
     resident.evict();
     runs.close();
   }

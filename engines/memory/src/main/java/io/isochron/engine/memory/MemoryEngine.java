@@ -33,7 +33,7 @@ public final class MemoryEngine extends FolderEngine {
 
   @Override
   protected Copy open(Disk folder) {
-    return MemoryCopy.open(new RunCopy(folder, design), residents);
+    return MemoryCopy.openAtOnce(new RunCopy(folder, design), residents);
   }
 
   @Override

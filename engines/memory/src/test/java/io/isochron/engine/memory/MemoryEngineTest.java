@@ -60,6 +60,27 @@ class MemoryEngineTest {
   }
 
   @Test
+  void aLargeCopyServesAndAppliesBeforeItHasReloaded() {
+    try (Engine roomy = new MemoryEngine.Provider().open(new SimDisk(2).mount(), 1 << 30)) {
+      try (Copy large = roomy.open(ID)) {
+        apply(large, upserts(range(0, 400_000)));
+        large.checkpoint();
+      }
+      try (Copy large = roomy.open(ID)) {
+        assertThat(large.looksUpInMemory(1)).isFalse();
+        assertThat(roomy.shortage()).isEmpty();
+        apply(large, deletes(range(0, 100)));
+        assertThat(writers(large, 2, 99, 100)).containsExactly(0L, 1L);
+
+        settle(large);
+        assertThat(large.looksUpInMemory(2)).isTrue();
+        assertThat(writers(large, 2, 99, 100)).containsExactly(0L, 1L);
+        assertThat(roomy.shortage()).isEmpty();
+      }
+    }
+  }
+
+  @Test
   void recentAndUnchangedRowsAreReadFromMemory() {
     apply(copy, upserts(range(0, 20_000)));
     apply(copy, upserts(range(0, 15_000)));
