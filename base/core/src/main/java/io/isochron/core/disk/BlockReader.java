@@ -90,6 +90,11 @@ public final class BlockReader implements AutoCloseable {
     }
   }
 
+  /** See {@link Disk.Input#prefetch}. */
+  public void prefetch(long position, long length) {
+    file.prefetch(position, length);
+  }
+
   /** The payload that {@link BlockWriter#finish} wrote. */
   public ByteSource footer() {
     long trailer = size() - BlockRef.FRAMING_BYTES - Integer.BYTES;

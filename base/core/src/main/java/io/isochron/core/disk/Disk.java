@@ -82,6 +82,9 @@ public interface Disk {
     /** Reads exactly {@code length} bytes. */
     void read(long position, byte[] into, int from, int length);
 
+    /** Says that these bytes will soon be read, and those around them perhaps not. */
+    default void prefetch(long position, long length) {}
+
     /** Makes durable what has been appended to this file, even if its writer has closed. */
     void sync();
 

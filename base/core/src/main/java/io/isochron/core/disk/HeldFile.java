@@ -248,6 +248,14 @@ final class HeldFile {
     }
 
     @Override
+    public void prefetch(long position, long length) {
+      Disk.Input file = written;
+      if (file != null) {
+        file.prefetch(position, length);
+      }
+    }
+
+    @Override
     public void sync() {
       HeldFile.this.sync();
     }

@@ -255,6 +255,13 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
+    public void prefetch(long position, long length) {
+      if (Linux.IS_RUNNING) {
+        Linux.prefetch(file.path(), position, length);
+      }
+    }
+
+    @Override
     public long size() {
       FileChannel channel = acquire();
       try {

@@ -45,6 +45,7 @@ public final class Linux {
   private static final int READ_WRITE = 0x3;
   private static final int PRIVATE_ANONYMOUS = 0x22;
   private static final int READ_ONLY = 0;
+  private static final int FADV_WILLNEED = 3;
   private static final int FADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
   private static final int CLOCK_MONOTONIC_RAW = 4;
@@ -112,13 +113,22 @@ public final class Linux {
 
   /** Frees those of a file's cached pages that are on disk. */
   public static boolean dropCachedPages(Path file) {
+    return advise(file, 0, 0, FADV_DONTNEED);
+  }
+
+  /** Begins to read just this part of a file into the cache. */
+  public static boolean prefetch(Path file, long position, long length) {
+    return advise(file, position, length, FADV_WILLNEED);
+  }
+
+  private static boolean advise(Path file, long position, long length, int advice) {
     try (Arena arena = Arena.ofConfined()) {
       int descriptor = (int) invoke(C.OPEN, arena.allocateFrom(file.toString()), READ_ONLY);
       if (descriptor < 0) {
         return false;
       }
-      boolean dropped = call(C.ADVISE_FILE, descriptor, 0L, 0L, FADV_DONTNEED);
-      return call(C.CLOSE, descriptor) && dropped;
+      boolean taken = call(C.ADVISE_FILE, descriptor, position, length, advice);
+ return call(C.CLOSE, descriptor) && taken;
     }
   }
 

@@ -8,13 +8,13 @@ import java.util.function.Supplier;
  */
 public final class YieldPoint {
   private static final ScopedValue<Runnable> GIVE_WAY = ScopedValue.newInstance();
-  private static final Runnable CARRY_ON = () -> {};
+  
 
   private YieldPoint() {}
 
   /** Runs work that calls {@code giveWay} at each yield point, beside any that it calls already. */
   public static <T> T with(Runnable giveWay, Supplier<T> work) {
-    Runnable outer = GIVE_WAY.orElse(CARRY_ON);
+    Runnable outer = current();
     Runnable both =
         () -> {
           giveWay.run();
@@ -25,12 +25,16 @@ public final class YieldPoint {
 
   /** Work for another thread, which gives way as the calling thread would. */
   public static <T> Supplier<T> inheriting(Supplier<T> work) {
-    Runnable giveWay = GIVE_WAY.orElse(CARRY_ON);
+    Runnable giveWay = current();
     return () -> with(giveWay, work);
   }
 
   /** May block. */
   public static void pass() {
-    GIVE_WAY.orElse(CARRY_ON).run();
+    current().run();
+  }
+
+  private static Runnable current() {
+    return GIVE_WAY.orElse(() -> {});
   }
 }

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A segment that is getting more stamps, which nobody else sees yet. One thread. */
 final class SegmentDraft {
+  /** Keys that fall in chunks this close together are quicker sought by reading all between. */
+  private static final int NEAR_CHUNKS = 8;
+
   private final Run run;
   private final Stamps[] stamps;
   private final Stamp.Packer packer;
@@ -21,6 +24,7 @@ final class SegmentDraft {
   // Neighbouring batches of keys often fall in the same chunk.
   private int lastIndex = -1;
   private @Nullable ColumnChunk lastChunk;
+ private int prefetchedTo;
 
   SegmentDraft(Segment original, Stamp.Packer packer) {
     this.packer = packer;
@@ -74,6 +78,9 @@ final class SegmentDraft {
 
   private @Nullable ColumnChunk chunk(int index) {
     if (index != lastIndex) {
+      if (lastIndex >= 0 && index - lastIndex <= NEAR_CHUNKS && index >= prefetchedTo) {
+        prefetchedTo = run.prefetchKeys(index);
+      }
       lastIndex = index;
       lastChunk = run.chunk(index, lastChunk);
     }

@@ -19,6 +19,11 @@ public final class Run {
   /** About what a chunk's summary takes on the heap, less its keys. */
   private static final int SUMMARY_BYTES = 200;
 
+  /** More than this between two directories is taken to be other columns, and not just keys. */
+  private static final int LARGEST_KEY_BYTES = 96 << 10;
+
+  private static final int MOST_PREFETCHED = 256;
+
   /**
    * Where a run lies.
    *
@@ -87,6 +92,29 @@ public final class Run {
     Place current = place;
     ChunkSummary summary = current.index().chunks().get(index);
     return new ColumnChunk(summary, current.blocks(), compression, spent);
+  }
+
+  /**
+   * Has the disk begin to read the keys of a chunk, and of those that were written together with
+   * them. Returns the index of the next chunk.
+   */
+  public int prefetchKeys(int index) {
+    Place current = place;
+    List<ChunkSummary> chunks = current.index().chunks();
+    int end = index + 1;
+    long widest = 0;
+    for (; end < chunks.size() && end - index < MOST_PREFETCHED; end++) {
+      long gap = chunks.get(end).directory().position() - chunks.get(end - 1).directory().end();
+      if (gap > LARGEST_KEY_BYTES) {
+        break;
+      }
+      widest = Math.max(widest, gap);
+    }
+    if (current.file() != null && end - index > 1) {
+      long from = Math.max(0, chunks.get(index).directory().position() - widest);
+      current.file().prefetch(from, chunks.get(end - 1).directory().end() - from);
+    }
+    return end;
   }
 
   /** The first chunk whose last key is not below this one, or the number of chunks. */
