@@ -61,7 +61,6 @@ public record Sizing(
 
   private static final String MEMORY_ENGINE = "memory";
   private static final String ROW_ENGINE = "row";
-  private static final String COLUMN_ENGINE = "column";
 
   private static final int FEWEST_TO_SPARE = 8;
 
@@ -112,7 +111,7 @@ public record Sizing(
             .filter(
                 other -> isEngine ? other.toNode().isEngine() : other.role().equals(node.role()))
             .count();
-    long portions = hasTimeLimit ? 1 : inMemory ? 4 : isEngine ? writeShare(node) : 1;
+    long portions = hasTimeLimit ? 1 : inMemory ? 4 : isEngine ? 3 : 1;
     int bulkCores = cores - Math.min(cores - 1, leftToLookups(node, here, cores));
     int writeCores =
         Math.clamp(
@@ -129,11 +128,6 @@ public record Sizing(
         hasTimeLimit ? 0 : cores - bulkCores,
         writeCores,
         here.size());
-  }
-
-  /** The column engine also stamps the rows that it replaces, and would otherwise finish alone. */
-  private static int writeShare(NodeConfig engine) {
-    return engine.role().equals(COLUMN_ENGINE) ? 3 : 2;
   }
 
   /** The same for every node of a machine, unless they are set apart. */

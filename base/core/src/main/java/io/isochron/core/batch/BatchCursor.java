@@ -92,6 +92,31 @@ public interface BatchCursor extends AutoCloseable {
     };
   }
 
+  /** This stream, which runs {@code action} before it reports its end. */
+  default BatchCursor beforeEnd(Runnable action) {
+    BatchCursor source = this;
+    return new BatchCursor() {
+      @Override
+      public @Nullable Batch next() {
+        return next(null);
+      }
+
+      @Override
+      public @Nullable Batch next(@Nullable Batch spent) {
+        Batch batch = source.next(spent);
+        if (batch == null) {
+          action.run();
+        }
+        return batch;
+      }
+
+      @Override
+      public void close() {
+        source.close();
+      }
+    };
+  }
+
   /** Lends each remaining batch to {@code action}, which must keep none of its vectors. */
   default void forEachBorrowed(Consumer<Batch> action) {
     for (Batch batch = next(); batch != null; batch = next(batch)) {

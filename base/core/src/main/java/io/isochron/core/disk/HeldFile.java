@@ -1,12 +1,12 @@
 package io.isochron.core.disk;
 
-import io.isochron.core.run.YieldPoint;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Locks;
+import io.isochron.core.run.YieldPoint;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -176,7 +176,7 @@ final class HeldFile {
         out.append(buffer, 0, length);
         if (inSteps && (at + length) % STEP_BYTES == 0) {
           out.sync();
- YieldPoint.pass();
+          YieldPoint.pass();
         }
       }
       in = below.open(name);

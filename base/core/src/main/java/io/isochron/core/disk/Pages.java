@@ -22,7 +22,7 @@ final class Pages {
 
   private final Deque<MemorySegment> free = new ArrayDeque<>();
   private final long slabBytes;
- private final long readyBytes;
+  private final long readyBytes;
   private final AtomicLong owedBytes = new AtomicLong();
   private long unallocated;
   private long used;
@@ -31,7 +31,7 @@ final class Pages {
     pageBytes = Integer.highestOneBit(Math.clamp(budgetBytes / 1024, 64, LARGEST_PAGE_BYTES));
     slabBytes = (long) PAGES_A_SLAB * pageBytes;
     unallocated = budgetBytes / pageBytes;
- readyBytes = budgetBytes / 3;
+    readyBytes = budgetBytes / 3;
   }
 
   /** Null if the budget is spent. */
@@ -48,8 +48,8 @@ final class Pages {
   }
 
   /**
-   * Makes up to so many bytes ready in advance, until a third of the budget is. A burst that follows
-   * is then spared the faults of fresh memory.
+   * Makes up to so many bytes ready in advance, until a third of the budget is. A burst that
+   * follows is then spared the faults of fresh memory.
    */
   void prepare(long bytes) {
     for (long owed = owedBytes.addAndGet(bytes); owed >= slabBytes; ) {

@@ -153,7 +153,7 @@ final class PackedLongs {
   void unpack(int from, int to, long[] out, int at) {
     if (width == 0) {
       Arrays.fill(out, at, at + to - from, base);
-    return;
+      return;
     }
     long bit = (long) from * width;
     int end = at + to - from;

@@ -39,7 +39,7 @@ public final class PackedMerge implements BatchCursor {
   private final Deque<Batch> slices = new ArrayDeque<>();
 
   private final List<Integer> active = new ArrayList<>();
-  
+
   private final KeySort sorter = new KeySort();
   private final BytesVector near = new BytesVector(0);
 
@@ -161,7 +161,7 @@ public final class PackedMerge implements BatchCursor {
         touched += part.batch.touch(part.from, part.to);
       }
     }
-    
+
     if (rowPlaces.length <= count) {
       int room = count + count / 8 + 1;
       rowPlaces = new int[room];

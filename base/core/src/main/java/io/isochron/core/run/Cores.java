@@ -175,8 +175,6 @@ public final class Cores {
     };
   }
 
-  
-
   @Override
   public String toString() {
     return spared.isEmpty()

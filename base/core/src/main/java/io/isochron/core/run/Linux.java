@@ -128,7 +128,7 @@ public final class Linux {
         return false;
       }
       boolean taken = call(C.ADVISE_FILE, descriptor, position, length, advice);
- return call(C.CLOSE, descriptor) && taken;
+      return call(C.CLOSE, descriptor) && taken;
     }
   }
 

@@ -1,9 +1,9 @@
 package io.isochron.core.run;
 
-import io.isochron.core.run.LullCollector.Activity;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.run.Cores.Duty;
+import io.isochron.core.run.LullCollector.Activity;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
@@ -35,7 +35,8 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
   /** A report's task has 40 MB, and all of them together may have a quarter of the heap. */
   private static final long REPORT_THREAD_BYTES = 160 << 20;
 
-  private static final List<Pool> BULK_POOLS = List.of(Pool.WRITE, Pool.SYNC, Pool.QUERY, Pool.REPORT);
+  private static final List<Pool> BULK_POOLS =
+      List.of(Pool.WRITE, Pool.SYNC, Pool.QUERY, Pool.REPORT);
 
   private static final Duration LONGEST_GIVING_WAY = Duration.ofSeconds(1);
 
@@ -111,13 +112,14 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
               threads(name, placement, duty)));
     }
     if (!placement.equals(Cores.UNMANAGED)) {
- collector.start();
- }
+      collector.start();
+    }
   }
 
   /** Whether a write or a scan is using a thread just now. */
   public boolean hasBulkWork() {
-    return BULK_POOLS.stream().anyMatch(kind -> requireNonNull(pools.get(kind)).getActiveCount() > 0);
+    return BULK_POOLS.stream()
+        .anyMatch(kind -> requireNonNull(pools.get(kind)).getActiveCount() > 0);
   }
 
   private Activity activity() {

@@ -8,7 +8,6 @@ import java.util.function.Supplier;
  */
 public final class YieldPoint {
   private static final ScopedValue<Runnable> GIVE_WAY = ScopedValue.newInstance();
-  
 
   private YieldPoint() {}
 

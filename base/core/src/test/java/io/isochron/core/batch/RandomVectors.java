@@ -67,7 +67,8 @@ public final class RandomVectors {
     }
     int length = 1 + random.nextInt(Long.BYTES);
     long span = (1L + rows) << random.nextInt(16);
-    long least = (random.nextBoolean() ? EDGES[random.nextInt(EDGES.length)] : random.nextLong()) - span / 2;
+    long least =
+        (random.nextBoolean() ? EDGES[random.nextInt(EDGES.length)] : random.nextLong()) - span / 2;
     BytesVector keys = new BytesVector(0);
     byte[] word = new byte[Long.BYTES];
     for (int row = 0; row < rows; row++) {

@@ -1,6 +1,5 @@
 package io.isochron.core.packed;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static io.isochron.core.batch.RandomVectors.forSeeds;
 import static io.isochron.core.batch.RandomVectors.show;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -18,6 +17,7 @@ import io.isochron.core.bytes.ByteSource;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -89,7 +89,8 @@ class PackedBatchTest {
           if (bitmap.suits(column)) {
             int[] sameKeys = new int[some.length];
             int[] sameRows = new int[some.length];
-            assertThat(bitmap.findAll(column, 0, others.length, sameKeys, sameRows)).isEqualTo(count);
+            assertThat(bitmap.findAll(column, 0, others.length, sameKeys, sameRows))
+                .isEqualTo(count);
             assertThat(Arrays.copyOf(sameKeys, count)).isEqualTo(Arrays.copyOf(found, count));
             assertThat(Arrays.copyOf(sameRows, count)).isEqualTo(Arrays.copyOf(rows, count));
             mapped.incrementAndGet();

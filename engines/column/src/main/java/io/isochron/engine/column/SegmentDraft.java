@@ -24,7 +24,7 @@ final class SegmentDraft {
   // Neighbouring batches of keys often fall in the same chunk.
   private int lastIndex = -1;
   private @Nullable ColumnChunk lastChunk;
- private int prefetchedTo;
+  private int prefetchedTo;
 
   SegmentDraft(Segment original, Stamp.Packer packer) {
     this.packer = packer;

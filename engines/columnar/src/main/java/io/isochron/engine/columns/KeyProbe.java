@@ -1,10 +1,10 @@
 package io.isochron.engine.columns;
 
-import io.isochron.core.packed.PackedVector;
-import io.isochron.core.packed.KeyBitmap;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.KeySort;
 import io.isochron.core.packed.HashedKeys;
+import io.isochron.core.packed.KeyBitmap;
+import io.isochron.core.packed.PackedVector;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;

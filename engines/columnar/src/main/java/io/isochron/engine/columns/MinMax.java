@@ -1,12 +1,12 @@
 package io.isochron.engine.columns;
 
-import java.util.stream.LongStream;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.engine.Scan;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /** The least and the greatest of some numbers. With no numbers, {@code min > max}. */
 public record MinMax(long min, long max) {
@@ -25,7 +25,7 @@ public record MinMax(long min, long max) {
         long[] values = longs.values();
         for (int row = 0; row < longs.size(); row++) {
           min = Math.min(min, values[row]);
- max = Math.max(max, values[row]);
+          max = Math.max(max, values[row]);
         }
       }
       case BytesVector strings -> {

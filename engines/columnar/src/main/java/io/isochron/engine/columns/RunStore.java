@@ -1,12 +1,12 @@
 package io.isochron.engine.columns;
 
-import io.isochron.core.run.YieldPoint;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.disk.BlockReader;
 import io.isochron.core.disk.BlockRef;
+import io.isochron.core.run.YieldPoint;
 import io.isochron.engine.files.FileSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,9 +74,9 @@ public final class RunStore {
           Batch spent = head.isEmpty() ? null : head.getLast();
           for (Batch batch = rows.next(spent); batch != null; batch = rows.next(batch)) {
             output.accept(batch);
- YieldPoint.pass();
- }
- };
+            YieldPoint.pass();
+          }
+        };
     List<Run> runs = new ArrayList<>();
     try {
       writeFiles(all, filters, new ArrayList<>(), runs);

@@ -1,18 +1,18 @@
 package io.isochron.engine.columns;
 
-import io.isochron.core.bytes.Bytes;
-import java.util.Comparator;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
+import io.isochron.core.bytes.Bytes;
 import io.isochron.core.disk.BlockRef;
 import io.isochron.core.packed.PackedVector;
 import io.isochron.core.packed.Scratch;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +36,15 @@ final class RunWriter {
   private static final int ENTRY_BYTES = 32;
 
   /** A chunk whose other columns are written. */
-  private record Unfinished(int rows, byte[] firstKey, byte[] lastKey, MinMax sysFrom, MinMax sysTo, List<ColumnEntry> columns, byte[] keys, MinMax keySpan) {}
+  private record Unfinished(
+      int rows,
+      byte[] firstKey,
+      byte[] lastKey,
+      MinMax sysFrom,
+      MinMax sysTo,
+      List<ColumnEntry> columns,
+      byte[] keys,
+      MinMax keySpan) {}
 
   /** Where blocks go. */
   interface Output {
@@ -48,7 +56,7 @@ final class RunWriter {
   private final Scratch scratch = new Scratch();
   private final ByteSink packed = new ByteSink();
   private final List<Unfinished> unfinished = new ArrayList<>();
- private long unfinishedBytes;
+  private long unfinishedBytes;
   private final List<ChunkSummary> chunks = new ArrayList<>();
   private final BitSet ids = new BitSet();
   private final Map<Integer, Integer> pausedUntilChunk = new HashMap<>();
@@ -78,8 +86,8 @@ final class RunWriter {
 
   RunIndex finish() {
     pending.flush();
- finishChunks();
- return new RunIndex(ids.stream().toArray(), firstDelta, List.copyOf(chunks));
+    finishChunks();
+    return new RunIndex(ids.stream().toArray(), firstDelta, List.copyOf(chunks));
   }
 
   /** Writes exactly these rows as one chunk. None may be pending. */
@@ -88,8 +96,8 @@ final class RunWriter {
     MinMax sysFrom = MinMax.EMPTY;
     MinMax sysTo = new MinMax(ColumnIds.CURRENT, ColumnIds.CURRENT);
     List<ColumnEntry> columns = new ArrayList<>();
- byte[] packedKeys = Bytes.EMPTY;
- MinMax keySpan = MinMax.EMPTY;
+    byte[] packedKeys = Bytes.EMPTY;
+    MinMax keySpan = MinMax.EMPTY;
     for (int id : rows.ids()) {
       Vector column = rows.column(id);
       packed.truncate(0);
@@ -109,13 +117,21 @@ final class RunWriter {
         packedKeys = packed.toArray();
         keySpan = span;
       } else if (!span.isEmpty()) {
-        columns.add(write(id, packed.array(), packed.size(), span, chunks.size() + unfinished.size()));
+        columns.add(
+            write(id, packed.array(), packed.size(), span, chunks.size() + unfinished.size()));
       }
     }
     BytesVector keys = rows.keys();
     unfinished.add(
         new Unfinished(
-            picked.count(), keys.get(picked.first()), keys.get(picked.last()), sysFrom, sysTo, columns, packedKeys, keySpan));
+            picked.count(),
+            keys.get(picked.first()),
+            keys.get(picked.last()),
+            sysFrom,
+            sysTo,
+            columns,
+            packedKeys,
+            keySpan));
     unfinishedBytes += packedKeys.length + (long) ENTRY_BYTES * columns.size();
     if (unfinishedBytes >= KEY_GROUP_BYTES) {
       finishChunks();
@@ -124,13 +140,15 @@ final class RunWriter {
 
   private void finishChunks() {
     for (Unfinished chunk : unfinished) {
-      chunk.columns.add(write(ColumnIds.KEY, chunk.keys, chunk.keys.length, chunk.keySpan, chunks.size()));
+      chunk.columns.add(
+          write(ColumnIds.KEY, chunk.keys, chunk.keys.length, chunk.keySpan, chunks.size()));
       chunk.columns.sort(Comparator.comparingInt(ColumnEntry::id));
       packed.truncate(0);
       chunk.columns.forEach(column -> column.write(packed));
       BlockRef directory = output.append(packed.array(), 0, packed.size());
       chunks.add(
-          new ChunkSummary(chunk.rows, chunk.firstKey, chunk.lastKey, chunk.sysFrom, chunk.sysTo, directory));
+          new ChunkSummary(
+              chunk.rows, chunk.firstKey, chunk.lastKey, chunk.sysFrom, chunk.sysTo, directory));
     }
     unfinished.clear();
     unfinishedBytes = 0;

@@ -22,7 +22,8 @@ class RunWriterTest {
   void theKeysOfManyChunksLieInOneShortStretchOfTheFile() {
     AtomicLong size = new AtomicLong();
     RunWriter writer =
-        new RunWriter((_, _, length) -> new BlockRef(size.getAndAdd(length), length), Compression.NONE);
+        new RunWriter(
+            (_, _, length) -> new BlockRef(size.getAndAdd(length), length), Compression.NONE);
     SplittableRandom random = new SplittableRandom(1);
     KeyCodec codec = new KeyCodec(List.of(DataType.BIGINT));
     int[] ids = {ColumnIds.KEY, ColumnIds.of(1, false)};

@@ -1,6 +1,5 @@
 package io.isochron.engine.files;
 
-import io.isochron.core.run.YieldPoint;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.bytes.Format;
@@ -12,6 +11,7 @@ import io.isochron.core.disk.FileKind;
 import io.isochron.core.disk.SmallFile;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.YieldPoint;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;

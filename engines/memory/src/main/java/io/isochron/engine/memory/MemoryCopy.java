@@ -1,6 +1,5 @@
 package io.isochron.engine.memory;
 
-import io.isochron.engine.rows.Runs;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
@@ -13,6 +12,7 @@ import io.isochron.engine.rows.MergePolicy;
 import io.isochron.engine.rows.Merges;
 import io.isochron.engine.rows.Run;
 import io.isochron.engine.rows.RunCopy;
+import io.isochron.engine.rows.Runs;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
@@ -169,8 +169,7 @@ final class MemoryCopy implements Copy {
 
   @Override
   public boolean maintain() {
-    boolean inMemory =
-        resident.isEvicted() ? tryToReturn() : resident.merge(upkeepPolicy());
+    boolean inMemory = resident.isEvicted() ? tryToReturn() : resident.merge(upkeepPolicy());
     boolean more = runs.maintain() || inMemory;
     residents.memory.trim();
     while (!more && residents.memory.prepareSlab()) {
@@ -180,7 +179,8 @@ final class MemoryCopy implements Copy {
   }
 
   private MergePolicy upkeepPolicy() {
-    if (resident.memoryBytes() >= LARGE_BYTES && residents.memory.freeBytes() > residents.memory.budget() / 2) {
+    if (resident.memoryBytes() >= LARGE_BYTES
+        && residents.memory.freeBytes() > residents.memory.budget() / 2) {
       return WHEN_PLENTIFUL;
     }
     return isShort() ? WHEN_SHORT : IN_UPKEEP;

@@ -1,8 +1,8 @@
 package io.isochron.engine.rows;
 
-import io.isochron.core.run.YieldPoint;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.bytes.Bytes;
+import io.isochron.core.run.YieldPoint;
 import io.isochron.engine.rows.packing.PackedRows;
 import io.isochron.engine.rows.packing.RowPacker;
 import java.util.List;
@@ -122,8 +122,8 @@ public final class Merges {
       for (int next = 0; next < count; ) {
         next = builder.add(window, picks, next, count, false);
         if (builder.isFull()) {
- flush();
- YieldPoint.pass();
+          flush();
+          YieldPoint.pass();
         }
       }
     }

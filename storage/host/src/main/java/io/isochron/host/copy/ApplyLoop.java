@@ -10,6 +10,8 @@ import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
 import io.isochron.core.run.RetryingTask;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.run.Signal;
@@ -23,6 +25,7 @@ import io.isochron.nodeapi.HistoryHolds;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -279,11 +282,16 @@ final class ApplyLoop {
                 waited -> waited ? applySmallAfter(applied) : small.applyFirstOf(table, pending))) {
       return;
     }
-    context.followed().confirm(change.delta());
+    CompletableFuture<Done> noted =
+        context
+            .scheduler()
+            .spawn(Futures.asSupplier(() -> context.followed().confirm(change.delta())));
     context.throttle().pass(change.manifest().rows());
     ShardStage stage = context.fetcher().complete(id, change);
     upkeep.owe(change.manifest().bytes());
-    context.merge().whenThereIsRoom(change.manifest(), () -> applyStage(table, change, stage));
+    context
+        .merge()
+        .whenThereIsRoom(change.manifest(), () -> applyStage(table, change, stage, noted));
     stage.uncache();
     upkeep.soon();
   }
@@ -299,7 +307,9 @@ final class ApplyLoop {
         || small.applyFirstOf(table, shard.between(applied, Long.MAX_VALUE));
   }
 
-  private void applyStage(Table table, Change change, ShardStage stage) {
+  /** The engine works while the disk notes the delta, but cannot finish before it has. */
+  private void applyStage(
+      Table table, Change change, ShardStage stage, CompletableFuture<Done> noted) {
     context
         .scheduler()
         .run(
@@ -308,7 +318,8 @@ final class ApplyLoop {
               try (BatchCursor rows =
                   context
                       .merge()
-                      .open(stage, change.manifest(), table.columnsMadeBy(change.delta()))) {
+                      .open(stage, change.manifest(), table.columnsMadeBy(change.delta()))
+                      .beforeEnd(() -> Futures.join(noted))) {
                 slot.change(
                     copy -> copy.apply(change.delta(), table.schemaAt(change.delta()), rows));
               }

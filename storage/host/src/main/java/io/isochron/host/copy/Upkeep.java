@@ -1,15 +1,14 @@
 package io.isochron.host.copy;
 
-import java.util.function.Supplier;
-import io.isochron.core.run.Done;
-import io.isochron.core.run.Futures;
-import io.isochron.core.run.YieldPoint;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
 import io.isochron.core.run.Locks;
 import io.isochron.core.run.RetryingTask;
 import io.isochron.core.run.Scheduler;
+import io.isochron.core.run.YieldPoint;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.host.follow.Deletions;
@@ -19,6 +18,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** One copy's background work, one call at a time: merges, checkpoints and reading files back. */
 final class Upkeep {

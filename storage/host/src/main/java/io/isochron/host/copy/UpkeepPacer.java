@@ -1,11 +1,11 @@
 package io.isochron.host.copy;
 
-import io.isochron.core.run.Futures;
-import io.isochron.core.run.YieldPoint;
 import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Futures;
 import io.isochron.core.run.Locks;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.run.Signal;
+import io.isochron.core.run.YieldPoint;
 import io.isochron.host.stage.BulkWrites;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,9 +15,8 @@ import java.util.function.IntSupplier;
 
 /**
  * Fits a node's checkpoints and merges in between large writes. While those flow, one merge runs at
- * a time, and one checkpoint, at a pace that follows the backlog and pausing while a commit
- * needs the disk. Work that falls behind all the same gets more turns, at the writes' cost.
- * Thread-safe.
+ * a time, and one checkpoint, at a pace that follows the backlog and pausing while a commit needs
+ * the disk. Work that falls behind all the same gets more turns, at the writes' cost. Thread-safe.
  */
 public final class UpkeepPacer {
   /** Work that has waited this long no longer gives way. */
@@ -50,7 +49,10 @@ public final class UpkeepPacer {
   void checkpoint(Runnable work) {
     Deadline overdue = scheduler.deadline(PATIENCE);
     BooleanSupplier isUrgent =
-        () -> overdue.hasPassed() || writes.backlog() > BulkWrites.STEADY_BACKLOG || !hasRoom.getAsBoolean();
+        () ->
+            overdue.hasPassed()
+                || writes.backlog() > BulkWrites.STEADY_BACKLOG
+                || !hasRoom.getAsBoolean();
     Runnable giveWay =
         () -> {
           Deadline nextStep = scheduler.deadline(LONGEST_YIELD);

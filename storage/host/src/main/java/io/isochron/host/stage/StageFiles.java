@@ -93,7 +93,7 @@ final class StageFiles {
 
   private List<Location> appendToOwn(List<StagedChunk> chunks) {
     List<Location> locations = new ArrayList<>();
-    
+
     Locks.holding(
         writing,
         () -> {
@@ -104,7 +104,7 @@ final class StageFiles {
             for (StagedChunk chunk : chunks) {
               OpenLog open = log != null ? log : beginLog();
               ByteSink encoded = open.encoded;
- encoded.truncate(0);
+              encoded.truncate(0);
               CODEC.write(chunk, encoded);
               locations.add(
                   new Location(open.file, open.writer.append(encoded.array(), 0, encoded.size())));

@@ -30,8 +30,16 @@ import java.util.function.BooleanSupplier;
 
 /** Answers {@link StageCalls}. */
 public final class StageServer {
-  /** How long the likely sealers of a large write have to commit it before the others write it. */
+  /**
+   * How long the likely sealers of a large write have to commit it before the others write it...
+   */
   private static final Duration HEAD_START = Duration.ofSeconds(1);
+
+  /** ...beside the time that a slow disk needs for it, since all may share that disk... */
+  private static final long SLOW_DISK_BYTES_A_MILLI = 100_000;
+
+  /** ...which is cut short before the gateway would give up on an answer. */
+  private static final long MOST_DISK_MILLIS = 2000;
 
   private final Catalog catalog;
   private final Scheduler scheduler;
@@ -169,7 +177,9 @@ public final class StageServer {
           CatalogState state = catalog.state();
           return state.index() >= request.write() && !state.writes().containsKey(request.write());
         };
-    catalog.changed().await(isOver, scheduler.deadline(HEAD_START));
+    long bytes = asked.stream().mapToLong(it -> it.manifest().bytes()).sum();
+    long diskMillis = Math.min(bytes / SLOW_DISK_BYTES_A_MILLI, MOST_DISK_MILLIS);
+    catalog.changed().await(isOver, scheduler.deadline(HEAD_START.plusMillis(diskMillis)));
     return isOver.getAsBoolean() ? List.of() : asked;
   }
 

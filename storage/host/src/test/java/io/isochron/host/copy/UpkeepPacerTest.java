@@ -1,9 +1,9 @@
 package io.isochron.host.copy;
 
-import io.isochron.core.run.YieldPoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.core.run.Scheduler;
+import io.isochron.core.run.YieldPoint;
 import io.isochron.host.stage.BulkWrites;
 import io.isochron.testkit.sim.SimWorld;
 import java.time.Duration;
@@ -80,7 +80,7 @@ class UpkeepPacerTest {
                 }
               };
           node.clock.start(() -> node.pacer.checkpoint(inSteps));
- node.clock.sleep(STEP);
+          node.clock.sleep(STEP);
           node.receiveFor(UpkeepPacer.LONGEST_YIELD.dividedBy(2));
           assertThat(steps).hasValue(0);
           node.receiveFor(UpkeepPacer.LONGEST_YIELD);
