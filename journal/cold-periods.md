@@ -29,6 +29,11 @@ Old files are regrouped from the newest period backwards. Each snapshot is then 
 A period of over a billion versions stays several ranges. One move for 30 billion would hold up the table's archiving for hours, and a change of leader would lose it.
 The catalog also keeps 300 bytes for each listing of 512 files. A listing of listings would make that one record, at the price of another level to read, mark and mend; it would save some 25 MB in seven years.
 
+## Two epochs
+
+A table had one epoch, so of two moves the second to end began again. With short rewrites that was bearable. A regrouping would have starved a long `ARCHIVE HISTORY`, so at first the leader asked the
+gateways and held back (commit b55fb245). The first run of `bench --years` then closed no period in 52 weeks, since a statement was nearly always running. Archiving after every load would have done the same. Rewrites now have an epoch of their own, and the asking is gone.
+
 ## Tags
 
 We first meant to keep a tagged delta as a snapshot. But 84 month-ends of a quiet table would then take 84 times the room that keeping every delta does. So ranges

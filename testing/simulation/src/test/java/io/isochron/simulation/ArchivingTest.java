@@ -202,11 +202,14 @@ class ArchivingTest {
           scene.supervised = true;
           long delta = replace(scene, OF_ALL_SHARDS);
           scene.clock.sleep(Duration.ofSeconds(30));
-          assertThat(scene.table().history().epoch()).as("one rewrite has failed").isEqualTo(9);
+          assertThat(scene.table().history().compaction().ended())
+              .as("one rewrite has failed")
+              .isEqualTo(1);
 
           scene.cold.latency = Duration.ofSeconds(2);
           scene.archive(delta);
-          assertThat(scene.table().history().epoch()).isEqualTo(10);
+          assertThat(scene.table().history().epoch()).isEqualTo(9);
+          assertThat(scene.table().history().compaction().ended()).isEqualTo(1);
         });
   }
 
@@ -234,6 +237,24 @@ class ArchivingTest {
           assertThat(scene.table().history().horizon()).isEqualTo(delta);
           assertThat(scene.table().history().cold()).hasSize(2);
           assertThat(coldRows(scene)).isEqualTo(9L * KEYS.size());
+        });
+  }
+
+  @Test
+  void aPolicyHurriesWhileDeltasComeFasterThanItsGentlePaceMovesThem() {
+    Scene.play(
+        TWO,
+        scene -> {
+          scene.cold.latency = Duration.ofMillis(200);
+          scene.catalog.submit(
+              new Command.SetPolicies(scene.table().id(), Age.parse("0 deltas"), null),
+              scene.clock.deadline(Scene.WAIT));
+          while (scene.table().history().epoch() < 6) {
+            scene.upsert(OF_ALL_SHARDS.subList(0, 100), 1);
+            scene.clock.sleep(Duration.ofSeconds(3));
+          }
+
+          assertThat(scene.table().lastDelta() - scene.table().horizon()).isLessThan(5);
         });
   }
 
@@ -317,6 +338,7 @@ class ArchivingTest {
           scene.cold.latency = Duration.ofMillis(300);
           for (String engine : ENGINES) {
             scene.node(scene.holder(engine)).process.limit(Scheduler.Pool.COLD, 2);
+            scene.node(scene.holder(engine)).process.limit(Scheduler.Pool.COLD_LOOKUP, 2);
           }
           byte[] key = Rows.keys(KEYS).get(0);
           ReadOptions options = new ReadOptions(null, Duration.ofSeconds(1));

@@ -3,11 +3,14 @@ package io.isochron.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isochron.catalog.Command;
+import io.isochron.cold.ColdName;
 import io.isochron.core.run.Scheduler;
 import io.isochron.testkit.sim.SimDisk;
 import io.isochron.testkit.sim.SimWorld;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +81,55 @@ class ColdScrubTest {
           sql.run("DROP TABLE t PURGE");
           clock.sleep(Duration.ofMinutes(1));
           assertThat(cluster.cold.disk.files()).noneMatch(name -> name.endsWith(".parquet"));
+        });
+  }
+
+  @Test
+  void theFilesOfAnUnknownTableAreSweptOnlyIfARecoveryCanHaveLostIt() {
+    SimWorld world = new SimWorld(1);
+    SimCluster cluster = new SimCluster(world, Plant.NONE);
+    world.run(
+        Duration.ofMinutes(10),
+        clock -> {
+          SqlClient sql = archive(cluster, clock);
+          String lost = new ColdName(SimDisk.CLUSTER, 7, 1).next(0, clock.random());
+          cluster.cold.seenBy(clock).put(lost, new byte[1], 1);
+          sql.run("CREATE TABLE u (k INT PRIMARY KEY)"); // Which brings a sweep on.
+          clock.sleep(Duration.ofSeconds(20));
+          assertThat(cluster.cold.disk.files()).contains(lost);
+
+          new Disasters(cluster, clock, new Ledger(), Disasters.Bug.NONE)
+              .strikeWithin(Duration.ofSeconds(9));
+          cluster.nodes.stream().filter(node -> !node.isAlive()).forEach(cluster::start);
+          clock.sleep(Duration.ofSeconds(1));
+          cluster.log.elect();
+          clock.sleep(Duration.ofMinutes(1));
+          assertThat(cluster.cold.disk.files().stream().filter(it -> it.endsWith(".parquet")))
+              .isEqualTo(sql.run("SELECT file FROM sys.cold_files ORDER BY file"));
+        });
+  }
+
+  @Test
+  void everyEngineNodeScrubsAndSweepsSomeOfTheFiles() {
+    Scene.play(
+        List.of("row", "column"),
+        scene -> {
+          scene.supervised = false;
+          List<String> keys = IntStream.range(0, 40).mapToObj(n -> "k" + n).toList();
+          long last = scene.upsert(keys, 1);
+          for (int move = 0; move < 8; move++) {
+            last = scene.upsert(keys, 1);
+            scene.archive(last);
+          }
+          scene.cold.readers.clear();
+          scene.clock.sleep(Duration.ofMinutes(2));
+          assertThat(scene.cold.readers).hasSameElementsAs(scene.engineNodes());
+
+          scene.catalog.submit(
+              new Command.RaiseFloor(scene.table().id(), last), scene.clock.deadline(Scene.WAIT));
+          scene.clock.sleep(Duration.ofSeconds(15));
+          assertThat(scene.cold.deleters).hasSameElementsAs(scene.engineNodes());
+          assertThat(scene.cold.disk.files()).noneMatch(name -> name.endsWith(".parquet"));
         });
   }
 

@@ -89,6 +89,11 @@ final class Historian {
           gateway
               .writes()
               .run(new Command.EndEpoch(table.id(), table.history().epoch()), Sessions.MAX_WAIT);
+          gateway
+              .writes()
+              .run(
+                  new Command.EndEpoch(table.id(), table.history().compactionEpoch()),
+                  Sessions.MAX_WAIT);
         }
         gateway.process().sleep(Duration.ofSeconds(5));
       }

@@ -110,7 +110,7 @@ class PeriodsTest {
           archiveUnsupervised(scene, 3);
           compact(scene);
           assertThat(scene.table().history().snapshots()).isEmpty();
-          assertThat(scene.table().history().epoch()).as("moves").isEqualTo(3);
+          assertThat(scene.table().history().compaction().ended()).as("rewrites").isZero();
         });
   }
 
@@ -139,7 +139,7 @@ class PeriodsTest {
   }
 
   @Test
-  void compactionWaitsForAStatementThatIsArchiving() {
+  void aLongMoveAndAPeriodThatClosesMeanwhileDoNotRestartEachOther() {
     Scene.play(
         TWO,
         scene -> {
@@ -149,7 +149,7 @@ class PeriodsTest {
           scene.supervised = true;
           scene.archive(delta, 1, 40);
           assertThat(scene.table().history().epoch()).as("moves").isEqualTo(4);
-          compact(scene);
+          assertThat(scene.table().history().compaction().ended()).as("rewrites").isEqualTo(2);
           assertThat(scene.table().history().snapshots()).hasSize(1);
         });
   }

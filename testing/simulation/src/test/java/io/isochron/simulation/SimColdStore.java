@@ -16,9 +16,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** The cluster's cold store: one disk that all nodes share, which is slow and may be away. */
@@ -48,6 +50,11 @@ final class SimColdStore {
   /** What each call takes at least. */
   Duration latency = Duration.ZERO;
 
+  /** The nodes that have opened a Parquet file, and those that have deleted one. */
+  final Set<String> readers = new HashSet<>();
+
+  final Set<String> deleters = new HashSet<>();
+
   SimColdStore(long seed) {
     disk = new SimDisk(seed);
   }
@@ -66,6 +73,7 @@ final class SimColdStore {
                 throw new UncheckedIOException(new IOException("the mount is away"));
               }
               Disk mounted = guarded(bareMounts.getOrDefault(node, disk).mount());
+              mounted = noting(noting(mounted, "open", readers, node), "delete", deleters, node);
               return mostFiles == Integer.MAX_VALUE ? mounted : withFewNames(mounted);
             });
     ClusterStore ours = new ClusterStore(store, SimDisk.CLUSTER);
@@ -79,6 +87,19 @@ final class SimColdStore {
     return disk.files().contains(listing.name())
         ? new ColdReader(new FolderStore(disk::mount)).filesIn(listing)
         : List.of();
+  }
+
+  private static Disk noting(Disk mounted, String method, Set<String> callers, String node) {
+    return Plant.intercept(
+        Disk.class,
+        mounted,
+        method,
+        (call, arguments) -> {
+          if (((String) arguments[0]).endsWith(".parquet")) {
+            callers.add(node);
+          }
+          return call.get();
+        });
   }
 
   private Disk guarded(Disk mounted) {

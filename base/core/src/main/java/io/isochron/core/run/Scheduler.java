@@ -37,6 +37,10 @@ public interface Scheduler {
     SYNC,
     /** Work that waits for the cold store, which may be slow or away. */
     COLD,
+    /** Key lookups that wait for it. */
+    COLD_LOOKUP,
+    /** Moves of history, which also wait for it. */
+    ARCHIVE,
     /** Checkpoints, merges, rebuilds and scrubbing. */
     BACKGROUND
   }

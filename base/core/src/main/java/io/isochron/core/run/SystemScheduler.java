@@ -89,7 +89,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
                     Runtime.getRuntime().maxMemory() / REPORT_THREAD_BYTES, 2, Math.max(2, cores));
             case WRITE -> Math.max(2, writeCores);
             case SYNC -> 16;
-            case COLD -> Math.max(8, cores);
+            case COLD, COLD_LOOKUP, ARCHIVE -> Math.max(8, cores);
             case BACKGROUND -> Math.max(2, writeCores / 2);
           };
       Duty duty =
@@ -97,7 +97,8 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
             case LOOKUP -> Duty.LOOKUP;
             case SYNC -> Duty.ORDINARY;
             case QUERY, REPORT, COLD -> Duty.QUERY;
-            case WRITE -> Duty.WRITE;
+            case COLD_LOOKUP -> Duty.TRANSFER;
+            case WRITE, ARCHIVE -> Duty.WRITE;
             case BACKGROUND -> Duty.BACKGROUND;
           };
       String name = pool.name().toLowerCase(Locale.ROOT);

@@ -88,12 +88,17 @@ final class Retention {
 
   /** A listing has keys in it, and cannot be deleted until the epoch of its name has ended. */
   private static void shrink(Draft draft, Table table, TableHistory now) {
-    boolean dropsOne = newListings(now) < newListings(table.history());
-    draft.put(table.withHistory(dropsOne ? now.inNextEpoch(0) : now));
+    TableHistory next = now;
+    for (long epoch : new long[] {now.epoch(), now.compactionEpoch()}) {
+      if (listingsOf(epoch, now) < listingsOf(epoch, table.history())) {
+        next = next.afterEpoch(epoch, 0);
+      }
+    }
+    draft.put(table.withHistory(next));
   }
 
-  private static long newListings(TableHistory history) {
-    return history.listings().filter(it -> it.madeIn() == history.epoch()).count();
+  private static long listingsOf(long epoch, TableHistory history) {
+    return history.listings().filter(it -> it.madeIn() == epoch).count();
   }
 
   /** A floor that rises at no user's command does so by the table's policy. */
@@ -111,13 +116,14 @@ final class Retention {
     if (added.isSnapshot() && added.through() <= old.horizon()) {
       Stream<ColdRange> all =
           Stream.concat(withoutSnapshot(old, added.through()), Stream.of(added));
-      draft.put(table.withHistory(old.withStored(all).raisedTo(0, 0).inNextEpoch(0)));
+      record(draft, table, archive, all);
       return;
     }
     if (added.through() > old.horizon()) {
       ColdRoom.of(draft.before).requireSome();
     }
     if (added.after() > old.keptHot()
+        || added.through() > old.horizon() && archive.epoch() != old.epoch()
         || added.after() >= added.through()
         || old.cold().stream().anyMatch(range -> splits(added, range, old.oldestStored()))) {
       throw SqlState.INVALID_PARAMETER.error(
@@ -131,14 +137,21 @@ final class Retention {
             old.stored().filter(range -> range.isSnapshot() || !overlaps(added, range)),
             Stream.of(added.withUnwitnessed(unwitnessed))
                 .filter(range -> unwitnessed || range.fileCount() > 0));
-    draft.put(table.withHistory(old.withStored(all).raisedTo(0, 0).inNextEpoch(added.through())));
+    record(draft, table, archive, all);
+  }
+
+  private static void record(
+      Draft draft, Table table, Command.Archive move, Stream<ColdRange> all) {
+    TableHistory now = table.history().withStored(all).raisedTo(0, 0);
+    shrink(draft, table, now.afterEpoch(move.epoch(), move.range().through()));
   }
 
   static void archivePart(Draft draft, Command.ArchivePart command) {
     Command.Archive part = command.part();
     Table table = draft.table(part.table());
     requireEpoch(table, part.epoch());
-    List<ColdFile> earlier = table.history().arriving().getOrDefault(command.move(), List.of());
+    List<ColdFile> earlier =
+        table.history().arrivingIn(part.epoch()).getOrDefault(command.move(), List.of());
     if (earlier.size() != command.before()) {
       throw SqlState.INVALID_PARAMETER.error("the parts of a move must come in order, each once");
     }
@@ -147,16 +160,18 @@ final class Retention {
       archive(draft, new Command.Archive(table.id(), part.epoch(), part.range().withFiles(files)));
       return;
     }
-    draft.put(table.withHistory(table.history().withArriving(command.move(), files)));
+    draft.put(table.withHistory(table.history().withArriving(part.epoch(), command.move(), files)));
     ColdRoom.of(draft.before)
         .requireFor(
             draft.tables.values().stream()
-                .flatMap(it -> it.history().arriving().values().stream())
+                .flatMap(
+                    it -> Stream.of(it.history().arriving(), it.history().compaction().arriving()))
+                .flatMap(moves -> moves.values().stream())
                 .flatMap(List::stream));
   }
 
   private static void requireEpoch(Table table, long epoch) {
-    if (epoch != table.history().epoch()) {
+    if (epoch != table.history().epochLike(epoch)) {
       throw SqlState.ROLLED_BACK.error(
           "another move of the history of \"%s\" ended first; try again".formatted(table.name()));
     }
@@ -164,8 +179,8 @@ final class Retention {
 
   static void endEpoch(Draft draft, Command.EndEpoch end) {
     Table table = draft.tables.get(end.table());
-    if (table != null && table.history().epoch() == end.epoch()) {
-      draft.put(table.withHistory(table.history().inNextEpoch(0)));
+    if (table != null && table.history().epochLike(end.epoch()) == end.epoch()) {
+      draft.put(table.withHistory(table.history().afterEpoch(end.epoch(), 0)));
     }
   }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param horizon versions with {@code sys_to} up to here are in the cold store, or truncated
  * @param floor every delta from here on may be read; 0 at first
- * @param epoch counts the moves to the cold store that have ended. A move names its files after the
+ * @param epoch counts the moves of the horizon that have ended. A move names its files after the
  *     epoch it began in and can be recorded only in that epoch, so a file of an earlier one that is
  *     not listed here never will be.
  * @param cold oldest first, with no overlap; deltas between two ranges ended no version that is
@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param passesTags whether {@code keep_between_tags} is false
  * @param tagged the deltas below the floor that tags keep readable, ascending. One that has left
  *     this list never returns.
+ * @param compaction as {@code epoch} and {@code arriving}, for the moves that only write cold
+ *     history again. So neither kind of move ever makes the other begin anew.
  */
 public record TableHistory(
     long horizon,
@@ -44,7 +46,15 @@ public record TableHistory(
     @Since(2) Map<Long, List<ColdFile>> arriving,
     @Since(3) List<ColdRange> snapshots,
     @Since(3) boolean passesTags,
-    @Since(3) List<Long> tagged) {
+    @Since(3) List<Long> tagged,
+    @Since(3) Compaction compaction) {
+  /** No move of a horizon reaches this epoch, even after a recovery. */
+  private static final long FIRST_COMPACTION_EPOCH = 100_000_000_000_000_000L;
+
+  /**
+   * How many compacting moves have ended, and the files so far of those that are being recorded.
+   */
+  public record Compaction(long ended, Map<Long, List<ColdFile>> arriving) {}
 
   /** A history that stores nothing below its floor, and with no move half recorded. */
   public TableHistory(
@@ -54,7 +64,19 @@ public record TableHistory(
       List<ColdRange> cold,
       @Nullable Age hotFor,
       @Nullable Age retainFor) {
-    this(horizon, floor, epoch, cold, hotFor, retainFor, 0, Map.of(), List.of(), false, List.of());
+    this(
+        horizon,
+        floor,
+        epoch,
+        cold,
+        hotFor,
+        retainFor,
+        0,
+        Map.of(),
+        List.of(),
+        false,
+        List.of(),
+        new Compaction(0, Map.of()));
   }
 
   /** That of a new table. */
@@ -167,7 +189,18 @@ public record TableHistory(
 
   public TableHistory withPolicies(@Nullable Age hot, @Nullable Age retain, boolean pastTags) {
     return new TableHistory(
-        horizon, floor, epoch, cold, hot, retain, lingering, arriving, snapshots, pastTags, tagged);
+        horizon,
+        floor,
+        epoch,
+        cold,
+        hot,
+        retain,
+        lingering,
+        arriving,
+        snapshots,
+        pastTags,
+        tagged,
+        compaction);
   }
 
   /** This history with these marks, where they are higher. */
@@ -191,7 +224,8 @@ public record TableHistory(
         arriving,
         snapshots.stream().filter(snapshot -> snapshot.through() > oldest).toList(),
         passesTags,
-        newTagged);
+        newTagged,
+        compaction);
   }
 
   /** This history with these ranges and snapshots, given in any order. */
@@ -210,26 +244,47 @@ public record TableHistory(
         arriving,
         ends,
         passesTags,
-        tagged);
+        tagged,
+        compaction);
   }
 
-  public TableHistory withArriving(long move, List<ColdFile> files) {
-    Map<Long, List<ColdFile>> all = new TreeMap<>(arriving);
+  /** The epoch that snapshots, rewritten ranges and listings are named after now. */
+  public long compactionEpoch() {
+    return FIRST_COMPACTION_EPOCH + compaction.ended();
+  }
+
+  /** The present epoch of the same kind as another. */
+  public long epochLike(long other) {
+    return other < FIRST_COMPACTION_EPOCH ? epoch : compactionEpoch();
+  }
+
+  /** For each move of a present epoch that takes several entries, its files so far. */
+  public Map<Long, List<ColdFile>> arrivingIn(long present) {
+    return present == epoch ? arriving : compaction.arriving();
+  }
+
+  public TableHistory withArriving(long present, long move, List<ColdFile> files) {
+    Map<Long, List<ColdFile>> all = new TreeMap<>(arrivingIn(present));
     all.put(move, files);
-    return withMoves(horizon, epoch, all);
+    return present == epoch
+        ? withMoves(horizon, epoch, all, compaction)
+        : withMoves(horizon, epoch, arriving, new Compaction(compaction.ended(), all));
   }
 
-  /** This history once a move has ended. */
-  public TableHistory inNextEpoch(long newHorizon) {
-    return withMoves(Math.max(horizon, newHorizon), epoch + 1, Map.of());
+  /** This history once a move has ended one of the two present epochs. */
+  public TableHistory afterEpoch(long present, long newHorizon) {
+    return present == epoch
+        ? withMoves(Math.max(horizon, newHorizon), epoch + 1, Map.of(), compaction)
+        : withMoves(horizon, epoch, arriving, new Compaction(compaction.ended() + 1, Map.of()));
   }
 
-  /** This history once every move of an epoch before a later one has been given up. */
+  /** This history as if so many moves of each kind had ended, which is more than ever have. */
   public TableHistory inEpoch(long later) {
-    return withMoves(horizon, later, Map.of());
+    return withMoves(horizon, later, Map.of(), new Compaction(later, Map.of()));
   }
 
-  private TableHistory withMoves(long reached, long ended, Map<Long, List<ColdFile>> unended) {
+  private TableHistory withMoves(
+      long reached, long ended, Map<Long, List<ColdFile>> unended, Compaction compacted) {
     return new TableHistory(
         reached,
         floor,
@@ -241,7 +296,8 @@ public record TableHistory(
         unended,
         snapshots,
         passesTags,
-        tagged);
+        tagged,
+        compacted);
   }
 
   /** This history as a backup holds it. */

@@ -7,7 +7,6 @@ import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.ColdRoom;
 import io.isochron.catalog.state.DeltaRecord;
-import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -17,16 +16,11 @@ import io.isochron.core.run.Scheduler;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.Program;
 import io.isochron.nodeapi.StoredListings;
-import io.isochron.rpc.Lane;
-import io.isochron.rpc.Method;
 import io.isochron.rpc.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,10 +44,6 @@ public final class Archiver {
 
   private static final long STEP_ROWS_A_NODE = LEAST_STEP_ROWS / 8;
 
-  /** Whether a statement on a gateway is archiving the table of an id. */
-  private static final Method<Integer, Boolean> IS_ARCHIVING =
-      Method.of("is-archiving", Lane.CONTROL, Integer.class, Boolean.class);
-
   /** The weight of the files that one entry of the catalog lists. */
   private static final long ENTRY_WEIGHT = 1 << 20;
 
@@ -63,14 +53,8 @@ public final class Archiver {
   private final StoredListings listings;
   private final Catalog catalog;
 
-  /** The table of each call of {@link #archive} that is running. */
-  private final Queue<Integer> archiving = new ConcurrentLinkedQueue<>();
-
-  /** A gateway's. */
   public Archiver(Catalog catalog, Network network, Scheduler scheduler) {
     this(new Peers(catalog, network, scheduler));
-    network.serve(
-        IS_ARCHIVING, table -> CompletableFuture.completedFuture(archiving.contains(table)));
   }
 
   Archiver(Peers peers) {
@@ -81,31 +65,6 @@ public final class Archiver {
 
   /** Returns once the table's oldest hot delta is at least {@code horizon}, which has committed. */
   public void archive(int table, long horizon, Pace pace) {
-    archiving.add(table);
-    try {
-      archiveInSteps(table, horizon, pace);
-    } finally {
-      archiving.remove(table);
-    }
-  }
-
-  /** Whether any gateway says that it is archiving a table. */
-  boolean isArchivedByStatement(int table) {
-    return catalog.state().nodes().values().stream()
-        .filter(node -> node.up() && node.role().equals(Node.GATEWAY))
-        .map(
-            node ->
-                peers.call(node, IS_ARCHIVING, table, CATALOG_PATIENCE).exceptionally(_ -> false))
-        .toList()
-        .stream()
-        .anyMatch(Futures::join);
-  }
-
-  Program.Size weigh(Table table, Step step, Pace pace) {
-    return new Move(peers, table, step, pace).weigh();
-  }
-
-  private void archiveInSteps(int table, long horizon, Pace pace) {
     long wanted = Math.max(LEAST_STEP_ROWS, STEP_ROWS_A_NODE * Pace.engineNodes(catalog.state()));
     for (Table now = table(table); now.history().oldestHot() < horizon; now = table(table)) {
       awaitRoom(pace);
@@ -114,6 +73,10 @@ public final class Archiver {
       move(now, step, pace);
       wanted += step.rows();
     }
+  }
+
+  Program.Size weigh(Table table, Step step, Pace pace) {
+    return new Move(peers, table, step, pace).weigh();
   }
 
   /** Moves can fill the list of cold files faster than its records leave for listings. */
@@ -150,7 +113,7 @@ public final class Archiver {
    * if another move has ended meanwhile, or the range has been truncated.
    */
   void move(Table table, Step step, Pace pace) {
-    long epoch = table.history().epoch();
+    long epoch = step.epochIn(table.history());
     try {
       ColdRange range = new Move(peers, table, step, pace).export();
       if (step.through() > table.horizon()) {
@@ -162,9 +125,9 @@ public final class Archiver {
     } catch (IsochronException e) {
       LOG.warn("{} has not moved: {}", step.describe(table), e.getMessage());
       Futures.join(catalog.fresh(CATALOG_PATIENCE));
-      if (table(table.id()).history().epoch() == epoch) {
+      if (table(table.id()).history().epochLike(epoch) == epoch) {
         submit(new Command.EndEpoch(table.id(), epoch));
-        if (table(table.id()).history().oldestStored() < step.through()) {
+        if (!step.isOvertaken(table.history(), table(table.id()).history())) {
           throw e;
         }
       }

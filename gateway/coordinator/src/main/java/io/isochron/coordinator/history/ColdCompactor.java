@@ -47,9 +47,9 @@ public final class ColdCompactor {
             .or(() -> snapshot(table, periods, pace))
             .or(
                 () ->
-                    periods.stream().flatMap(it -> Rewrites.join(it, history).stream()).findFirst())
-            // Of two moves of one table, the one that ends second must begin again.
-            .filter(_ -> !archiver.isArchivedByStatement(table.id()));
+                    periods.stream()
+                        .flatMap(it -> Rewrites.join(it, history).stream())
+                        .findFirst());
     due.ifPresent(step -> archiver.move(table, step, pace));
     return due.isPresent();
   }
@@ -78,7 +78,7 @@ public final class ColdCompactor {
         .retainAll(candidates.stream().map(ColdCompactor::start).collect(Collectors.toSet()));
     for (Period period : candidates) {
       long before = tried.getOrDefault(start(period), 0L);
-      if (period.rows() > before + before / GROWTH && !archiver.isArchivedByStatement(table.id())) {
+      if (period.rows() > before + before / GROWTH) {
         long delta = period.ranges().getLast().through();
         Step step = new Step(delta, delta, period.rows() / size.times());
         Program.Size snapshot = archiver.weigh(table, step, pace);

@@ -56,6 +56,7 @@ final class Move {
   private final Step step;
   private final @Nullable Thinning thinning;
   private final Pace pace;
+  private final long epoch;
   private final int moveId;
   private final Headway headway;
   private final CompletableFuture<Done> failed = new CompletableFuture<>();
@@ -70,6 +71,7 @@ final class Move {
     this.table = table;
     this.step = step;
     this.pace = pace;
+    epoch = step.epochIn(table.history());
     thinning = table.history().thinningOf(step.after(), step.through());
     moveId = peers.scheduler().random().nextInt();
 
@@ -171,12 +173,7 @@ final class Move {
 
   private Program.Export exporting(int attempt) {
     return new Program.Export(
-        table.history().epoch(),
-        moveId,
-        attempt,
-        table.everyColumn(),
-        table.schema().valueIds(),
-        thinning);
+        epoch, moveId, attempt, table.everyColumn(), table.schema().valueIds(), thinning);
   }
 
   private List<ColdFile> export(Piece piece) {
@@ -275,10 +272,10 @@ final class Move {
   /** The piece's versions that are still retained. Throws if the move is no longer of use. */
   private Scan scan(Piece piece, Program program) {
     Table now = peers.catalog().state().tables().getOrDefault(table.id(), table);
-    if (now.history().oldestStored() >= step.through()) {
+    if (step.isOvertaken(table.history(), now.history())) {
       throw SqlState.ROLLED_BACK.error("the history was truncated while it was moving");
     }
-    if (now.history().epoch() != table.history().epoch() && !(program instanceof Program.Weigh)) {
+    if (now.history().epochLike(epoch) != epoch) {
       throw SqlState.ROLLED_BACK.error("another move of the history has ended first");
     }
     long first = Math.max(step.after(), now.history().oldestStored());

@@ -39,6 +39,13 @@ public record Pace(
         Math.max(2, engineNodes(state) / 4), PIECE_ROWS, 1, maxWait, cancelled, _ -> {});
   }
 
+  /** This pace with no rests, and at each further level with twice the pieces. */
+  Pace hastened(int levels) {
+    return levels == 0
+        ? this
+        : new Pace(piecesAtOnce << levels - 1, pieceRows, 0, maxWait, cancelled, warnings);
+  }
+
   static int engineNodes(CatalogState state) {
     return (int) state.nodes().values().stream().filter(Node::isEngine).count();
   }

@@ -43,7 +43,10 @@ public final class Policies {
   /** How long one table's cold files are compacted before the next table has its turn. */
   private static final Duration TURN = Duration.ofSeconds(10);
 
-  /** A rewrite that fails ends the epoch, and so restarts any other move of its table. */
+  /** At this, a policy works on a piece for each engine node. */
+  private static final int MOST_HASTE = 3;
+
+  /** A rewrite that meets a damaged file would meet it again, after all the same work. */
   private static final Duration AFTER_DAMAGE = Duration.ofDays(1);
 
   private final Scheduler scheduler;
@@ -53,8 +56,8 @@ public final class Policies {
   private final ColdCompactor compactor;
   private final BooleanSupplier isLeader;
 
-  /** The tables whose last move failed, so that they hold up neither each other nor the cluster. */
-  private final Map<Integer, Rest> resting = new HashMap<>();
+  /** For the tables whose deltas have come nearly as fast as they moved, how much to hurry. */
+  private final Map<Integer, Integer> haste = new HashMap<>();
 
   /** The tables whose last rewrite met a damaged file, which the scrub may take days to mark. */
   private final Map<Integer, Deadline> unrewritable = new HashMap<>();
@@ -78,7 +81,9 @@ public final class Policies {
     RetryingTask.repeat(peers.scheduler(), "watching the time", TICK, policies.elapsed::observe);
     policies.forEachTable("truncating history", policies::truncate);
     Lingering.start(peers, isLeader);
-    policies.forEachTable("archiving history", policies::moveUnlessResting);
+    policies.forEachTable("archiving history", policies.restingAfterFailures(policies::archive));
+    policies.forEachTable(
+        "compacting cold history", policies.restingAfterFailures(policies::compact));
   }
 
   private void forEachTable(String what, Consumer<Table> action) {
@@ -122,13 +127,19 @@ public final class Policies {
         : Math.min(floor, TaggedDeltas.highestFloor(catalog.state(), table));
   }
 
-  private void moveUnlessResting(Table table) {
+  /** So that a table whose moves fail holds up neither the others nor the cluster. */
+  private Consumer<Table> restingAfterFailures(Consumer<Table> move) {
+    Map<Integer, Rest> resting = new HashMap<>();
+    return table -> moveUnlessResting(table, move, resting);
+  }
+
+  private void moveUnlessResting(Table table, Consumer<Table> move, Map<Integer, Rest> resting) {
     Rest rest = resting.get(table.id());
     if (rest != null && !rest.until.hasPassed()) {
       return;
     }
     try {
-      move(table);
+      move.accept(table);
       resting.remove(table.id());
     } catch (IsochronException e) {
       Backoff backoff = rest != null ? rest.backoff : new Backoff(TICK, Duration.ofMinutes(10));
@@ -142,16 +153,7 @@ public final class Policies {
     }
   }
 
-  /** A full list of cold files refuses all moves but the rewrites, which may make room in it. */
-  private void move(Table table) {
-    try {
-      archive(table);
-    } catch (IsochronException e) {
-      if (e.state() == SqlState.OUT_OF_MEMORY && rewrite(archiver.table(table.id()))) {
-        return;
-      }
-      throw e;
-    }
+  private void compact(Table table) {
     Deadline turn = scheduler.deadline(TURN);
     for (boolean more = true; more && !turn.hasPassed(); ) {
       more = rewrite(archiver.table(table.id()));
@@ -163,7 +165,7 @@ public final class Policies {
     TableHistory history = table.history();
     archive(table, Math.min(deltaAgo(history.hotFor()), table.lastDelta()), LEAST_SHARE);
     if (history.keptHot() < history.kept()) {
-      archive(table, history.kept(), LEAST_SHARE_FOR_TAGS);
+      archive(archiver.table(table.id()), history.kept(), LEAST_SHARE_FOR_TAGS);
     }
   }
 
@@ -174,7 +176,14 @@ public final class Policies {
         gaps.countUpTo(horizon)
             - gaps.countUpTo(Math.max(table.history().oldestHot(), table.createdAt()));
     if (overdue > 0 && overdue >= hot / leastShare) {
-      archiver.archive(table.id(), horizon, pace());
+      Deadline brief = scheduler.deadline(TICK);
+      int level = haste.getOrDefault(table.id(), 0);
+      long latest = catalog.state().lastDelta();
+      archiver.archive(table.id(), horizon, pace().hastened(level));
+      long come = brief.hasPassed() ? catalog.state().lastDelta() - latest : 0;
+      int next =
+          Math.clamp(level + (2 * come > overdue ? 1 : 5 * come < overdue ? -1 : 0), 0, MOST_HASTE);
+      haste.compute(table.id(), (_, _) -> next == 0 ? null : next);
     }
   }
 

@@ -1,6 +1,8 @@
 package io.isochron.coordinator.history;
 
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.TableHistory;
+import java.util.Objects;
 
 /**
  * What one move takes: the versions with {@code after < sys_to <= through}, or, if the two are
@@ -14,6 +16,18 @@ record Step(long after, long through, long rows) {
 
   boolean isSnapshot() {
     return after == through;
+  }
+
+  /** The epoch of a move that begins now. */
+  long epochIn(TableHistory history) {
+    return through > history.horizon() ? history.epoch() : history.compactionEpoch();
+  }
+
+  /** Whether the table has since given up so much history that this step is of no use. */
+  boolean isOvertaken(TableHistory atStart, TableHistory now) {
+    return now.oldestStored() >= through
+        || isSnapshot()
+            && !Objects.equals(atStart.thinningOf(after, through), now.thinningOf(after, through));
   }
 
   /** For the log. */

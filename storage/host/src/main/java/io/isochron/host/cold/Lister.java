@@ -138,7 +138,7 @@ public final class Lister {
     if (state.nodes().values().stream().noneMatch(apart.and(Node::up))) {
       throw SqlState.UNAVAILABLE.error("no other machine is up to read a listing back");
     }
-    ColdName names = new ColdName(state.clusterId(), id, table.history().epoch());
+    ColdName names = new ColdName(state.clusterId(), id, table.history().compactionEpoch());
     List<ColdListing> listings = new ArrayList<>();
     for (List<ColdFile> files : Listings.cut(range.files())) {
       Listings.Encoded next =

@@ -49,7 +49,7 @@ public final class Sweeper {
   private static final int MOST_FAILURES = 8;
 
   /** What changes when a table lets go of files. */
-  private record Mark(int table, long epoch, int ranges) {}
+  private record Mark(int table, long epoch, long compactionEpoch, int ranges) {}
 
   /**
    * What the store holds that no table lists.
@@ -237,6 +237,7 @@ public final class Sweeper {
                 new Mark(
                     table.id(),
                     table.history().epoch(),
+                    table.history().compactionEpoch(),
                     table.history().cold().size() + table.history().snapshots().size()))
         .toList();
   }
@@ -258,8 +259,7 @@ public final class Sweeper {
   }
 
   private Unlisted look(CatalogState state, StoreSurvey survey) {
-    Set<Integer> everCreated =
-        state.tableIds().values().stream().flatMap(List::stream).collect(Collectors.toSet());
+    Map<ColdName, List<String>> ahead = new LinkedHashMap<>();
     Map<ColdName, Integer> moving = new LinkedHashMap<>();
     List<String> unwanted = new ArrayList<>();
 
@@ -268,19 +268,37 @@ public final class Sweeper {
         scheduler.random(),
         group -> {
           ColdName name = group.name();
-          List<String> files = everCreated.contains(name.table()) ? unknown(group) : List.of();
+          List<String> files = unknown(group);
           Table table = state.tables().get(name.table());
-          if (table == null || name.epoch() < table.history().epoch()) {
+          if (isAhead(name, state)) {
+            ahead.put(name, files);
+          } else if (table == null || name.epoch() < table.history().epochLike(name.epoch())) {
             unwanted.addAll(files);
           } else if (!files.isEmpty()) {
             moving.put(name, files.size());
           }
           return unwanted.size() < namesAtOnce;
         });
+    if (!ahead.isEmpty() && !state.recoveries().isEmpty()) {
+      // Files that are still ahead, after they were listed, follow from entries that were lost.
+      CatalogState now = Futures.join(catalog.fresh(TICK));
+      ahead
+          .keySet()
+          .removeIf(name -> !isAhead(name, now) || !now.recoveries().equals(state.recoveries()));
+      ahead.values().forEach(unwanted::addAll);
+    }
     if (!unwanted.isEmpty()) {
       ownership.renew();
     }
     return new Unlisted(unwanted, moving);
+  }
+
+  /** Whether a state has yet to create the table, or to reach the epoch. */
+  private static boolean isAhead(ColdName name, CatalogState state) {
+    Table table = state.tables().get(name.table());
+    return table == null
+        ? !state.isPurged(name.table())
+        : name.epoch() > table.history().epochLike(name.epoch());
   }
 
   private static List<String> unknown(StoreSurvey.Group group) {

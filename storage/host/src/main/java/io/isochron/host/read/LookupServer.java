@@ -49,7 +49,7 @@ public final class LookupServer {
     Scheduler.Pool pool = Scheduler.Pool.LOOKUP;
     try (CopyHandle handle = copies.acquire(request.copy())) {
       if (request.delta() < handle.copy().historyFloor()) {
-        pool = Scheduler.Pool.COLD;
+        pool = Scheduler.Pool.COLD_LOOKUP;
       } else {
         ShardView view = views.inMemory(handle, request.copy(), request.delta(), request.needed());
         if (view == null) {

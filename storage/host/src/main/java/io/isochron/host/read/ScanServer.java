@@ -126,7 +126,7 @@ public final class ScanServer {
     return begin(
         new RunningScan(
             scheduler,
-            isCold ? Scheduler.Pool.COLD : Scheduler.Pool.QUERY,
+            moving ? Scheduler.Pool.ARCHIVE : isCold ? Scheduler.Pool.COLD : Scheduler.Pool.QUERY,
             handle::close,
             share,
             request.scan().ordered(),
@@ -176,7 +176,7 @@ public final class ScanServer {
     return begin(
         new RunningScan(
             scheduler,
-            Scheduler.Pool.COLD,
+            Scheduler.Pool.ARCHIVE,
             () -> {},
             share,
             false,
