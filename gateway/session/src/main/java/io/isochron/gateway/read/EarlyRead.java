@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A read of one table that never blocks, and so can stay on the event loop.
  *
- * <p>It reads at the delta that the gateway already knows while it asks the catalog for the latest,
+ * <p>Unless the latest delta is proven at once, it reads at the delta that the gateway already knows while it asks the catalog for the latest,
  * so that the two round trips overlap. It reads again only if its shards turn out to have changed.
  * Whatever is out of the ordinary, errors too, is left to the general path.
  */
@@ -53,10 +53,23 @@ abstract class EarlyRead<T> {
 
   /** Nothing, if the general path must answer. */
   final CompletableFuture<Optional<Found<T>>> run() {
-    return session.cancellation().race(find());
+    CatalogState proven = hasOpenWrite() ? null : session.cluster().catalog().freshNow();
+    CompletableFuture<Optional<Found<T>>> found = proven == null ? guessAndProve() : at(proven);
+    return found.isDone() ? found : session.cancellation().race(found);
   }
 
-  private CompletableFuture<Optional<Found<T>>> find() {
+  private CompletableFuture<Optional<Found<T>>> at(CatalogState proven) {
+    Table table = tableIn(proven);
+    return table == null
+        ? completedFuture(Optional.empty())
+        : found(proven, lookUp(table, tableDelta(proven)));
+  }
+
+  private boolean hasOpenWrite() {
+    return session.settings().write() != null || session.transaction().holdsWrite();
+  }
+
+  private CompletableFuture<Optional<Found<T>>> guessAndProve() {
     CatalogState known = session.cluster().catalog().state();
     Table guessed = tableIn(known);
     if (guessed == null) {
@@ -96,7 +109,7 @@ abstract class EarlyRead<T> {
 
   /** The general path can read a delta that is named without a majority of the catalog. */
   private CompletableFuture<Optional<CatalogState>> fresh() {
-    if (session.settings().write() != null || session.transaction().holdsWrite()) {
+    if (hasOpenWrite()) {
       return session.cluster().fresh(session.settings()).thenApply(Optional::of);
     }
     return namedDelta.isPresent() || fixedDelta != null
