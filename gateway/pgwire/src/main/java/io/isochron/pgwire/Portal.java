@@ -74,14 +74,11 @@ final class Portal {
     return step.run();
   }
 
-  void open(Result.Rows rows, Session session) {
+  void open(Result.Rows rows, ResultFormats known) {
     columns = columns == null ? null : rows.columns();
     source = rows.source();
     tags = rows.source()::tag;
-    formats = new ValueFormat[rows.columns().size()];
-    for (int i = 0; i < formats.length; i++) {
-      formats[i] = session.format(rows.columns().get(i).type(), codes.isBinary(i));
-    }
+    formats = known.of(rows.columns(), codes);
   }
 
   /** Whether {@link #fetch} and {@link #close} must be kept off the event loop. */

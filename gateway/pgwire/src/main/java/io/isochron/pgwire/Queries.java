@@ -39,6 +39,7 @@ final class Queries {
   private final Session session;
   private final Replies replies;
   private final Namespace names;
+  private final ResultFormats formats;
   private final Scheduler scheduler;
 
   /** For the simple query that is running, or the statement or portal that has no name yet. */
@@ -73,6 +74,7 @@ final class Queries {
     this.session = session;
     this.replies = replies;
     this.scheduler = scheduler;
+    formats = new ResultFormats(session);
     this.names = new Namespace(scheduler);
   }
 
@@ -391,7 +393,7 @@ final class Queries {
     }
     switch (result) {
       case Result.Rows rows -> {
-        portal.open(rows, session);
+        portal.open(rows, formats);
         describeNow();
         if (rows.warning() != null) {
           replies.warning(rows.warning());
