@@ -61,9 +61,6 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   /** Bytes have come, though perhaps not yet a whole frame. */
   abstract void heard();
 
-  /** The socket has taken all that there was to send. */
-  void sentAll() {}
-
   /** Called once, when the connection is over. */
   abstract void ended(String reason);
 
@@ -111,9 +108,6 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     flushDue = false;
     handOver();
     channel.flush();
-    if (!ended && Transport.hasSentAll(channel)) {
-      sentAll();
-    }
   }
 
   /** Closes the socket, after one try at sending what is waiting. */

@@ -39,9 +39,6 @@ final class Inbound extends Connection {
   private @Nullable UUID callerCluster;
   private int unanswered;
 
-  /** Its number among the connections of the lookup loops; null in another lane. */
-  private @Nullable Integer seatNumber;
-
   private long heartbeatAt = System.nanoTime();
 
   Inbound(
@@ -134,25 +131,13 @@ final class Inbound extends Connection {
         case BULK -> Transport.move(channel, bulkLoops.next(), () -> admit(welcome));
         case LOG -> Transport.move(channel, logLoop.next(), () -> admit(welcome));
         case LOOKUP -> {
-          int number = lookupLoops.nextNumber();
-          seatNumber = number;
-          Transport.move(channel, lookupLoops.seat(number), () -> admit(welcome));
+          EventLoop loop = lookupLoops.join();
+          channel.closeFuture().addListener(_ -> lookupLoops.leave(loop));
+          Transport.move(channel, loop, () -> admit(welcome));
         }
       }
     } else {
       throw kind.outOfTurn();
-    }
-  }
-
-  /** Moves to the loop where it belongs, if no request is in hand. */
-  @Override
-  void sentAll() {
-    if (seatNumber != null && unanswered == 0 && isTrusted()) {
-      EventLoop seat = lookupLoops.seat(seatNumber);
-      if (!seat.inEventLoop()) {
-        channel.config().setAutoRead(false);
-        Transport.move(channel, seat, () -> channel.config().setAutoRead(true));
-      }
     }
   }
 

@@ -10,9 +10,4 @@ public interface Loop {
    * the messages that have already arrived, and before what they caused is sent.
    */
   void after(Duration delay, Runnable action);
-
-  /** How long its thread now stays awake after a message. */
-  default long pollNanos() {
-    return 0;
-  }
 }

@@ -35,12 +35,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
       Link control, Link log, List<Link> lookup, List<Link> bulk, AtomicInteger bulkTurn) {}
 
   /** Netty would only log what a task throws. */
-  private record Turns(EventLoop loop, LookupLoops all, Consumer<Throwable> halt) implements Loop {
-    @Override
-    public long pollNanos() {
-      return all.pollNanos();
-    }
-
+  private record Turns(EventLoop loop, Consumer<Throwable> halt) implements Loop {
     @Override
     public void after(Duration delay, Runnable action) {
       if (loop.isShuttingDown()) {
@@ -96,7 +91,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     logLoop = Transport.loops("log", 1, cores, Cores.Duty.CONTROL);
     bulkLoops = Transport.loops("bulk", bulkThreads, cores, Cores.Duty.TRANSFER);
     eachLoop = loops.all();
-    eachLoop.forEach(loop -> turns.add(new Turns(loop, loops, halt)));
+    eachLoop.forEach(loop -> turns.add(new Turns(loop, halt)));
   }
 
   /** Accepts connections, and returns the port, which is any free one if 0 was asked for. */
@@ -209,7 +204,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   private int nearestLoop() {
     int own = ownLoop();
-    return own < 0 ? loops.indexOf(Thread.currentThread().threadId()) : own;
+    return own < 0 ? Math.floorMod(Thread.currentThread().threadId(), eachLoop.size()) : own;
   }
 
   private int ownLoop() {

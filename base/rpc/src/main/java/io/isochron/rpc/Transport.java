@@ -7,11 +7,9 @@ import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
-import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -20,7 +18,6 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.nio.channels.spi.SelectorProvider;
 
 /** Sockets and event loops that fit each other: epoll where there is one, and NIO elsewhere. */
 public final class Transport {
@@ -30,16 +27,10 @@ public final class Transport {
 
   /** Event loops on daemon threads. */
   public static EventLoopGroup loops(String name, int threads) {
-    return loops(name, threads, DefaultSelectStrategyFactory.INSTANCE);
-  }
-
-  static EventLoopGroup loops(String name, int threads, SelectStrategyFactory waiting) {
     return new MultiThreadIoEventLoopGroup(
         threads,
         new DefaultThreadFactory(name, true),
-        EPOLL
-            ? EpollIoHandler.newFactory(0, waiting)
-            : NioIoHandler.newFactory(SelectorProvider.provider(), waiting));
+        EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   /** The same, started now and placed for a duty. */

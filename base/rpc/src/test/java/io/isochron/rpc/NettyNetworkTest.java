@@ -18,10 +18,8 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -129,27 +127,24 @@ class NettyNetworkTest {
   }
 
   @Test
-  void noLookupIsLostWhileConnectionsMoveBetweenLoops() {
-    server.serve(LOOKUP, key -> completedFuture(key + " " + Thread.currentThread().getName()));
-    Set<String> threads = new HashSet<>();
-    for (int round = 0; round < 500; round++) {
-      server.lookupLoops().use(1 + round % 2);
-      List<CompletableFuture<String>> replies = new ArrayList<>();
-      for (var loop : client.lookupLoops().group()) {
-        for (int i = 0; i < 4; i++) {
-          String key = String.valueOf(replies.size());
-          replies.add(
-              completedFuture(key)
-                  .thenComposeAsync(it -> client.call(address, LOOKUP, it, LONG), loop));
-        }
-      }
-      for (int i = 0; i < replies.size(); i++) {
-        String[] keyAndThread = replies.get(i).join().split(" ", -1);
-        assertThat(keyAndThread[0]).isEqualTo(String.valueOf(i));
-        threads.add(keyAndThread[1]);
-      }
+  void aStalledLoopHoldsUpOnlyItsOwnConnection() {
+    CompletableFuture<String> stalled = new CompletableFuture<>();
+    CompletableFuture<String> released = new CompletableFuture<>();
+    server.serve(
+        LOOKUP, key -> completedFuture(stalled.complete(key) ? released.join() : "at once"));
+    List<CompletableFuture<String>> replies = new ArrayList<>();
+    for (var loop : client.lookupLoops().group()) {
+      replies.add(
+          completedFuture("").thenComposeAsync(it -> client.call(address, LOOKUP, it, LONG), loop));
+      stalled.join();
     }
-    assertThat(threads).hasSize(2).allMatch(name -> name.startsWith("net"));
+
+    try {
+      assertThat(replies.getLast().join()).isEqualTo("at once");
+    } finally {
+      released.complete("late");
+    }
+    assertThat(replies.getFirst().join()).isEqualTo("late");
   }
 
   @Test

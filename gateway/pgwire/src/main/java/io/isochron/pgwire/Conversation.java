@@ -54,8 +54,8 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
   private boolean closed;
   private boolean sessionClosed;
 
-  /** Its number among the {@link Seats} of readers; null before a point read, and after a COPY. */
-  private @Nullable Integer reader;
+  /** Null before a point read, and after a COPY. */
+  private @Nullable EventLoop lookupLoop;
 
   /** The loop that a COPY should leave a reader's for. */
   private @Nullable EventLoop copyLoop;
@@ -129,6 +129,7 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
 
   private void ended() {
     closed = true;
+    leaveLookupLoop();
     inbox.forEach(ReferenceCountUtil::release);
     inbox.clear();
     if (copy != null) {
@@ -240,8 +241,15 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
 
   /** A statement has been answered with no thread but the loop's, as a point read is. */
   void answeredOnLoop() {
-    if (reader == null) {
-      reader = seats.lookups().nextNumber();
+    if (lookupLoop == null && !closed) {
+      lookupLoop = seats.lookups().join();
+    }
+  }
+
+  private void leaveLookupLoop() {
+    if (lookupLoop != null) {
+      seats.lookups().leave(lookupLoop);
+      lookupLoop = null;
     }
   }
 
@@ -290,8 +298,8 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
   void receive(ToLongFunction<CopyInput> task, Consumer<Long> next) {
     CopyInput input = new CopyInput(() -> advance(() -> {}));
     copy = input;
-    copyLoop = reader == null ? null : seats.ordinary().next();
-    reader = null;
+    copyLoop = lookupLoop == null ? null : seats.ordinary().next();
+    leaveLookupLoop();
     flush();
     if (closed) {
       input.abort(connectionLost());
@@ -356,8 +364,7 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
 
   /** Moves to the loop where it belongs, at a moment when nothing is being sent. */
   private void takeSeat() {
-    EventLoop seat =
-        copy != null ? copyLoop : reader != null && !waiting ? seats.lookups().seat(reader) : null;
+    EventLoop seat = copy != null ? copyLoop : waiting ? null : lookupLoop;
     if (seat == null || seat.inEventLoop() || closed || !Transport.hasSentAll(channel)) {
       return;
     }

@@ -74,7 +74,6 @@ class DriverTest extends ServerTest {
         PreparedStatement echo = connection.prepareStatement("echo ?")) {
       CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
       for (int round = 0; round < 200; round++) {
-        lookups.use(1 + round % 2);
         connection.createStatement().execute("where");
         assertThat(backend.threads.getLast()).startsWith("test");
 

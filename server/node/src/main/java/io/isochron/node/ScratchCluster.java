@@ -124,9 +124,8 @@ final class ScratchCluster implements AutoCloseable {
     return new LoopbackSql(NodeConfig.Port.at(address), null).connect(Secrets.ADMIN, password);
   }
 
-  /** Has connections move between lookup loops, and the memory node fall silent for a while. */
+  /** Has the memory node fall silent for a while. */
   void stumble(Duration span) {
-    networks.values().forEach(network -> network.lookupLoops().use(2));
     network(MEMORY)
         .lookupLoops()
         .group()

@@ -161,11 +161,13 @@ public record Sizing(
     };
   }
 
-  /** The most event loops for lookups, of which a node uses as few as its load needs. */
+  /** Event loops for lookups. They sleep between reads, so all nodes together may have many. */
   int lookupThreads(String role) {
-    return role.equals(Node.GATEWAY)
-        ? Math.clamp(cores / Math.min(2 * neighbours, 4), 1, 16)
-        : networkThreads();
+    return switch (role) {
+      case Node.GATEWAY -> Math.clamp(cores / 2, 1, 16);
+      case MEMORY_ENGINE -> Math.max(networkThreads(), Math.min(cores / 4, 16));
+      default -> networkThreads();
+    };
   }
 
   /** The row engine does for tables that are not in memory, and when a memory node is away. */

@@ -100,11 +100,6 @@ public final class Cores {
     return rest;
   }
 
-  /** Holds the calling lookup thread to the spared cores, or lets it use all again. */
-  public void holdToSpared(boolean holds) {
-    Linux.setAffinity(Linux.CALLER, holds ? spared : all);
-  }
-
   /**
    * Moves the threads so far, and with them those that they start, to the cores for a duty. But
    * compilers are bulk work. So are collectors, unless lookups wait for their pauses, which last as

@@ -155,17 +155,6 @@ public final class Linux {
     return slew;
   }
 
-  /** How many threads on this machine are running or waiting for a core; 0 if it will not say. */
-  public static int runnableThreads() {
-    try {
-      String load = Files.readString(Path.of("/proc/loadavg"), ISO_8859_1);
-      int slash = load.indexOf('/');
-      return Integer.parseInt(load, load.lastIndexOf(' ', slash) + 1, slash, 10);
-    } catch (IOException e) {
-      return 0;
-    }
-  }
-
   /** This process's threads by their ids. Linux cuts a name to 15 characters. */
   static Map<Integer, String> threadNames() {
     Map<Integer, String> names = new HashMap<>();

@@ -102,9 +102,7 @@ final class FreshReads {
     Check check = next.get();
     int callers = check.callers.incrementAndGet();
     if (callers == 1 || callers == COMPANY) {
-      // Loops poll to make reads quick, and then a check wakes nobody.
-      long patience = PATIENCE_NANOS - queue.loop.pollNanos();
-      long gap = Math.max(leastGapNanos(), callers == 1 ? patience : 0);
+      long gap = Math.max(leastGapNanos(), callers == 1 ? PATIENCE_NANOS : 0);
       queue.loop.after(Duration.ofNanos(Math.max(0, checkedAt + gap - now)), () -> begin(check));
     }
     return fresh;

@@ -18,9 +18,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A read of one table that never blocks, and so can stay on the event loop.
  *
- * <p>Unless the latest delta is proven at once, it reads at the delta that the gateway already knows while it asks the catalog for the latest,
- * so that the two round trips overlap. It reads again only if its shards turn out to have changed.
- * Whatever is out of the ordinary, errors too, is left to the general path.
+ * <p>Unless the latest delta is proven at once, it reads at the delta that the gateway already
+ * knows while it asks the catalog for the latest, so that the two round trips overlap. It reads
+ * again only if its shards turn out to have changed. Whatever is out of the ordinary, errors too,
+ * is left to the general path.
  */
 abstract class EarlyRead<T> {
   /** What was read, and the statement's delta. */
