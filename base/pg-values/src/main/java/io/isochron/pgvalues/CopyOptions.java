@@ -44,7 +44,13 @@ public record CopyOptions(
   public enum Format {
     TEXT,
     CSV,
-    BINARY
+    BINARY,
+    /** Not PostgreSQL's: see {@link PackedCopy}. */
+    PACKED;
+
+    boolean isBinary() {
+      return this == BINARY || this == PACKED;
+    }
   }
 
   /** Whether the first line names the columns, and whether a reader checks those names. */
@@ -93,7 +99,7 @@ public record CopyOptions(
           "COPY " + name.replace('_', ' ') + " available only in CSV mode");
     }
     Header header = header(single(given, "header", "false"));
-    if (format == Format.BINARY) {
+    if (format.isBinary()) {
       refuse(given.containsKey("delimiter"), SqlState.SYNTAX_ERROR, notInBinary("DELIMITER"));
       refuse(given.containsKey("null"), SqlState.SYNTAX_ERROR, notInBinary("NULL"));
       refuse(given.containsKey("default"), SqlState.SYNTAX_ERROR, notInBinary("DEFAULT"));
@@ -109,7 +115,7 @@ public record CopyOptions(
             header,
             given.containsKey("default") ? single(given, "default", "") : null,
             rejectLimit(given, format),
-            format == Format.BINARY ? CopyEncoding.named("utf8") : encoding,
+            format.isBinary() ? CopyEncoding.named("utf8") : encoding,
             flag(given, "end_marker", true),
             flag(given, "strict", false),
             flag(given, "quoted_empty", true),
@@ -130,7 +136,7 @@ public record CopyOptions(
         SqlState.INVALID_PARAMETER,
         "COPY ON_ERROR \"" + onError + "\" not recognized");
     refuse(
-        ignores && format == Format.BINARY,
+        ignores && format.isBinary(),
         SqlState.SYNTAX_ERROR,
         "only ON_ERROR STOP is allowed in BINARY mode");
     if (!given.containsKey("reject_limit")) {
@@ -195,7 +201,11 @@ public record CopyOptions(
   }
 
   public boolean isBinary() {
-    return format == Format.BINARY;
+    return format.isBinary();
+  }
+
+  boolean isPacked() {
+    return format == Format.PACKED;
   }
 
   boolean isCsv() {
@@ -238,6 +248,7 @@ public record CopyOptions(
       case "text" -> Format.TEXT;
       case "csv" -> Format.CSV;
       case "binary" -> Format.BINARY;
+      case "packed" -> Format.PACKED;
       default ->
           throw SqlState.INVALID_PARAMETER.error("COPY format \"" + name + "\" not recognized");
     };

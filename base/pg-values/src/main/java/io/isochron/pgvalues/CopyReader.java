@@ -35,6 +35,7 @@ public final class CopyReader {
   boolean takesShortcuts = true;
 
   private final List<DataType> types;
+  private final @Nullable BlockReader blocks;
   private final ValueFormat[] formats;
   private final @Nullable PlainValues[] plainValues;
   private final boolean[] forceNotNull;
@@ -65,6 +66,7 @@ public final class CopyReader {
     this.context = new CopyErrorContext(table);
     this.names = List.copyOf(names);
     this.types = List.copyOf(types);
+    this.blocks = options.isPacked() ? new BlockReader(this.names, this.types, context) : null;
     this.formats = options.valueFormats(types, zone);
     this.plainValues = new PlainValues[formats.length];
     Arrays.setAll(
@@ -85,9 +87,11 @@ public final class CopyReader {
 
   CopySplitter splitter(int segmentBytes, Consumer<Segment> sink) {
     RowCutter cutter =
-        options.isBinary()
-            ? new TupleCutter(names.size(), context)
-            : new LineCutter(options, this::checkHeader);
+        options.isPacked()
+            ? new BlockCutter(types, context)
+            : options.isBinary()
+                ? new TupleCutter(names.size(), context)
+                : new LineCutter(options, this::checkHeader);
     return new CopySplitter(cutter, options.encoding(), context, segmentBytes, spares, sink);
   }
 
@@ -110,6 +114,10 @@ public final class CopyReader {
           spent == null ? types.get(column).newVector(capacity) : spent.columns()[column];
       columns[column].truncate(0);
     }
+    if (blocks != null) {
+      return blocks.read(segment, columns);
+    }
+
     int[] lines = new int[capacity];
     BitSet bad = new BitSet(0);
     Fields fields =

@@ -42,6 +42,9 @@ public final class CopyWriter {
         options.rejectLimit() > 0,
         SqlState.INVALID_PARAMETER,
         "COPY ON_ERROR cannot be used with COPY TO");
+    CopyOptions.refuse(
+        options.isPacked(), SqlState.NOT_SUPPORTED, "the packed format is only for COPY FROM");
+
     this.options = options;
     this.names = List.copyOf(names);
     this.formats = options.valueFormats(types, zone);

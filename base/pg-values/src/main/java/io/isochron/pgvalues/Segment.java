@@ -14,8 +14,20 @@ public final class Segment {
   final int lines;
 
   private final long firstLine;
+  private final int byteSize;
 
   Segment(byte[] bytes, int from, int to, long firstLine, int lines, LineEnding ending) {
+    this(bytes, from, to, firstLine, lines, ending, to - from);
+  }
+
+  /** A packed block, whose rows would take at least so many bytes as text. */
+  static Segment ofBlock(byte[] block, long firstLine, int rows, int unpackedBytes) {
+    return new Segment(block, 0, block.length, firstLine, rows, LineEnding.LF, unpackedBytes);
+  }
+
+  private Segment(
+      byte[] bytes, int from, int to, long firstLine, int lines, LineEnding ending, int byteSize) {
+    this.byteSize = byteSize;
     this.bytes = bytes;
     this.from = from;
     this.to = to;
@@ -36,6 +48,6 @@ public final class Segment {
   }
 
   public int byteSize() {
-    return to - from;
+    return byteSize;
   }
 }

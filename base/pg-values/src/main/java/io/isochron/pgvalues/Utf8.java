@@ -3,6 +3,7 @@ package io.isochron.pgvalues;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.bytes.Bytes;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -15,6 +16,15 @@ public final class Utf8 {
 
   /** The number of characters in a range, or error 22021. */
   public static int validate(byte[] source, int from, int to) {
+    int characters = countIfValid(source, from, to);
+    if (characters < 0) {
+      throw malformed(source, ~characters, to);
+    }
+    return characters;
+  }
+
+  /** The number of characters in a range, or the complement of the place of its first bad byte. */
+  static int countIfValid(byte[] source, int from, int to) {
     int characters = 0;
     int at = from;
     while (at < to) {
@@ -22,7 +32,11 @@ public final class Utf8 {
         at += Long.BYTES;
         characters += Long.BYTES;
       } else {
-        at += source[at] > 0 ? 1 : sequenceLength(source, at, to);
+        int length = source[at] > 0 ? 1 : wellFormedLength(source, at, to);
+        if (length < 0) {
+          return ~at;
+        }
+        at += length;
         characters++;
       }
     }
@@ -59,15 +73,12 @@ public final class Utf8 {
         : text.substring(0, text.offsetByCodePoints(0, QUOTED_CHARACTERS)) + "...";
   }
 
-  private static int sequenceLength(byte[] source, int at, int to) {
+  private static IsochronException malformed(byte[] source, int at, int to) {
     int length = wellFormedLength(source, at, to);
-    if (length < 0) {
-      HexFormat hex = HexFormat.ofDelimiter(" ").withPrefix("0x");
-      throw SqlState.INVALID_UTF8.error(
-          "invalid byte sequence for encoding \"UTF8\": "
-              + hex.formatHex(source, at, Math.min(at - length, to)));
-    }
-    return length;
+    HexFormat hex = HexFormat.ofDelimiter(" ").withPrefix("0x");
+    return SqlState.INVALID_UTF8.error(
+        "invalid byte sequence for encoding \"UTF8\": "
+            + hex.formatHex(source, at, Math.min(at - length, to)));
   }
 
   /**

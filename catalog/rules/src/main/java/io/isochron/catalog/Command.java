@@ -163,6 +163,20 @@ public sealed interface Command {
   record OpenStream(long write, String user, List<Integer> tables, @Nullable Long readDelta)
       implements Command {}
 
+  /** Opens a stream as a try at a numbered part of its write. {@code PartStreams} gives its id. */
+  record OpenPart(OpenStream stream, int part) implements Command {}
+
+  /**
+   * The sender no longer works on a shared write, which rolls back, or on one stream of a part,
+   * which can be sent again. Does nothing if that is no longer the sender's.
+   *
+   * @param id of the write or of the stream
+   */
+  record Abandon(long write, long id) implements Command {}
+
+  /** Makes the sender the gateway that may commit a shared write, and that it depends on. */
+  record TakeOver(long write, String user) implements Command {}
+
   /** Closes a stream that has sent everything. */
   record CloseStream(
       long write, long stream, List<Staged> staged, @Since(2) Map<Long, Patch> patches)

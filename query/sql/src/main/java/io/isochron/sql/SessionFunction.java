@@ -25,6 +25,8 @@ public enum SessionFunction {
   AWAIT_APPLIED(BIGINT, BIGINT),
   /** Returns whether the write was open. */
   CANCEL_WRITE(BOOLEAN, BIGINT),
+  /** Returns its argument. */
+  RESUME_WRITE(BIGINT, BIGINT),
   VERSION(TEXT),
   /** The second argument, false if it was left out, asks for NULL in place of an error. */
   CURRENT_SETTING(TEXT, TEXT, BOOLEAN),

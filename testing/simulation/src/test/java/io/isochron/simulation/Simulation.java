@@ -43,6 +43,9 @@ final class Simulation {
 
   private Disasters disasters;
 
+  private boolean resumesWrites;
+  private int resumedWrites;
+
   /** Whether a {@link Bookkeeper} is among the clients. */
   private boolean keepsBooks;
 
@@ -83,6 +86,14 @@ final class Simulation {
     return simulation.bookkeeper;
   }
 
+  /** Adds a client that loads in parts. Returns how many of its writes committed after a move. */
+  static int runWithResumedWrites(long seed) {
+    Simulation simulation = new Simulation(seed, Plant.NONE);
+    simulation.resumesWrites = true;
+    run(seed, simulation);
+    return simulation.resumedWrites;
+  }
+
   private static Summary run(long seed, Simulation simulation) {
     try {
       simulation.world.run(Duration.ofMinutes(10), simulation::script);
@@ -110,6 +121,12 @@ final class Simulation {
           new Writer("writer" + number, sessions, ledger, random, faults::afterAcknowledgement);
       clients.add(clock.spawn(() -> keepWorking(clock, sessions, writer::writeSomething, 400)));
       clients.add(clock.spawn(() -> keepWorking(clock, sessions, reader::readSomething, 150)));
+    }
+    if (resumesWrites) {
+      Writer loader = new Writer("loader", sessions, ledger, random, faults::afterAcknowledgement);
+      clients.add(
+          clock.spawn(
+              () -> keepWorking(clock, () -> resumedWrites += loader.loadInParts() ? 1 : 0, 200)));
     }
     Historian historian = new Historian(sessions, random);
     if (keepsBooks) {
@@ -195,9 +212,13 @@ final class Simulation {
       Sessions sessions,
       Function<SimNode.Gateway, Done> step,
       int mostPauseMillis) {
+    return keepWorking(clock, () -> sessions.on(step), mostPauseMillis);
+  }
+
+  private Done keepWorking(Scheduler clock, Runnable step, int mostPauseMillis) {
     while (working) {
       try {
-        sessions.on(step);
+        step.run();
       } catch (IsochronException e) {
         assertThat(e.state())
             .as(e.getMessage())

@@ -18,6 +18,7 @@ import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,6 +110,131 @@ final class Writer {
       write.rollBack();
     }
     return Done.DONE;
+  }
+
+  /**
+   * A load in numbered parts, from a client that outlives gateways. It sends each part until one
+   * try has finished, often leaves a try running, and moves the write to whichever gateway commits.
+   *
+   * @return whether it has committed on another gateway than it opened on
+   */
+  boolean loadInParts() {
+    String label = name + "-" + labelNumber;
+    Ledger.Attempt attempt = new Ledger.Attempt();
+    String user = ledger.begin(label, attempt);
+    List<Held> holders = new ArrayList<>();
+    try {
+      Table table =
+          sessions.on(
+              gateway -> {
+                CatalogState state = sessions.latest(gateway);
+                Table chosen = sessions.any(List.copyOf(state.tables().values()));
+                Command.Claim claim =
+                    new Command.Claim(List.of(chosen.id()), state.lastDelta(), label, true);
+                holders.add(
+                    new Held(gateway, gateway.writes().open(user, claim, Sessions.MAX_WAIT)));
+                note(chosen, List.of(nextCount(gateway, chosen, state)), attempt);
+                return chosen;
+              });
+      long id = holders.getFirst().write.id();
+
+      List<List<Rows.Edit>> parts =
+          new ArrayList<>(List.of(List.copyOf(attempt.edits.get(table.id()))));
+      for (int more = random.nextInt(1, 4); more > 0; more--) {
+        parts.add(anyEdits());
+        note(table, parts.getLast(), attempt);
+      }
+      List<Integer> order = new ArrayList<>(IntStream.range(0, parts.size()).boxed().toList());
+      Collections.shuffle(order, random);
+      order.forEach(part -> sendPart(id, user, table, part, parts.get(part)));
+
+      return sessions.on(
+          gateway -> {
+            if (!gateway.equals(holders.getFirst().gateway)) {
+              holders.add(
+                  new Held(gateway, gateway.writes().takeOver(id, user, Sessions.MAX_WAIT)));
+              holders.getFirst().hangUp();
+            }
+            commit(holders.getLast().write, attempt);
+            return holders.size() > 1;
+          });
+    } catch (IsochronException e) {
+      labelNumber += e.state() == SqlState.UNIQUE_VIOLATION ? 1 : 0;
+      throw e;
+    } finally {
+      holders.forEach(Held::hangUp);
+    }
+  }
+
+  /** A write as one gateway's connection has it. */
+  private record Held(SimNode.Gateway gateway, Write write) {
+    void hangUp() {
+      Futures.bestEffort(
+          gateway.process().spawn(Futures.asSupplier(write::rollBack)), "hanging up");
+    }
+  }
+
+  private void sendPart(long write, String user, Table table, int part, List<Rows.Edit> edits) {
+    for (int tries = 1; ; tries++) {
+      try {
+        if (sessions.on(
+            gateway ->
+                tryPart(
+                    gateway,
+                    gateway
+                        .writes()
+                        .joinPart(write, user, table.id(), null, part, Sessions.MAX_WAIT),
+                    table,
+                    edits))) {
+          return;
+        }
+      } catch (IsochronException e) {
+        if (e.state() == SqlState.UNIQUE_VIOLATION) {
+          return;
+        }
+        if (tries > 4) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Returns whether it has seen the try finish. */
+  private boolean tryPart(
+      SimNode.Gateway gateway, ChangeStream stream, Table table, List<Rows.Edit> edits) {
+    return switch (random.nextInt(4)) {
+      case 0 -> {
+        // Other rows, and so many that they reach the nodes, where they must count for nothing.
+        try {
+          for (int batches = 0; batches < 8; batches++) {
+            stream.add(
+                table,
+                Rows.batch(
+                    Stream.generate(() -> anyEdit(false)).limit(40).toList(), table.schema()));
+          }
+        } finally {
+          stream.fail();
+        }
+        yield false;
+      }
+      case 1 -> {
+        Duration pause = Duration.ofMillis(random.nextInt(300));
+        Futures.bestEffort(
+            gateway
+                .process()
+                .spawn(
+                    () -> {
+                      gateway.process().sleep(pause);
+                      return pour(gateway, stream, table, edits);
+                    }),
+            "a try that its client has given up on");
+        yield false;
+      }
+      default -> {
+        pour(gateway, stream, table, edits);
+        yield true;
+      }
+    };
   }
 
   /** One statement without a lock: it raises the counter, or reads nothing. */

@@ -48,6 +48,8 @@ final class LoadCommand {
         --delta-size SIZE  Saves each SIZE of whole files, such as 20GB, as a delta of its own,
                            labelled L/1, L/2 and so on. A second run resumes.
         --streams N        How many connections send at once.
+        --pack WHEN        always, never or auto: whether rows are parsed here and sent packed.
+                           The default is to do so where it is faster, as behind a slow link.
 
       A file is refused, with the option to use, where it can be read in two ways:
         --no-header        The columns are the table's, then sys_op if there is one more.
@@ -75,6 +77,7 @@ final class LoadCommand {
   private @Nullable Path watched;
   private @Nullable String label;
   private int streams;
+  private Load.Packing packing = Load.Packing.AUTO;
   private boolean replace;
   private long deltaBytes;
   private boolean header = true;
@@ -128,6 +131,11 @@ final class LoadCommand {
       case "--wait" -> patience = TimeSpan.parse(value(parts));
       case "--streams" ->
           streams = Integer.parseInt(value(parts, "[1-9][0-9]{0,2}", "a number up to 999"));
+      case "--pack" ->
+          packing =
+              Load.Packing.valueOf(
+                  value(parts, "auto|always|never", "auto, always or never")
+                      .toUpperCase(Locale.ROOT));
       case "--delta-size" ->
           deltaBytes =
               bytes(value(parts, "[1-9][0-9]{0,5}[kMGT]B", "a size such as 500MB or 20GB"));
@@ -224,7 +232,8 @@ final class LoadCommand {
         patience,
         streams,
         replace,
-        deltaBytes);
+        deltaBytes,
+        packing);
   }
 
   void run() throws SQLException {

@@ -97,6 +97,9 @@ public final class Rules {
       case Command.Extend extend -> Writes.extend(draft, extend);
       case Command.Rewind rewind -> Rewinds.rewind(draft, sender, rewind);
       case Command.OpenStream open -> Writes.openStream(draft, sender, open);
+      case Command.OpenPart open -> WriteParts.open(draft, sender, open);
+      case Command.Abandon abandon -> WriteParts.abandon(draft, sender, abandon);
+      case Command.TakeOver takeOver -> WriteParts.takeOver(draft, sender, takeOver);
       case Command.CloseStream close -> Writes.closeStream(draft, sender, close);
       case Command.Commit commit -> Commits.commit(draft, sender, commit);
       case Command.CommitRows commit -> SmallCommits.commit(draft, sender, commit);

@@ -12,6 +12,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.PartStreams;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Reservation;
 import io.isochron.catalog.state.Right;
@@ -118,7 +119,8 @@ final class Writes {
             open.brief(),
             IntStream.range(first, first + open.newTables()).boxed().toList(),
             null,
-            open.defines() ? Branch.EMPTY : null),
+            open.defines() ? Branch.EMPTY : null,
+            Map.of()),
         open.claim());
   }
 
@@ -261,8 +263,13 @@ final class Writes {
   }
 
   static void openStream(Draft draft, Boot sender, Command.OpenStream open) {
-    OpenWrite write = draft.write(open.write());
-    if (!write.user().equals(open.user())) {
+    openStream(draft, sender, open, draft.index);
+  }
+
+  /** A write that a user's other connections may work on. */
+  static OpenWrite joinable(Draft draft, long id, String user) {
+    OpenWrite write = draft.write(id);
+    if (!write.user().equals(user)) {
       throw SqlState.NOT_PERMITTED.error(
           "write %d belongs to another user; join it as that user".formatted(write.id()));
     }
@@ -270,6 +277,11 @@ final class Writes {
       throw SqlState.INVALID_PARAMETER.error(
           "write %d cannot be joined yet; read write_id() in it first".formatted(write.id()));
     }
+    return write;
+  }
+
+  static void openStream(Draft draft, Boot sender, Command.OpenStream open, long stream) {
+    OpenWrite write = joinable(draft, open.write(), open.user());
     if (write.streams().size() >= MOST_OPEN_STREAMS) {
       throw SqlState.LIMIT_EXCEEDED.error(
           "a write may have at most %d streams at once".formatted(MOST_OPEN_STREAMS));
@@ -277,13 +289,15 @@ final class Writes {
     showAlive(draft, sender);
     claim(
         draft,
-        write.withStreams(
-            Draft.persistent(write.streams()).plus(draft.index, sender), write.staged()),
+        write.withStreams(Draft.persistent(write.streams()).plus(stream, sender), write.staged()),
         new Command.Claim(open.tables(), open.readDelta(), null, true));
   }
 
   static void closeStream(Draft draft, Boot sender, Command.CloseStream close) {
     OpenWrite write = draft.write(close.write());
+    if (PartStreams.isPart(close.stream()) && !sender.equals(write.streams().get(close.stream()))) {
+      throw WriteParts.overtaken(write, close.stream());
+    }
     if (!sender.equals(write.streams().get(close.stream()))) {
       throw SqlState.INVALID_PARAMETER.error(
           "write %d has no open stream %d from %s"
@@ -298,6 +312,9 @@ final class Writes {
                 Draft.persistent(write.streams()).minus(close.stream()),
                 sum(write.staged(), close.staged()))
             .withPatches(Draft.persistent(write.patches()).plusAll(close.patches())));
+    if (PartStreams.isPart(close.stream())) {
+      WriteParts.finish(draft, draft.write(write.id()), close.stream());
+    }
   }
 
   /** One manifest for each shard that got anything, by table and shard. */
@@ -353,8 +370,10 @@ final class Writes {
       if (write.gateway().equals(boot) && !write.undo().inverses().isEmpty()) {
         Reservation reservation = requireNonNull(write.reservation());
         draft.put(write.withReservation(reservation.withUndo(write.undo().asDue())));
-      } else if (write.gateway().equals(boot) || write.streams().containsValue(boot)) {
+      } else if (write.gateway().equals(boot)) {
         end(draft, write);
+      } else if (write.streams().containsValue(boot)) {
+        WriteParts.loseStreamsOf(draft, write, boot);
       }
     }
   }
@@ -386,7 +405,7 @@ final class Writes {
   }
 
   /** A run that holds anything counts as up, so that its death is noticed and frees it again. */
-  private static void showAlive(Draft draft, Boot sender) {
+  static void showAlive(Draft draft, Boot sender) {
     Nodes.mark(draft, sender, true);
   }
 }

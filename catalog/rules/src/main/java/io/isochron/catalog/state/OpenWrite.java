@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param newTables the ids that are set aside for the tables that it creates
  * @param reservation null, but in a state of format 2
  * @param branch null unless it was opened for definitions, or has run any
+ * @param parts the numbered parts that have finished, each with the stream that counts for it
  */
 public record OpenWrite(
     long id,
@@ -35,7 +36,8 @@ public record OpenWrite(
     @Since(2) boolean brief,
     @Since(2) List<Integer> newTables,
     @Since(2) @Nullable Reservation reservation,
-    @Since(3) @Nullable Branch branch) {
+    @Since(3) @Nullable Branch branch,
+    @Since(3) Map<Integer, Long> parts) {
 
   /** What its rollback takes back. */
   public Undo undo() {
@@ -57,7 +59,8 @@ public record OpenWrite(
         brief,
         newTables,
         reservation,
-        branch);
+        branch,
+        parts);
   }
 
   public OpenWrite withStreams(Map<Long, Boot> open, List<Staged> closed) {
@@ -75,7 +78,8 @@ public record OpenWrite(
         brief,
         newTables,
         reservation,
-        branch);
+        branch,
+        parts);
   }
 
   public OpenWrite withPatches(Map<Long, Patch> all) {
@@ -93,13 +97,57 @@ public record OpenWrite(
         brief,
         newTables,
         reservation,
-        branch);
+        branch,
+        parts);
+  }
+
+  public OpenWrite withParts(Map<Integer, Long> finished) {
+    return new OpenWrite(
+        id,
+        gateway,
+        user,
+        label,
+        openedAt,
+        tables,
+        shared,
+        streams,
+        staged,
+        patches,
+        brief,
+        newTables,
+        reservation,
+        branch,
+        finished);
+  }
+
+  public OpenWrite withGateway(Boot owner) {
+    return new OpenWrite(
+        id,
+        owner,
+        user,
+        label,
+        openedAt,
+        tables,
+        shared,
+        streams,
+        staged,
+        patches,
+        brief,
+        newTables,
+        reservation,
+        branch,
+        parts);
+  }
+
+  /** Whether some gateway is still working on one of its open streams. */
+  public boolean hasRunningStream() {
+    return streams.values().stream().anyMatch(sender -> !sender.equals(PartStreams.ABANDONED));
   }
 
   public OpenWrite withReservation(Reservation reserved) {
     return new OpenWrite(
         id, gateway, user, label, openedAt, tables, shared, streams, staged, patches, brief,
-        newTables, reserved, branch);
+        newTables, reserved, branch, parts);
   }
 
   public OpenWrite prolonged() {
@@ -117,7 +165,8 @@ public record OpenWrite(
         false,
         newTables,
         reservation,
-        branch);
+        branch,
+        parts);
   }
 
   public OpenWrite withBranch(Branch changed) {
@@ -136,7 +185,8 @@ public record OpenWrite(
         brief,
         created,
         reservation,
-        changed);
+        changed,
+        parts);
   }
 
   /** Its branch, which is empty if it has none. */

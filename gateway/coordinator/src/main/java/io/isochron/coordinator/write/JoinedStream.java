@@ -4,6 +4,7 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.PartStreams;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
@@ -112,7 +113,7 @@ final class JoinedStream implements ChangeStream {
   public void fail() {
     if (!ended && !isUndoable) {
       end();
-      writes.leases().abort(write);
+      writes.leases().abandon(write, id);
     }
   }
 
@@ -122,6 +123,6 @@ final class JoinedStream implements ChangeStream {
     if (patching != null) {
       patching.close();
     }
-    writes.leases().drop(id);
+    writes.leases().drop(PartStreams.openedAt(write, id));
   }
 }

@@ -5,11 +5,13 @@ import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.PartStreams;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.RetryingTask;
 import io.isochron.core.run.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -44,7 +46,7 @@ final class OwnedWrites {
         scheduler,
         "rolling back orphans",
         Duration.ofMillis(250),
-        () -> orphans().forEach(this::abort));
+        () -> orphans().forEach(orphan -> abandon(orphan.write(), orphan.id())));
   }
 
   static Duration atLeastAMoment(Duration wait) {
@@ -67,6 +69,23 @@ final class OwnedWrites {
       synchronized (this) {
         opening.remove(before);
       }
+    }
+  }
+
+  /** As {@link #take}, for a write that another gateway has. */
+  void takeOver(Command.TakeOver takeOver, Duration maxWait) {
+    long id = takeOver.write();
+    synchronized (this) {
+      if (!held.add(id)) {
+        throw SqlState.TABLE_BUSY.error(
+            "write %d has a connection on this gateway; resume it on another".formatted(id));
+      }
+    }
+    try {
+      submitUnsaved(takeOver, maxWait);
+    } catch (RuntimeException e) {
+      drop(id);
+      throw e;
     }
   }
 
@@ -93,25 +112,49 @@ final class OwnedWrites {
 
   /** Tries once to roll a write back. If that fails, it is or will become an orphan. */
   void abort(long write) {
+    tryOnce(write, new Command.Abort(write));
+  }
+
+  private void tryOnce(long write, Command ending) {
     try {
       if (catalog.state().writes().containsKey(write)) {
-        submit(new Command.Abort(write), MOMENT);
+        submit(ending, MOMENT);
       }
     } catch (IsochronException e) {
       LOG.info("did not roll back write {}: {}", write, e.getMessage());
     }
   }
 
+  /**
+   * As {@link #abort}, for a write or a stream of this gateway's own. A shared write may have been
+   * taken over, and its parts may be sent again, so for those the catalog decides.
+   */
+  void abandon(long write, long id) {
+    OpenWrite open = catalog.state().writes().get(write);
+    if (open != null && open.shared() && (id == write || PartStreams.isPart(id))) {
+      tryOnce(write, new Command.Abandon(write, id));
+    } else {
+      abort(write);
+    }
+  }
+
   /** Reads the state under the lock, so that a stream cannot close and be dropped in between. */
-  private synchronized List<Long> orphans() {
-    return catalog.state().writes().values().stream()
-        .filter(
-            write ->
-                isOrphan(write.id(), write.gateway())
-                    || write.streams().entrySet().stream()
-                        .anyMatch(stream -> isOrphan(stream.getKey(), stream.getValue())))
-        .map(OpenWrite::id)
-        .toList();
+  private synchronized List<Command.Abandon> orphans() {
+    List<Command.Abandon> orphans = new ArrayList<>();
+    for (OpenWrite write : catalog.state().writes().values()) {
+      if (isOrphan(write.id(), write.gateway())) {
+        orphans.add(new Command.Abandon(write.id(), write.id()));
+      }
+      write
+          .streams()
+          .forEach(
+              (stream, sender) -> {
+                if (isOrphan(PartStreams.openedAt(write.id(), stream), sender)) {
+                  orphans.add(new Command.Abandon(write.id(), stream));
+                }
+              });
+    }
+    return orphans;
   }
 
   private boolean isOrphan(long id, Boot owner) {

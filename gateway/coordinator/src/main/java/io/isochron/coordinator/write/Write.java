@@ -468,7 +468,7 @@ public final class Write {
   public void rollBack() {
     if (!ended) {
       end();
-      writes.leases().abort(id);
+      writes.leases().abandon(id, id);
     }
   }
 

@@ -7,6 +7,8 @@ import io.isochron.catalog.LogZones;
 import io.isochron.catalog.machine.Branches;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.PartStreams;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.error.IsochronException;
@@ -135,6 +137,32 @@ public final class Writes {
   public ChangeStream join(
       long write, String user, int table, @Nullable Long readDelta, Duration maxWait) {
     return openStream(write, user, List.of(table), readDelta, maxWait);
+  }
+
+  /**
+   * As {@link #join}, for a try at a numbered part. Its failure leaves the write open, and unable
+   * to commit until another try has finished.
+   *
+   * @throws IsochronException {@code UNIQUE_VIOLATION} if one has finished already
+   */
+  public ChangeStream joinPart(
+      long write, String user, int table, @Nullable Long readDelta, int part, Duration maxWait) {
+    Command.OpenStream stream = new Command.OpenStream(write, user, List.of(table), readDelta);
+    long index = leases.take(new Command.OpenPart(stream, part), maxWait);
+    return new JoinedStream(this, write, PartStreams.id(write, part, index), maxWait);
+  }
+
+  /** Becomes the gateway of a shared write. The one before can no longer end it. */
+  public Write takeOver(long write, String user, Duration maxWait) {
+    leases.takeOver(new Command.TakeOver(write, user), maxWait);
+    try {
+      OpenWrite open = Write.requireOpen(peers.catalog().state(), write);
+      Command.Claim claim = new Command.Claim(open.tables(), null, open.label(), true);
+      return new Write(this, write, new Command.Open(user, claim), maxWait);
+    } catch (IsochronException e) {
+      leases.drop(write);
+      throw e;
+    }
   }
 
   JoinedStream openStream(

@@ -71,6 +71,7 @@ final class SessionCalls {
       case TAGGED_DELTA -> snapshot.taggedDelta(requireNonNull(text(in, 0, row)));
       case WRITE_ID -> session.transaction().share(settings);
       case AWAIT_APPLIED -> awaitApplied(number(in, 0, row), settings);
+      case RESUME_WRITE -> session.transaction().takeOver(number(in, 0, row), settings);
       case CANCEL_WRITE -> cancelWrite(number(in, 0, row), settings);
       case VERSION -> "PostgreSQL " + settings.get(Setting.SERVER_VERSION) + " (Isochron)";
       case CURRENT_SETTING -> {

@@ -24,6 +24,9 @@ final class JoinedWrite {
 
   private long changes;
 
+  /** Whether its change is a numbered part. */
+  private boolean isPart;
+
   /** A delta before the transaction's last change to the write. */
   private @Nullable Long changedAfter;
 
@@ -45,6 +48,11 @@ final class JoinedWrite {
     return changes;
   }
 
+  /** A numbered part stands or falls by itself, and leaves the write's fate to its owner. */
+  private static boolean sendsParts(Settings settings) {
+    return settings.ifSet(Setting.WRITE_PART) != null;
+  }
+
   void beginChange(long write) {
     id = write;
     changes++;
@@ -52,14 +60,28 @@ final class JoinedWrite {
 
   /** An error rolls back the write that the settings name, even if nothing was sent to it. */
   void answerFor(Settings settings) {
-    id = id == null ? settings.write() : id;
+    id = id == null && !sendsParts(settings) ? settings.write() : id;
   }
 
   /** One try at taking a table for the write, and beginning a statement that changes it. */
-  ChangeStream stream(int table, @Nullable Long readDelta, Settings settings) {
+  ChangeStream stream(int table, @Nullable Long readDelta, boolean inBlock, Settings settings) {
     long before = cluster.catalog().state().lastDelta();
-    ChangeStream stream = cluster.writes().join(id(), user, table, readDelta, settings.maxWait());
-    changedAfter = before;
+    ChangeStream stream;
+    if (sendsParts(settings)) {
+      isPart = changedAfter == null;
+      if (inBlock || !isPart) {
+        throw SqlState.ACTIVE_TRANSACTION.error(
+            "a statement under write_part must be a transaction of its own");
+      }
+
+      int part =
+          Math.clamp(Long.parseLong(settings.get(Setting.WRITE_PART)), -1, Integer.MAX_VALUE);
+      stream = cluster.writes().joinPart(id(), user, table, readDelta, part, settings.maxWait());
+    } else {
+      isPart = false;
+      stream = cluster.writes().join(id(), user, table, readDelta, settings.maxWait());
+      changedAfter = before;
+    }
     try {
       requireLabel(settings);
     } catch (IsochronException e) {
@@ -85,15 +107,17 @@ final class JoinedWrite {
 
   /** Fails with {@code OUTCOME_UNKNOWN} if the transaction's changes have committed, or may. */
   void rollBack(Settings settings) {
-    if (id != null) {
+    if (id != null && !isPart) {
       cluster.writes().joinedRollbacks().rollBack(id, user, changedAfter, settings.maxWait());
-      leave();
     }
+    leave();
   }
 
   /** Does not block. */
   void rollBackLater() {
-    cluster.writes().joinedRollbacks().rollBackLater(id(), user);
+    if (!isPart) {
+      cluster.writes().joinedRollbacks().rollBackLater(id(), user);
+    }
   }
 
   /** Leaves the write's fate to its own connection. */

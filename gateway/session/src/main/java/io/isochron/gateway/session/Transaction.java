@@ -497,7 +497,7 @@ public final class Transaction {
     if (!joins(settings)) {
       return claim(List.of(table), false, settings).stream(table);
     }
-    return inTurn(List.of(), settings, () -> joined.stream(table, snapshot, settings));
+    return inTurn(List.of(), settings, () -> joined.stream(table, snapshot, explicit, settings));
   }
 
   private <T> T inTurn(List<Integer> tables, Settings settings, Supplier<T> attempt) {
@@ -527,6 +527,22 @@ public final class Transaction {
     }
     overlay().share();
     return claim(List.of(), true, settings).id();
+  }
+
+  /** Makes a shared write of another gateway its own, to commit or roll back. Returns its id. */
+  public long takeOver(long id, Settings settings) {
+    requireWritable(settings);
+    if (!explicit) {
+      throw SqlState.NO_ACTIVE_TRANSACTION.error(
+          "resume_write() needs an open transaction; BEGIN first");
+    }
+    if (!isBlank(settings) || latestSavepoint() != 0) {
+      throw SqlState.ACTIVE_TRANSACTION.error(
+          "resume_write() must begin its transaction, on a connection that has joined no write");
+    }
+    write = cluster.writes().takeOver(id, user, settings.maxWait());
+    overlay().share();
+    return id;
   }
 
   /** Whether changes go into another connection's write. Refuses a mix of two writes. */
@@ -602,7 +618,7 @@ public final class Transaction {
     return () -> {
       OpenWrite open = cluster.catalog().state().writes().get(id);
       // A running stream that stalls is timed out by its own connection.
-      return open == null ? List.of() : open.streams().isEmpty() ? open.staged() : new Object();
+      return open == null ? List.of() : open.hasRunningStream() ? new Object() : open.staged();
     };
   }
 

@@ -18,6 +18,7 @@ public enum Setting {
   DELTA("delta", "latest", SettingValues.numberOr("latest")),
   ENGINE("engine", "auto", value -> value.toLowerCase(Locale.ROOT)),
   WRITE("write", "", SettingValues.numberOr("")),
+  WRITE_PART("write_part", "", SettingValues.numberOr("")),
   OWN_CHANGES("own_changes", "refused", SettingValues::refusedOrVisible),
   MAX_WAIT("max_wait", "30s", SettingValues::span),
   IDLE_IN_TRANSACTION("idle_in_transaction_session_timeout", "5min", SettingValues::span),

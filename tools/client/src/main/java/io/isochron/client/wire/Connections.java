@@ -83,6 +83,15 @@ public final class Connections implements AutoCloseable {
     return new Connections(gateways, login, true);
   }
 
+  /** From now on a connection's gateway comes after the others. */
+  public void blame(WireConnection failed) {
+    gateways.blame(failed.gateway());
+  }
+
+  public synchronized boolean isClosed() {
+    return closed;
+  }
+
   public int gatewayCount() {
     return gateways.count();
   }

@@ -21,6 +21,9 @@ final class Pulse {
   /** After this long, the catalog gives a gateway up, and its writes too. */
   private static final Duration GIVEN_UP = Duration.ofSeconds(5);
 
+  /** Leaves time to move a write to another gateway before that. */
+  private static final Duration LONGEST_WAIT = Duration.ofMillis(2500);
+
   private static final Duration LEAST_SILENCE = Duration.ofMillis(600);
   private static final Duration LAST_CALL = Duration.ofMillis(100);
 
@@ -95,7 +98,10 @@ final class Pulse {
   }
 
   private Duration patience() {
-    long wanted = Math.max((System.nanoTime() - began) / 2, SLOWDOWN * probes.slowestNanos());
+    long wanted =
+        Math.max(
+            Math.min((System.nanoTime() - began) / 2, LONGEST_WAIT.toNanos()),
+            SLOWDOWN * probes.slowestNanos());
     return alternatives.isEmpty()
         ? SILENCE
         : Duration.ofNanos(Math.clamp(wanted, LEAST_SILENCE.toNanos(), GIVEN_UP.toNanos()));

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
+import io.isochron.pgvalues.PackedCopy;
 import io.isochron.pgvalues.PgTypes;
 import io.isochron.rpc.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.net.UnknownHostException;
@@ -33,8 +35,21 @@ public final class WireConnection implements AutoCloseable {
     void write(ByteBuffer bytes) throws SQLException;
   }
 
-  /** A column of a table or a result. */
-  public record Field(String name, DataType type) {}
+  /**
+   * A column of a table or a result.
+   *
+   * @param isExact false if the type only stands in for one that a client cannot know
+   */
+  public record Field(String name, DataType type, boolean isExact) {
+    public Field(String name, DataType type) {
+      this(name, type, true);
+    }
+
+    /** Whether its values may be parsed here, and sent in COPY's packed format. */
+    public boolean canBePacked() {
+      return isExact && PackedCopy.carries(type);
+    }
+  }
 
   private final Address gateway;
   private final SocketChannel channel;
@@ -101,6 +116,18 @@ public final class WireConnection implements AutoCloseable {
     return lost(gateway, givenUp ? new IOException("it has stopped answering", cause) : cause);
   }
 
+  /** Whether the gateway is on this machine. */
+  public boolean isLocal() {
+    InetAddress remote = channel.socket().getInetAddress();
+    return remote != null
+        && (remote.isLoopbackAddress() || remote.equals(channel.socket().getLocalAddress()));
+  }
+
+  public boolean sharesGatewayWith(WireConnection other) {
+    // The first equals of a record takes a new JVM some 20 ms.
+    return gateway.toString().equals(other.gateway.toString());
+  }
+
   Address gateway() {
     return gateway;
   }
@@ -119,13 +146,20 @@ public final class WireConnection implements AutoCloseable {
   }
 
   private void step() {
-    steps.setRelease(steps.getPlain() + 1);
+    if (steps.incrementAndGet() % 2 != 0 && givenUp) {
+      close();
+    }
   }
 
-  /** Cuts the connection because the gateway is silent. */
+  /**
+   * Cuts the connection because the gateway is silent. An idle one is cut at its next use, since a
+   * gateway that saw it close would roll back a write that another is about to take over.
+   */
   void giveUp() {
     givenUp = true;
-    close();
+    if (isWaiting()) {
+      close();
+    }
   }
 
   /** Runs statements, and returns the values of their rows, one after another. NULL is empty. */
@@ -170,8 +204,12 @@ public final class WireConnection implements AutoCloseable {
         String name = messages.string();
         // After the name: table 4, column 2, type 4, size 2, modifier 4, format 2.
         int at = messages.next(18).position();
-        DataType known = PgTypes.fromOid(content.getInt(at + 6), content.getInt(at + 12));
-        fields.add(new Field(name, Objects.requireNonNullElse(known, DataType.TEXT)));
+        int oid = content.getInt(at + 6);
+        int modifier = content.getInt(at + 12);
+        DataType known = PgTypes.fromOid(oid, modifier);
+        boolean isExact =
+            known != null && PgTypes.oid(known) == oid && PgTypes.typmod(known) == modifier;
+        fields.add(new Field(name, Objects.requireNonNullElse(known, DataType.TEXT), isExact));
         content.position(at + 18);
       }
     }

@@ -10,19 +10,26 @@ import java.util.function.Consumer;
 public final class Inputs {
   private static final long LEAST_PIECE_BYTES = 4 << 20;
 
+  /** A failure costs the pieces that are on their way, but each makes a chunk for every shard. */
+  private static final long USUAL_PIECE_BYTES = 64 << 20;
+
+  /** With so many pieces for each stream, a failure costs little however large they are. */
+  private static final int MOST_ROUNDS = 16;
+
   private final List<Source> sources;
   private final long pieceBytes;
   private final boolean whole;
 
   /**
-   * Aims at no fewer pieces than {@code wanted}, of equal size.
+   * Aims at pieces of equal size, as many as {@code wanted} or a multiple of that.
    *
    * @param whole false where the load has further files, for other deltas
    */
   public Inputs(List<Source> sources, boolean whole, int wanted) {
     this.sources = sources;
     this.whole = whole;
-    pieceBytes = Math.max(LEAST_PIECE_BYTES, bytes() / wanted);
+    long share = Math.max(LEAST_PIECE_BYTES, bytes() / wanted);
+    pieceBytes = share / Math.clamp(Math.ceilDiv(share, USUAL_PIECE_BYTES), 1, MOST_ROUNDS);
   }
 
   public List<Source> sources() {
@@ -83,7 +90,8 @@ public final class Inputs {
       Source source = sources.get(i);
       if (source.kind() == Source.Kind.PARQUET) {
         pieces.add(
-            ParquetRows.pieces(source, table, dialect, requireNonNull(notation), share(source)));
+            ParquetRows.pieces(
+                source, table, dialect, requireNonNull(notation), tidy, share(source)));
       } else if (files[i] == null) {
         pieces.add(List.of());
       } else {

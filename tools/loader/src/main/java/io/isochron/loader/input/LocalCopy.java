@@ -26,17 +26,21 @@ public final class LocalCopy implements Sink {
       Map<String, String> options,
       ZoneId zone,
       Consumer<CopyRows> rows) {
+    CopyReader reader = reader(table, fields, options, zone);
+    splitter = reader.splitter(segment -> rows.accept(reader.parse(segment)));
+  }
+
+  static CopyReader reader(
+      String table, List<Field> fields, Map<String, String> options, ZoneId zone) {
     Map<String, List<String>> given = new HashMap<>();
     options.forEach((name, value) -> given.put(name, List.of(value)));
-    CopyReader reader =
-        new CopyReader(
-            CopyOptions.of(given),
-            table,
-            TableColumns.names(fields),
-            fields.stream().map(Field::type).toList(),
-            Map.of(),
-            zone);
-    splitter = reader.splitter(segment -> rows.accept(reader.parse(segment)));
+    return new CopyReader(
+        CopyOptions.of(given),
+        table,
+        TableColumns.names(fields),
+        fields.stream().map(Field::type).toList(),
+        Map.of(),
+        zone);
   }
 
   @Override

@@ -2,9 +2,11 @@ package io.isochron.loader.input;
 
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowGroupPredicate;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.ColumnSchema;
@@ -74,14 +76,21 @@ final class ParquetRows implements Rows {
     }
   }
 
-  /** Up to about {@code wanted} pieces, and at least one. */
+  /** Up to about {@code wanted} pieces, and at least one. If {@code tidy}, all go row by row. */
   static List<Piece> pieces(
-      Source source, TableColumns table, Dialect dialect, Notation notation, int wanted) {
+      Source source,
+      TableColumns table,
+      Dialect dialect,
+      Notation notation,
+      boolean tidy,
+      int wanted) {
     List<@Nullable Field> fields;
     List<RowGroup> groups;
+    List<ParquetPiece.Column> direct;
     try (ParquetFileReader file = open(source)) {
       fields = fields(source, file, table, dialect);
       groups = file.getFileMetaData().rowGroups();
+      direct = tidy || !lieInOrder(groups) ? null : directColumns(file, fields, dialect);
       if (!dialect.asWritten()) {
         ArrowTypes.requireNoDuration(
             source,
@@ -96,12 +105,18 @@ final class ParquetRows implements Rows {
     int count = Math.clamp(groups.size(), 1, wanted);
     long first = 0;
     for (int i = 0; i < count; i++) {
-      long rows =
-          groups.subList(groups.size() * i / count, groups.size() * (i + 1) / count).stream()
-              .mapToLong(RowGroup::numRows)
-              .sum();
+      int from = groups.size() * i / count;
+      int to = groups.size() * (i + 1) / count;
+      long rows = groups.subList(from, to).stream().mapToLong(RowGroup::numRows).sum();
       Range range = new Range(first, rows, source.size() / count);
-      if (rows > 0 || first == 0 && i == count - 1) {
+      if (rows > 0 && direct != null) {
+        RowGroupPredicate within =
+            RowGroupPredicate.byteRange(
+                startOf(groups.get(from)),
+                to == groups.size() ? source.size() : startOf(groups.get(to)));
+        Piece.Form form = Piece.Form.packed(TableColumns.names(fields));
+        pieces.add(new ParquetPiece(source, form, direct, within, rows, range.bytes, first == 0));
+      } else if (rows > 0 || first == 0 && i == count - 1) {
         pieces.add(
             new RowPiece(
                 source,
@@ -111,6 +126,43 @@ final class ParquetRows implements Rows {
       first += rows;
     }
     return pieces;
+  }
+
+  /** Null unless each column that is loaded can be read whole. */
+  private static @Nullable List<ParquetPiece.Column> directColumns(
+      ParquetFileReader file, List<@Nullable Field> fields, Dialect dialect) {
+    ParquetOrigin origin = new ParquetOrigin(file.getFileMetaData());
+    List<ColumnSchema> stored = file.getFileSchema().getColumns();
+    if (stored.stream().map(ColumnSchema::name).distinct().count() < stored.size()) {
+      return null;
+    }
+
+    List<ParquetPiece.Column> columns = new ArrayList<>();
+    for (int i = 0; i < fields.size(); i++) {
+      Field field = fields.get(i);
+      if (field != null) {
+        ParquetVectors vectors = ParquetVectors.of(stored.get(i), origin, field, dialect);
+        if (vectors == null) {
+          return null;
+        }
+        columns.add(new ParquetPiece.Column(stored.get(i).name(), field.type(), vectors));
+      }
+    }
+    return columns;
+  }
+
+  /** The library picks row groups by where they lie. */
+  private static boolean lieInOrder(List<RowGroup> groups) {
+    return IntStream.range(1, groups.size())
+        .allMatch(i -> startOf(groups.get(i - 1)) < startOf(groups.get(i)));
+  }
+
+  private static long startOf(RowGroup group) {
+    ColumnMetaData first = group.columns().getFirst().metaData();
+    Long dictionary = first.dictionaryPageOffset();
+    return dictionary == null || dictionary <= 0
+        ? first.dataPageOffset()
+        : Math.min(dictionary, first.dataPageOffset());
   }
 
   private static void requireCodecs(Source source, List<RowGroup> groups) {

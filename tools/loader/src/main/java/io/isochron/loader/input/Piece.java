@@ -25,6 +25,14 @@ public interface Piece {
       return "COPY " + Sql.table(table) + " (" + Sql.identifiers(columns) + ") FROM STDIN" + listed;
     }
 
+    public static Form packed(List<String> columns) {
+      return new Form(columns, Map.of("format", "packed"));
+    }
+
+    boolean isPacked() {
+      return "packed".equals(options.get("format"));
+    }
+
     /** COPY's text format. */
     public static Form text(List<String> columns) {
       return new Form(columns, Map.of());
@@ -47,6 +55,11 @@ public interface Piece {
   Source source();
 
   Form form();
+
+  /** Whether sending it takes no more than copying bytes from its file. */
+  default boolean isSentAsStored() {
+    return false;
+  }
 
   /**
    * Sends the data, and returns its share of the source's digest.

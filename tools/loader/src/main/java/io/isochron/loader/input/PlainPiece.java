@@ -159,6 +159,11 @@ record PlainPiece(
   }
 
   @Override
+  public boolean isSentAsStored() {
+    return !source.isCompressed();
+  }
+
+  @Override
   public SQLException explain(ServerError refusal, long line) {
     return new NotPlain(source.name(), refusal);
   }

@@ -1,5 +1,7 @@
 package io.isochron.loader.input;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.client.wire.WireConnection.Field;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.schema.DataType;
@@ -30,6 +32,11 @@ public record TableColumns(String table, List<Field> fields) {
     return alike.size() == 1
         ? alike.getFirst()
         : wanted.equals(OPERATION.name()) ? OPERATION : null;
+  }
+
+  /** The columns of a piece, in its order. */
+  List<Field> fieldsOf(Piece.Form form) {
+    return form.columns().stream().map(name -> requireNonNull(find(name))).toList();
   }
 
   static String fold(String name) {

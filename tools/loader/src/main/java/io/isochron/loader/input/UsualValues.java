@@ -22,12 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class UsualValues {
   /** Between these days every writer's calendar is the same, and no value stands for infinity. */
-  private static final long FIRST_DAY = LocalDate.of(1900, 1, 2).toEpochDay();
+  static final long FIRST_DAY = LocalDate.of(1900, 1, 2).toEpochDay();
 
   private static final long LAST_DAY = LocalDate.of(2262, 1, 1).toEpochDay();
 
   /** How a value is fetched. */
-  private enum Stored {
+  enum Stored {
     INT,
     LONG,
     BIG_ENDIAN,
@@ -39,12 +39,14 @@ final class UsualValues {
     STRING
   }
 
-  private final Stored stored;
+  final Stored stored;
+  final DataType spelling;
   private final ValueFormat format;
   private final LongVector value = new LongVector(1);
 
   private UsualValues(Stored stored, DataType spelling) {
     this.stored = stored;
+    this.spelling = spelling;
     format = ValueFormats.text(spelling, ZoneOffset.UTC);
     value.append(0);
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.client.Sql;
 import io.isochron.client.wire.Connections;
+import io.isochron.client.wire.ServerError;
 import io.isochron.client.wire.WireConnection;
 import io.isochron.core.error.SqlState;
 import io.isochron.loader.input.Inputs;
@@ -24,6 +25,8 @@ final class Attempt implements AutoCloseable {
 
   private final Connections connections;
   private final int turn;
+  private final int senders;
+  private final Consumer<String> notes;
   private final Load load;
   private final Inputs inputs;
   private final Progress progress;
@@ -36,7 +39,15 @@ final class Attempt implements AutoCloseable {
   private @Nullable String writeId;
 
   /** The load has a label. */
-  Attempt(Connections connections, int turn, Load load, Inputs inputs, int mostStreams) {
+  Attempt(
+      Connections connections,
+      int turn,
+      Load load,
+      Inputs inputs,
+      int senders,
+      Consumer<String> notes) {
+    this.senders = senders;
+    this.notes = notes;
     this.connections = connections;
     this.turn = turn;
     this.load = load;
@@ -47,9 +58,9 @@ final class Attempt implements AutoCloseable {
         new Streams(
             connections,
             turn,
-            load.replace() ? mostStreams : Math.min(mostStreams, inputs.mostPieces()),
+            load.replace() ? senders : Math.min(2 * senders, inputs.mostPieces()),
             load.tableName(),
-            progress);
+            notes);
   }
 
   /** Whether the write was opened, which shows that its label had not committed before. */
@@ -78,12 +89,7 @@ final class Attempt implements AutoCloseable {
    * @param abandoned the write of the attempt before, which a silent gateway may still hold
    * @param beforeCommit may throw, and nothing is saved then
    */
-  long run(
-      boolean tidy,
-      @Nullable String twin,
-      @Nullable String abandoned,
-      Consumer<String> notes,
-      Runnable beforeCommit)
+  long run(boolean tidy, @Nullable String twin, @Nullable String abandoned, Runnable beforeCommit)
       throws SQLException {
     WireConnection owner = connections.open(turn, PATIENCE);
     connected = true;
@@ -101,11 +107,21 @@ final class Attempt implements AutoCloseable {
     progress.reached("planned");
     String setUp = "SET write = " + Sql.literal(writeId) + "; " + setZone();
     long[] shares;
-    if (load.replace()) {
-      shares = replace(owner, setUp, columns, files);
-
-    } else {
-      shares = streams.send(setUp, joined(files));
+    // Comparing takes as long as it takes. If this process dies, the connection closes.
+    String patient = load.replace() ? "SET idle_in_transaction_session_timeout = 0; " : "";
+    Owner holder = new Owner(connections, turn, owner, writeId, patient);
+    try {
+      if (load.replace()) {
+        owner.run(patient);
+        shares = replace(holder, setUp, columns, files);
+      } else {
+        shares = send(holder, setUp, columns, joined(files));
+      }
+    } catch (SQLException e) {
+      if (!ServerError.isPassing(e) && !ServerError.is(e, SqlState.UNAVAILABLE)) {
+        rollBack(holder.connection(), e);
+      }
+      throw e instanceof Streams.Refused line ? line.explained() : e;
     }
 
     long[] digests = new long[files.size()];
@@ -118,7 +134,8 @@ final class Attempt implements AutoCloseable {
     progress.reached("staged");
     beforeCommit.run();
     return commit(
-        owner, Loader.fingerprint(load, digests) + (load.deltaBytes() > 0 ? Loader.PART : ""));
+        holder.connection(),
+        Loader.fingerprint(load, digests) + (load.deltaBytes() > 0 ? Loader.PART : ""));
   }
 
   /** If that write is committing, exactly one of the two wins, and the label then says which. */
@@ -170,8 +187,33 @@ final class Attempt implements AutoCloseable {
     return "SET TimeZone = " + Sql.literal(zone.equals("Z") ? "UTC" : zone) + "; ";
   }
 
-  private long[] replace(
-      WireConnection owner, String setUp, TableColumns columns, List<List<Piece>> files)
+  private long[] send(Owner holder, String setUp, TableColumns columns, List<Piece> pieces)
+      throws SQLException {
+    // A piece that has to be decoded here is slow, so more of those go at once.
+    boolean areUnread = true;
+    for (Piece piece : pieces) {
+      areUnread &= piece.isSentAsStored();
+    }
+    Transfers transfers =
+        new Transfers(
+            columns,
+            load.dialect().zone(),
+            new PackingChoice(load.packing(), inputs.bytes()),
+            progress);
+    return streams.send(
+        holder, setUp, transfers, pieces, areUnread || load.streams() > 0 ? senders : 2 * senders);
+  }
+
+  /** Frees the table before the failure is told, as closing the connection would a moment after. */
+  private static void rollBack(WireConnection owner, SQLException failure) {
+    try {
+      owner.run("ROLLBACK");
+    } catch (SQLException e) {
+      failure.addSuppressed(e);
+    }
+  }
+
+  private long[] replace(Owner holder, String setUp, TableColumns columns, List<List<Piece>> files)
       throws SQLException {
     int empty = files.indexOf(List.<Piece>of());
     if (empty >= 0 && load.dialect().header()) {
@@ -179,8 +221,7 @@ final class Attempt implements AutoCloseable {
           inputs.sources().get(empty).name()
               + " is empty, without even a header, so --replace does not trust it");
     }
-    // Comparing takes as long as it takes. If this process dies, the connection closes.
-    owner.run("SET idle_in_transaction_session_timeout = 0");
+    WireConnection owner = holder.connection();
     List<String> name = load.schemaAndName(owner);
     String ofTable =
         " WHERE table_schema = %s AND table_name = %s"
@@ -204,7 +245,7 @@ final class Attempt implements AutoCloseable {
                 + " AND is_nullable = 'NO'");
     Differences differences = new Differences(connections, columns, key, required, scratch);
     long[] digests = differences.read(joined(files), load.dialect().zone(), turn, progress);
-    streams.send(setUp, differences.changes());
+    send(holder, setUp, columns, differences.changes());
     return digests;
   }
 

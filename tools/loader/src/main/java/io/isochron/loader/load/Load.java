@@ -29,7 +29,26 @@ public record Load(
     Duration patience,
     int streams,
     boolean replace,
-    long deltaBytes) {
+    long deltaBytes,
+    Packing packing) {
+  /** Whether the loader parses the rows itself, and sends them packed. */
+  public enum Packing {
+    AUTO,
+    ALWAYS,
+    NEVER
+  }
+
+  public Load(
+      String table,
+      List<Path> files,
+      Dialect dialect,
+      @Nullable String label,
+      Duration patience,
+      int streams,
+      boolean replace,
+      long deltaBytes) {
+    this(table, files, dialect, label, patience, streams, replace, deltaBytes, Packing.AUTO);
+  }
 
   public Load {
     if (deltaBytes > 0 && (label == null || replace)) {
@@ -44,11 +63,15 @@ public record Load(
   }
 
   public Load labelled(String label) {
-    return new Load(table, files, dialect, label, patience, streams, replace, deltaBytes);
+    return new Load(table, files, dialect, label, patience, streams, replace, deltaBytes, packing);
+  }
+
+  public Load withPacking(Packing packing) {
+    return new Load(table, files, dialect, label, patience, streams, replace, deltaBytes, packing);
   }
 
   public Load withFiles(List<Path> files) {
-    return new Load(table, files, dialect, label, patience, streams, replace, deltaBytes);
+    return new Load(table, files, dialect, label, patience, streams, replace, deltaBytes, packing);
   }
 
   /** Those that the table's name means to a connection, or nothing if there is no such table. */

@@ -94,13 +94,12 @@ public final class Loader {
     labelUnchecked = labelGiven;
     label = given.label() != null ? given.label() : "load-" + UUID.randomUUID();
     load = given.labelled(label);
-    int pieces =
+    streams =
         given.streams() > 0
             ? given.streams()
             : Math.clamp(2L * gateways.gatewayCount(), LEAST_STREAMS, MOST_STREAMS);
-    // Files that cannot be cut, or are of unequal size, are better off with streams to spare.
-    streams = given.streams() > 0 ? pieces : Math.max(pieces, 2 * LEAST_STREAMS);
-    inputs = new Inputs(sources, sources.size() == given.files().size(), pieces);
+
+    inputs = new Inputs(sources, sources.size() == given.files().size(), streams);
   }
 
   /**
@@ -238,9 +237,10 @@ public final class Loader {
             turn,
             load,
             inputs,
-            streams);
+            streams,
+            notes);
     try (attempt) {
-      return attempt.run(tidy, twin, abandoned, notes, beforeCommit);
+      return attempt.run(tidy, twin, abandoned, beforeCommit);
     } catch (SQLException e) {
       setBack = attempt.wasOpened() || (attempt.connected() && !is(e, SqlState.TABLE_BUSY));
       wasCutShort |= setBack;

@@ -1,79 +1,86 @@
 package io.isochron.loader.load;
 
+import io.isochron.client.Gateways;
+import io.isochron.client.Sql;
 import io.isochron.client.wire.Connections;
 import io.isochron.client.wire.ServerError;
 import io.isochron.client.wire.WireConnection;
 import io.isochron.client.wire.WorkerGroup;
+import io.isochron.core.error.SqlState;
 import io.isochron.loader.input.Piece;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 
 /**
- * The connections that join a write and send its pieces, so that a later piece is a later COPY.
- *
- * <p>The first COPYs begin all at once, and take their pieces in the order that the catalog
- * happened to give them. Any further one begins only once the one before it has.
+ * The connections that send a write's pieces, each as a numbered part. So they may be sent in any
+ * order, and one whose gateway fails is sent again through another while the rest go on.
  */
 final class Streams {
-  /** What to send. The first {@code atOnce} pieces have one form. */
-  private record Job(String setUp, List<Piece> pieces, int atOnce, AtomicLongArray digests) {}
+  private static final int MOST_TRIES = 3;
+
+  /**
+   * What to send.
+   *
+   * @param setUp statements that join the write, each with its semicolon
+   * @param senders how many pieces are read at once. Further connections meanwhile wait for a piece
+   *     to reach the nodes, and begin the next.
+   */
+  private record Job(
+      Owner owner,
+      String setUp,
+      Transfers transfers,
+      List<Piece> pieces,
+      Semaphore senders,
+      AtomicLongArray digests) {}
 
   private final Connections connections;
   private final String table;
-  private final Progress progress;
+
+  private final Consumer<String> notes;
   private final WorkerGroup workers;
-  private final int count;
 
   /** Completes with nothing if there is to be no job. */
   private final CompletableFuture<Optional<Job>> job = new CompletableFuture<>();
 
-  /** The order of each of the first COPYs, once all have begun; empty if one could not. */
-  private final CompletableFuture<List<Long>> begun = new CompletableFuture<>();
-
-  private final List<Long> orders = new ArrayList<>();
-  private final ReentrantLock beginning = new ReentrantLock();
-  private int taken;
+  private final AtomicInteger taken = new AtomicInteger();
+  private final Queue<WireConnection> opened = new ConcurrentLinkedQueue<>();
 
   /** Begins to log in, while the write is still being opened. */
-  Streams(Connections connections, int turn, int count, String table, Progress progress) {
+  Streams(Connections connections, int turn, int count, String table, Consumer<String> notes) {
     this.connections = connections;
     this.table = table;
-    this.progress = progress;
-    this.count = count;
+
+    this.notes = notes;
+
     workers = new WorkerGroup(this::stop);
     for (int i = 0; i < count; i++) {
-      int stream = i;
-      workers.start(() -> work(stream, turn + stream));
+      int own = turn + i;
+      workers.start(() -> new Sender(own).run());
     }
   }
 
-  /** The owner's connection is among those cut, so only once it has had its own say. */
   private void stop() {
-    job.join().ifPresent(_ -> connections.close());
+    opened.forEach(WireConnection::close);
   }
 
-  /**
-   * Returns each piece's digest once all are staged.
-   *
-   * @param setUp statements that join the write, each with its semicolon
-   */
-  long[] send(String setUp, List<Piece> pieces) throws SQLException {
-    int atOnce = 0;
-    while (atOnce < Math.min(count, pieces.size())
-        && pieces.get(atOnce).form().isLike(pieces.getFirst().form())) {
-      atOnce++;
-    }
+  /** Returns each piece's digest once all are staged. */
+  long[] send(Owner owner, String setUp, Transfers transfers, List<Piece> pieces, int senders)
+      throws SQLException {
     AtomicLongArray digests = new AtomicLongArray(pieces.size());
     job.complete(
-        pieces.isEmpty() ? Optional.empty() : Optional.of(new Job(setUp, pieces, atOnce, digests)));
+        Optional.of(
+            new Job(owner, setUp, transfers, pieces, new Semaphore(senders, true), digests)));
     workers.finish();
+
     long[] result = new long[pieces.size()];
     Arrays.setAll(result, digests::get);
     return result;
@@ -83,64 +90,112 @@ final class Streams {
     job.complete(Optional.empty());
   }
 
-  private void work(int stream, int turn) throws SQLException {
-    try {
-      WireConnection connection = connections.open(turn, Attempt.PATIENCE);
-      Job given = job.join().orElse(null);
-      if (given != null) {
-        work(connection, given, stream < given.atOnce);
-      }
-    } catch (SQLException | RuntimeException | Error e) {
-      begun.complete(List.of());
-      throw e;
-    }
-  }
+  /** One thread's connection, and those that replace it. */
+  private final class Sender {
+    private final int turn;
+    private WireConnection connection;
 
-  private void work(WireConnection connection, Job given, boolean first) throws SQLException {
-    if (first) {
-      long order = connection.beginCopy(statement(given, 0));
-      synchronized (orders) {
-        orders.add(order);
-        if (orders.size() == given.atOnce) {
-          Collections.sort(orders);
-          begun.complete(orders);
-        }
-      }
-      if (!begun.join().isEmpty()) {
-        copy(connection, given, begun.join().indexOf(order));
-      }
+    Sender(int turn) throws SQLException {
+      this.turn = turn;
+      connection = connect();
     }
-    while (!begun.join().isEmpty() && !workers.hasFailed()) {
-      int index;
-      beginning.lock();
-      try {
-        index = given.atOnce + taken++;
-        if (index >= given.pieces.size()) {
+
+    private WireConnection connect() throws SQLException {
+      WireConnection next = connections.open(turn, Attempt.PATIENCE);
+      opened.add(next);
+      if (workers.hasFailed()) {
+        next.close();
+      }
+      return next;
+    }
+
+    void run() throws SQLException {
+      Job given = job.join().orElse(null);
+      while (given != null && !workers.hasFailed()) {
+        int part = taken.getAndIncrement();
+        if (part >= given.pieces.size()) {
           return;
         }
-        connection.beginCopy(statement(given, index));
-      } finally {
-        beginning.unlock();
+        deliver(given, part);
       }
-      copy(connection, given, index);
+    }
+
+    private void deliver(Job given, int part) throws SQLException {
+      for (int tries = 1; ; tries++) {
+        Transfers.Transfer transfer = given.transfers.of(given.pieces.get(part), connection);
+        try {
+          if (begin(given, part, transfer.form())) {
+            copy(given, part, transfer);
+          }
+          return;
+        } catch (SQLException e) {
+          if (!Gateways.isGatewayTrouble(e)
+              || tries == MOST_TRIES
+              || workers.hasFailed()
+              || connections.isClosed()
+              || connections.gatewayCount() == 1) {
+            throw e;
+          }
+          notes.accept("going on through the other gateways: " + Sql.describe(e));
+        }
+
+        transfer.undo();
+        connections.blame(connection);
+        given.owner.leave(connection);
+        connection.close();
+        connection = connect();
+      }
+    }
+
+    /** False if an earlier try has finished after all. That one has left its digest. */
+    private boolean begin(Job given, int part, Piece.Form form) throws SQLException {
+      String copy = form.statement(table);
+      try {
+        var _ = connection.beginCopy("SET write_part = " + part + "; " + given.setUp + copy);
+        return true;
+      } catch (ServerError e) {
+        if (ServerError.is(e, SqlState.UNIQUE_VIOLATION)) {
+          connection.close();
+          connection = connect();
+          return false;
+        }
+        throw e;
+      }
+    }
+
+    private void copy(Job given, int part, Transfers.Transfer transfer) throws SQLException {
+      Piece piece = given.pieces.get(part);
+      try {
+        given.senders.acquireUninterruptibly();
+        try {
+          given.digests.set(part, transfer.send());
+        } finally {
+          given.senders.release();
+        }
+        connection.endCopy();
+      } catch (ServerError e) {
+        throw e.line(table) == 0 ? e : new Refused(piece, e, e.line(table));
+      }
     }
   }
 
-  private String statement(Job given, int index) {
-    return given.setUp + given.pieces.get(index).form().statement(table);
-  }
+  /** A line that was refused. Finding its place may take a while, so the write ends first. */
+  static final class Refused extends SQLException {
+    private static final long serialVersionUID = 1;
 
-  private void copy(WireConnection connection, Job given, int index) throws SQLException {
-    Piece piece = given.pieces.get(index);
-    try {
-      given.digests.set(index, piece.send(connection::copy, progress::add));
-      connection.endCopy();
-    } catch (ServerError e) {
-      if (e.line(table) == 0) {
-        throw e;
-      }
-      connections.close(); // Finding the place may take a while.
-      throw piece.explain(e, e.line(table));
+    private final transient Piece piece;
+    private final ServerError refusal;
+    private final long line;
+
+    Refused(Piece piece, ServerError refusal, long line) {
+      super(refusal.getMessage(), refusal.getSQLState(), refusal);
+      this.piece = piece;
+      this.refusal = refusal;
+      this.line = line;
+    }
+
+    SQLException explained() {
+      return piece.explain(refusal, line);
     }
   }
 }

@@ -19,9 +19,12 @@ import io.isochron.client.wire.WireConnection.Field;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.schema.DataType;
+import io.isochron.pgvalues.ValueFormat;
+import io.isochron.pgvalues.ValueFormats;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -31,6 +34,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -388,10 +392,35 @@ class ParquetTest {
     Dialect dialect =
         new Dialect(true, List.of(), 0, UTF_8, null, null, null, null, mark, null, zone, false);
     TableColumns table = new TableColumns("t", List.of(new Field("c", type)));
-    return (RowPiece)
-        new Inputs(List.of(source), true, 1)
-            .pieces(table, dialect, false, _ -> {})
-            .getFirst()
-            .getFirst();
+    Inputs inputs = new Inputs(List.of(source), true, 1);
+    Piece byRows = inputs.pieces(table, dialect, true, _ -> {}).getFirst().getFirst();
+    Piece first = inputs.pieces(table, dialect, false, _ -> {}).getFirst().getFirst();
+    // Reading by columns may give up, but never loads anything else.
+    loaded(first, table).ifPresent(text -> assertThat(loaded(byRows, table)).contains(text));
+    return (RowPiece) byRows;
+  }
+
+  /** The value that a table would get from a piece, unless that is refused. */
+  private Optional<String> loaded(Piece piece, TableColumns table) {
+    ByteSink text = new ByteSink();
+    ValueFormat format = ValueFormats.text(table.fields().getFirst().type(), ZoneOffset.UTC);
+    LocalCopy copy =
+        new LocalCopy(
+            "t",
+            table.fields(),
+            piece.form().options(),
+            zone,
+            rows -> {
+              if (!rows.columns()[0].isNull(0)) {
+                format.write(rows.columns()[0], 0, text);
+              }
+            });
+    try {
+      piece.send(copy, _ -> {});
+      copy.finish();
+      return Optional.of(new String(text.toArray(), UTF_8));
+    } catch (SQLException | IsochronException refused) {
+      return Optional.empty();
+    }
   }
 }

@@ -1,0 +1,101 @@
+package io.isochron.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isochron.core.error.SqlState;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A write in numbered parts outlives the connections and the gateways that work on it. */
+class WritePartsTest extends GatewayTest {
+  private String begin() throws SQLException {
+    one.run("BEGIN");
+    return one.run("SELECT write_id()");
+  }
+
+  private Sql part(String write, int number) throws SQLException {
+    Sql sender = open(number % 2, "");
+    sender.run("SET write_part = " + number + "; SET write = '" + write + "'");
+    return sender;
+  }
+
+  @Test
+  void theGreaterPartWinsWhicheverIsSentFirstAndEachCountsOnce() throws SQLException {
+    String id = begin();
+    part(id, 7).run("UPSERT INTO # (id, n) VALUES (3, 31)");
+    part(id, 2).run("UPSERT INTO # VALUES (3, 'early', 30)");
+    part(id, 2).refuses(SqlState.UNIQUE_VIOLATION, "UPSERT INTO # VALUES (4, 'again', 40)");
+    one.run("COMMIT");
+    assertThat(one.rows()).isEqualTo("1,a,10;2,b,20;3,early,31");
+  }
+
+  @Test
+  void aFailedPartLeavesNoRowOnceItHasBeenSentAgain() throws SQLException {
+    String id = begin();
+    part(id, 0)
+        .refuses(
+            SqlState.DIVISION_BY_ZERO,
+            "UPSERT INTO # SELECT i, repeat('x', 1000), 1 / (100000 - i) FROM generate_series(1, 100000) i");
+    part(id, 0).run("UPSERT INTO # SELECT i, 'c', 1 FROM generate_series(3, 1000) i");
+    one.run("COMMIT");
+    assertThat(one.run("SELECT count(*), max(name) FROM #")).isEqualTo("1000,c");
+  }
+
+  @Test
+  void aWriteCannotCommitWithoutAPartThatWasBegun() throws SQLException {
+    String id = begin();
+    part(id, 0).run("UPSERT INTO # VALUES (3, 'c', 30)");
+    part(id, 1).refuses(SqlState.NOT_NULL_VIOLATION, "UPSERT INTO # VALUES (4, 'd', NULL)");
+    one.refuses(SqlState.ROLLED_BACK, "COMMIT");
+    assertThat(one.rows()).isEqualTo("1,a,10;2,b,20");
+  }
+
+  @Test
+  void aFailedPartDoesNotKeepAnIdleWriteOpen() throws Exception {
+    one.run("SET idle_in_transaction_session_timeout = '3s'");
+    String id = begin();
+    assertThatThrownBy(() -> part(id, 1).run("UPSERT INTO # VALUES (4, 'd', NULL)"))
+        .isInstanceOf(SQLException.class);
+    awaitNone("SELECT 1 FROM sys.writes WHERE write_id = " + id);
+  }
+
+  @Test
+  void aResumedWriteKeepsItsLabelAndItsFormerOwnerCannotEndIt() throws SQLException {
+    for (String ending : List.of("ROLLBACK", "COMMIT")) {
+      one.run("BEGIN; SET LOCAL label = '#" + ending + "'");
+      String id = one.run("SELECT write_id()");
+      part(id, 0).run("UPSERT INTO # VALUES (3, '" + ending + "', 30)");
+      two.run("BEGIN; SELECT resume_write(" + id + ")");
+
+      if (ending.equals("COMMIT")) {
+        one.refuses(SqlState.NOT_PERMITTED, ending);
+      } else {
+        one.run(ending);
+      }
+      one.refuses(SqlState.TABLE_BUSY, "UPSERT INTO # VALUES (9, 'other', 9)");
+      two.run("COMMIT");
+      assertThat(one.rows()).isEqualTo("1,a,10;2,b,20;3," + ending + ",30");
+      assertThat(two.run("SELECT label FROM sys.deltas WHERE delta = last_commit_delta()"))
+          .isEqualTo(table + ending);
+    }
+  }
+
+  @Test
+  void whatCannotBeResumedSafelyIsRefusedAndTheWriteGoesOn() throws SQLException {
+    String id = begin();
+    String resume = "SELECT resume_write(" + id + ")";
+    two.refuses(SqlState.NO_ACTIVE_TRANSACTION, resume);
+    open(0, "").refuses(SqlState.TABLE_BUSY, "BEGIN; " + resume);
+    part(id, 1).refuses(SqlState.ACTIVE_TRANSACTION, "BEGIN; UPSERT INTO # VALUES (4, 'd', 40)");
+    part(id, 1_000_000).refuses(SqlState.INVALID_PARAMETER, "UPSERT INTO # VALUES (4, 'd', 40)");
+    one.run("ALTER TABLE # ADD more TEXT");
+    two.refuses(SqlState.NOT_SUPPORTED, "BEGIN; " + resume);
+    two.run("ROLLBACK");
+
+    one.run("COMMIT");
+    two.refuses(SqlState.ROLLED_BACK, "BEGIN; " + resume);
+    assertThat(one.run("SELECT count(*), count(more) FROM #")).isEqualTo("2,0");
+  }
+}

@@ -1,0 +1,79 @@
+package io.isochron.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isochron.loader.load.Load;
+import io.isochron.loader.load.Loader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A load goes on through the other gateway when one fails, under the write that it has. */
+class ResumedLoadTest extends OnCluster {
+  private static final int FILES = 48;
+  private static final int ROWS = 2000;
+
+  /** Each file overwrites half of the one before, so the result shows the order of all. */
+  private Load overlappingFiles(String table, Path folder) throws Exception {
+    first.run("CREATE TABLE " + table + " (id BIGINT PRIMARY KEY, file INTEGER)");
+    List<Path> files = new ArrayList<>();
+    for (int file = 0; file < FILES; file++) {
+      StringBuilder text = new StringBuilder();
+      for (int row = 0; row < ROWS; row++) {
+        text.append(file * ROWS / 2 + row).append(',').append(file).append('\n');
+      }
+      files.add(Files.writeString(folder.resolve(table + file), text));
+    }
+    return Load.of(table, files);
+  }
+
+  private void assertLoadedOnce(String table, long delta) throws SQLException {
+    assertThat(
+            first.number(
+                "SELECT count(*) FROM %s WHERE file = least(id / %d, %d)"
+                    .formatted(table, ROWS / 2, FILES - 1)))
+        .isEqualTo((FILES + 1) * ROWS / 2);
+    assertThat(first.number("SELECT row_count FROM sys.deltas WHERE delta = " + delta))
+        .isEqualTo(FILES * ROWS);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLoadOutlivesAGatewayThatStalls(Load.Packing packing, @TempDir Path folder)
+      throws Exception {
+    Load load = overlappingFiles("stalled_" + packing, folder).withPacking(packing);
+    List<String> notes = new CopyOnWriteArrayList<>();
+    try (FaultyGateway gateway =
+        new FaultyGateway(cluster.connection(), FaultyGateway.Fault.STALLS, "COPY")) {
+      assertLoadedOnce(load.table(), Loader.load(gateway.withSoundOne(), load, notes::add));
+      assertThat(notes.isEmpty()).isEqualTo(!gateway.wentWrong());
+    }
+    assertThat(notes).allMatch(note -> note.startsWith("going on"));
+  }
+
+  @Test
+  void aLoadOutlivesAGatewayThatIsKilled(@TempDir Path folder) throws Exception {
+    Load load = overlappingFiles("killed", folder);
+    try (FaultyGateway gateway =
+        new FaultyGateway(cluster.connection(), FaultyGateway.Fault.STALLS, "COPY")) {
+      FutureTask<Long> loading =
+          new FutureTask<>(() -> Loader.load(gateway.withSoundOne(), load, _ -> {}));
+      Thread.ofPlatform().daemon().start(loading);
+      while (!gateway.wentWrong() && !loading.isDone()) {
+        Thread.sleep(1);
+      }
+      cluster.kill("gateway-2");
+      assertLoadedOnce("killed", loading.get());
+    } finally {
+      cluster.up();
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.isochron.loader.load;
+
+import io.isochron.client.Sql;
+import io.isochron.client.wire.Connections;
+import io.isochron.client.wire.WireConnection;
+import java.sql.SQLException;
+
+/** The connection that is to commit a load's write. If its gateway fails, another takes over. */
+final class Owner {
+  private final Connections connections;
+  private final int turn;
+  private final String write;
+  private final String setUp;
+
+  private WireConnection connection;
+
+  /** {@code setUp} has the statements that a new connection needs, each with its semicolon. */
+  Owner(Connections connections, int turn, WireConnection connection, String write, String setUp) {
+    this.connections = connections;
+    this.turn = turn;
+    this.connection = connection;
+    this.write = write;
+    this.setUp = setUp;
+  }
+
+  synchronized WireConnection connection() {
+    return connection;
+  }
+
+  /** Moves the write, if it is on the gateway of a connection that has failed. */
+  synchronized void leave(WireConnection failed) throws SQLException {
+    if (!connection.sharesGatewayWith(failed)) {
+      return;
+    }
+    WireConnection next = connections.open(turn, Attempt.PATIENCE);
+    if (next.sharesGatewayWith(failed)) {
+      next.close();
+      return;
+    }
+
+    next.run(setUp + "BEGIN; SELECT resume_write(" + Sql.literal(write) + ")");
+    connection.close();
+    connection = next;
+  }
+}

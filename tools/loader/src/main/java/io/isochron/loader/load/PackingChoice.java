@@ -1,0 +1,56 @@
+package io.isochron.loader.load;
+
+/**
+ * Decides for each piece whether the loader packs it or a gateway parses it. Packing takes two
+ * thirds off the wire, but in a JVM that is cold and may have few cores. Thread-safe.
+ */
+final class PackingChoice {
+  /** Below this, loading the parser's classes takes longer than sending the text. */
+  private static final long LEAST_BYTES = 16 << 20;
+
+  /** A stream that waits for its socket less than this share of its time has wire to spare. */
+  private static final double LEAST_WAITING = 0.1;
+
+  private final Load.Packing wanted;
+  private final long bytes;
+
+  // Stored bytes a nanosecond, of the last piece that went each way; 0 if none has.
+  private double packedRate;
+  private double textRate;
+
+  private boolean hasWireToSpare;
+  private boolean triedText;
+
+  PackingChoice(Load.Packing wanted, long bytes) {
+    this.wanted = wanted;
+    this.bytes = bytes;
+  }
+
+  /** {@code isLocal} says that the gateway shares this machine, and so its cores and no wire. */
+  synchronized boolean packsNext(boolean isLocal) {
+    if (wanted != Load.Packing.AUTO) {
+      return wanted == Load.Packing.ALWAYS;
+    }
+    if (isLocal || bytes < LEAST_BYTES) {
+      return false;
+    }
+    if (hasWireToSpare && !triedText) {
+      triedText = true;
+      return false;
+    }
+    return packedRate >= textRate;
+  }
+
+  /**
+   * Notes how a piece went: its stored bytes, its time, and the part of that spent on the socket.
+   */
+  synchronized void sent(boolean packed, long stored, long nanos, long waitingNanos) {
+    double rate = (double) stored / Math.max(1, nanos);
+    if (packed) {
+      packedRate = rate;
+      hasWireToSpare = waitingNanos < LEAST_WAITING * nanos;
+    } else if (triedText) {
+      textRate = rate;
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.isochron.loader.load;
+
+import io.isochron.client.wire.WireConnection;
+import io.isochron.loader.input.PackingSink;
+import io.isochron.loader.input.Piece;
+import io.isochron.loader.input.TableColumns;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.time.ZoneId;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Pours pieces into COPYs, as text or packed, and tells the choice how each went. Thread-safe. */
+final class Transfers {
+  private final TableColumns table;
+  private final ZoneId zone;
+  private final PackingChoice choice;
+  private final Progress progress;
+
+  Transfers(TableColumns table, ZoneId zone, PackingChoice choice, Progress progress) {
+    this.table = table;
+    this.zone = zone;
+    this.choice = choice;
+    this.progress = progress;
+  }
+
+  Transfer of(Piece piece, WireConnection connection) {
+    return new Transfer(piece, connection);
+  }
+
+  /** One try at one piece. */
+  final class Transfer {
+    private final Piece piece;
+    private final WireConnection connection;
+    private final boolean packs;
+
+    private final AtomicLong read = new AtomicLong();
+    private long waitingNanos;
+
+    private Transfer(Piece piece, WireConnection connection) {
+      this.piece = piece;
+      this.connection = connection;
+      packs = choice.packsNext(connection.isLocal()) && PackingSink.suits(table, piece.form());
+    }
+
+    Piece.Form form() {
+      return packs ? Piece.Form.packed(piece.form().columns()) : piece.form();
+    }
+
+    /** Sends the data of a COPY of that form, and returns the piece's digest. */
+    long send() throws SQLException {
+      long began = System.nanoTime();
+      long digest;
+      if (packs) {
+        PackingSink packer = new PackingSink(table, piece.form(), zone, this::write);
+        digest = piece.send(packer, this::count);
+        packer.finish();
+      } else {
+        digest = piece.send(this::write, this::count);
+      }
+      choice.sent(packs, read.get(), System.nanoTime() - began, waitingNanos);
+      return digest;
+    }
+
+    /** Takes back its progress, since the piece is to be sent again. */
+    void undo() {
+      progress.add(-read.getAndSet(0));
+    }
+
+    private void write(ByteBuffer data) throws SQLException {
+      long began = System.nanoTime();
+      connection.copy(data);
+      waitingNanos += System.nanoTime() - began;
+    }
+
+    private void count(long bytes) {
+      read.addAndGet(bytes);
+      progress.add(bytes);
+    }
+  }
+}
