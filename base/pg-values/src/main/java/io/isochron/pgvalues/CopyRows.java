@@ -50,6 +50,8 @@ public final class CopyRows {
 
   /** Adds the table, line and column to an error of the caller's, and returns it. */
   public IsochronException locate(IsochronException error, int row, String column) {
-    return context.atColumn(error, line(row), column, null);
+    return column.isEmpty()
+        ? context.atLine(error, line(row))
+        : context.atColumn(error, line(row), column, null);
   }
 }

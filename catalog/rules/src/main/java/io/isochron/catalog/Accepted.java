@@ -5,5 +5,10 @@ package io.isochron.catalog;
  *
  * @param index its place in the log
  * @param delta the catalog's last delta just after it: its own, if it made one
+ * @param answer the number that it asked for, if any
  */
-public record Accepted(long index, long delta) {}
+public record Accepted(long index, long delta, long answer) {
+  public Accepted(long index, long delta) {
+    this(index, delta, 0);
+  }
+}

@@ -11,6 +11,7 @@ import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Reservation;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
@@ -266,6 +267,49 @@ public sealed interface Command {
   /** Changes a table's columns. {@code TABLE_BUSY} if another write holds it. */
   record ChangeColumns(int table, ColumnChange change, String user, @Nullable String label)
       implements Definition {}
+
+  /** Changes a table's constraints or defaults. {@code TABLE_BUSY} if another write holds it. */
+  record ChangeConstraints(int table, ConstraintChange change) implements Definition {}
+
+  /**
+   * Puts an empty table with another key in the place of one. The same write is to fill it.
+   *
+   * @param schema whose columns keep the ids that they had
+   * @param cascade drops the foreign keys that needed the old key
+   */
+  record RebuildTable(int table, Schema schema, boolean cascade) implements Definition {}
+
+  record CreateSequence(String name, Sequence.Options options, Sequence.@Nullable Owner ownedBy)
+      implements Definition {}
+
+  /**
+   * Changes a sequence; {@code ROLLED_BACK} unless it is still as it was known.
+   *
+   * @param restart the number that it gives next, or null to go on
+   */
+  record AlterSequence(
+      Sequence known,
+      String name,
+      Sequence.Options options,
+      Sequence.@Nullable Owner ownedBy,
+      @Nullable Long restart)
+      implements Definition {}
+
+  /** With {@code cascade}, the defaults that use them go too. */
+  record DropSequences(List<String> names, boolean cascade) implements Definition {}
+
+  /**
+   * Takes a sequence's next numbers, as many as there are before its end, and answers with the
+   * first.
+   *
+   * @param sequence {@code ROLLED_BACK} unless that is its definition
+   * @param write the open write whose definitions count, or 0
+   */
+  record TakeNumbers(Sequence sequence, long write, long count) implements Command {}
+
+  /** {@code setval}, on the same conditions. */
+  record SetCounter(Sequence sequence, long write, long value, boolean isCalled)
+      implements Command {}
 
   /** Names a table's engines, and registers the copies that it lacks. None is let go here. */
   record SetEngines(int table, List<String> engines) implements Definition {}

@@ -14,6 +14,7 @@ import io.isochron.catalog.state.ClockDoubts;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Sequences;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
@@ -167,7 +168,8 @@ class ReleasesTest {
         Backlog.NONE,
         Audit.NONE,
         Lineage.NONE,
-        ClockDoubts.NONE);
+        ClockDoubts.NONE,
+        Sequences.NONE);
   }
 
   private static Node node(String name) {

@@ -10,10 +10,13 @@ import io.isochron.gateway.change.Granting;
 import io.isochron.gateway.change.IndexDefinitions;
 import io.isochron.gateway.change.LoneChange;
 import io.isochron.gateway.change.SchemaDefinitions;
+import io.isochron.gateway.change.SequenceDefinitions;
 import io.isochron.gateway.change.Tags;
+import io.isochron.gateway.change.Truncation;
 import io.isochron.gateway.change.Undo;
 import io.isochron.gateway.change.UserDefinitions;
 import io.isochron.gateway.change.ViewDefinitions;
+import io.isochron.gateway.constraint.Checks;
 import io.isochron.gateway.read.CompiledPlan;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.Queries;
@@ -96,8 +99,7 @@ final class Dispatch {
       }
       case Statement.Change change ->
           writing(() -> Changes.run(session, change, parameters, it -> planning.plan(change, it)));
-      case Statement.Truncate truncate ->
-          writing(() -> Changes.truncate(session, truncate.tables()));
+      case Statement.Truncate truncate -> writing(() -> Truncation.run(session, truncate));
       case Statement.CopyIn copy -> writing(() -> CopyLoad.start(session, copy));
       case Statement.LockTables lock -> writing(() -> Changes.lock(session, lock, inBlock));
       case Statement.LockingQuery locking ->
@@ -122,6 +124,11 @@ final class Dispatch {
       case Statement.CreateTag create -> define(last, () -> Tags.create(session, create));
       case Statement.CreateIndex create ->
           define(last, () -> IndexDefinitions.create(session, create));
+      case Statement.CreateUniqueIndex create ->
+          define(last, () -> IndexDefinitions.create(session, create));
+      case Statement.OfSequences(var definition) ->
+          define(last, () -> SequenceDefinitions.run(session, definition));
+      case Statement.SetConstraints set -> blocking(() -> Checks.setModes(session, set, inBlock));
       case Statement.DropIndexes drop -> define(last, () -> IndexDefinitions.drop(session, drop));
       case Statement.DropTag drop -> define(last, () -> Tags.drop(session, drop));
       case Statement.Restore restore -> writing(() -> Undo.restore(session, restore));

@@ -12,6 +12,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Scheduler;
 import io.isochron.executor.exchange.ReportPool;
 import io.isochron.gateway.change.ChangeLayout;
+import io.isochron.gateway.constraint.Checks;
 import io.isochron.gateway.read.PlanCache;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
@@ -131,7 +132,8 @@ public final class Gateway implements AutoCloseable {
                 .formatted(startup.database(), settings.database()));
       }
       SessionState session =
-          new SessionState(cluster, startup, user, client, ChangeLayout::rulesOf);
+          new SessionState(
+              cluster, startup, user, client, ChangeLayout::rulesOf, Checks::beforeCommit);
       evictions.watch(client, session.identity());
       return new SqlSession(session, plans);
     }

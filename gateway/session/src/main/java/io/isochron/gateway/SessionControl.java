@@ -185,6 +185,7 @@ record SessionControl(SessionState session) {
     if (session.transaction().isExplicit()) {
       throw SqlState.ACTIVE_TRANSACTION.error("DISCARD ALL cannot run inside a transaction block");
     }
+    session.sequences().discard();
     session.settingScopes().resetAll();
     return new Result.Ended(new Result.Deallocate(null, "DISCARD ALL"));
   }

@@ -154,11 +154,9 @@ class IndexesTest extends GatewayTest {
   void whatAnIndexCannotDoIsRefusedByName() {
     for (String form :
         List.of(
-            "UNIQUE INDEX ON #_p (tracking)",
             "INDEX ON #_p (lower(tracking))",
-            "INDEX ON #_p (tracking text_pattern_ops)",
-            "INDEX ON #_p USING gin (tracking)",
-            "INDEX ON #_p (tracking) WHERE depot = 1")) {
+            "INDEX ON #_p (tracking COLLATE \"de_DE\")",
+            "INDEX ON #_p USING gin (tracking)")) {
       one.refuses(SqlState.NOT_SUPPORTED, "CREATE " + form);
     }
     one.refuses(SqlState.UNDEFINED_COLUMN, "CREATE INDEX ON #_p (nothing)");

@@ -19,7 +19,7 @@ public final class Checksums {
    */
   public static Plan ofShards(TableRef table) {
     List<ScanColumn> columns = new ArrayList<>();
-    table.schema().columns().forEach(column -> columns.add(ScanColumn.of(column)));
+    table.schema().visibleColumns().forEach(column -> columns.add(ScanColumn.of(column)));
     int width = columns.size();
     columns.add(ScanColumn.Hidden.SYS_SHARD);
     Plan scan = new Plan.TableScan(table, columns);

@@ -1,6 +1,7 @@
 package io.isochron.sql;
 
 import io.isochron.core.schema.Column;
+import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.plan.Plan;
 import io.isochron.sql.statement.Statement;
@@ -59,11 +60,26 @@ public sealed interface Planned {
   }
 
   /**
+   * The constraints whose conflicts an ON CONFLICT handles.
+   *
+   * @param merge for DO UPDATE on a unique constraint, a plan that gives what {@link
+   *     Conflict#UPDATE} describes. The statement's own then gives only the proposed rows.
+   */
+  record Arbiters(boolean key, List<Constraint.Unique> uniques, @Nullable Plan merge) {
+    public static final Arbiters KEY = new Arbiters(true, List.of(), null);
+
+    /** The system view that {@code merge} reads: each proposed row, and the row that it meets. */
+    public static final String MET = "conflicting rows";
+  }
+
+  /**
    * A statement that changes rows. Its plan gives them, and the caller writes them.
    *
    * @param columns what the plan's columns are for, each with exactly that column's type: those
    *     named in an INSERT or UPSERT, all for an UPDATE, and the key's, in order, for a DELETE.
-   *     Omitted columns and NOT NULL are left to the caller. An UPDATE never changes a key.
+   *     Omitted columns and NOT NULL are left to the caller. If an UPDATE assigns to the key, the
+   *     old key follows.
+   * @param assigned the columns that an UPDATE may change
    * @param returning the names of the columns of RETURNING, which follow the others in the plan
    * @param returned in their place under ON CONFLICT, a plan that computes them from the rows that
    *     are written, which it reads as the system view {@link #WRITTEN}
@@ -76,6 +92,8 @@ public sealed interface Planned {
       List<Column> columns,
       Plan plan,
       Conflict conflict,
+      Arbiters arbiters,
+      List<Column> assigned,
       List<String> returning,
       @Nullable Plan returned,
       @Nullable Plan namedKeys,

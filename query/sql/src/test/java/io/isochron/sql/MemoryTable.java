@@ -1,5 +1,7 @@
 package io.isochron.sql;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
@@ -18,6 +20,7 @@ import io.isochron.executor.ShardFragments;
 import io.isochron.executor.context.OpenTable;
 import io.isochron.executor.rows.Rows;
 import io.isochron.sql.statement.ColumnDefinition;
+import io.isochron.sql.statement.DefaultDefinition;
 import io.isochron.sql.statement.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,11 +54,17 @@ final class MemoryTable {
     List<Column> columns = new ArrayList<>();
     for (ColumnDefinition it : create.columns()) {
       int columnId = ColumnIds.of(columns.size(), it.type().holdsBytes());
-      columns.add(new Column(columnId, it.name(), it.type(), it.notNull(), it.defaultValue()));
+      String constant =
+          it.byDefault() instanceof DefaultDefinition.Expression given
+              ? given.source().tokens().value()
+              : null;
+      columns.add(new Column(columnId, it.name(), it.type(), it.notNull(), constant));
     }
     Schema unkeyed = new Schema(columns, List.of());
     List<Integer> key =
-        create.key().stream().map(name -> unkeyed.column(name).orElseThrow().id()).toList();
+        requireNonNull(create.key()).columns().stream()
+            .map(name -> unkeyed.column(name).orElseThrow().id())
+            .toList();
     stored = new Tables.Stored(id, create.table().name(), new Schema(columns, key));
   }
 

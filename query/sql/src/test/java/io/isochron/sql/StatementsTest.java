@@ -7,6 +7,8 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.schema.DataType;
 import io.isochron.sql.statement.Alteration;
 import io.isochron.sql.statement.ColumnDefinition;
+import io.isochron.sql.statement.ConstraintDefinition;
+import io.isochron.sql.statement.DefaultDefinition;
 import io.isochron.sql.statement.Operand;
 import io.isochron.sql.statement.Source;
 import io.isochron.sql.statement.Statement;
@@ -77,9 +79,14 @@ final class StatementsTest {
                 T,
                 false,
                 List.of(
-                    new ColumnDefinition("a", DataType.BIGINT, true, null),
-                    new ColumnDefinition("b", DataType.varchar(3), false, "x")),
-                List.of("a"),
+                    new ColumnDefinition("a", DataType.BIGINT, true, DefaultDefinition.NONE),
+                    new ColumnDefinition(
+                        "b",
+                        DataType.varchar(3),
+                        false,
+                        new DefaultDefinition.Expression(new Source("'x'::varchar", 45)))),
+                new ConstraintDefinition.PrimaryKey(null, List.of("a")),
+                List.of(),
                 Map.of("engines", "row")));
   }
 
@@ -118,7 +125,7 @@ final class StatementsTest {
     assertThat(state("begin isolation level serializable")).isEqualTo("0A000");
     assertThat(state("fetch backward 1 from c")).isEqualTo("0A000");
     assertThat(state("copy t from 'rows.csv'")).isEqualTo("0A000");
-    assertThat(state("create table t (a int)")).isEqualTo("42P16");
+    assertThat(state("create table t (a int primary key, b int primary key)")).isEqualTo("42P16");
     assertThat(state("create table t (sys_op int primary key)")).isEqualTo("42701");
     assertThat(state("create table t (a decimal(39, 0) primary key)")).isEqualTo("0A000");
     assertThat(state("select " + "n".repeat(64))).isEqualTo("42622");

@@ -27,18 +27,12 @@ select at at time zone interval '2 hours' from u
 select timezone(interval '2 hours', at::timestamp) from u
 select (array[1])[1:2]
 select array[array[1]]
-update stock set item = item || 'x'
 update stock set count = t.a from t
 update stock set (count, note) = (1, 'x')
 delete from stock using t
 declare c scroll cursor for select 1
 set transaction isolation level serializable
-create unique index on t (id, a)
 create materialized view w as select 1
-create table x (a int primary key, b int unique)
-create table x (a int primary key, b int check (b > 0))
-create table x (a int primary key, b timestamptz default now())
-create table x (a int primary key, b int default 1 + 1)
 create table x (a interval primary key)
 create table x (a double precision primary key)
 alter table t alter column a type bigint

@@ -11,6 +11,7 @@ import io.isochron.core.run.Futures;
 import io.isochron.executor.exchange.ReportPool;
 import io.isochron.gateway.SqlSession;
 import io.isochron.gateway.change.ChangeLayout;
+import io.isochron.gateway.constraint.Checks;
 import io.isochron.gateway.read.PlanCache;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
@@ -73,7 +74,9 @@ final class SqlClient implements Client {
         new Startup(User.ADMIN, "db", Map.of("max_wait", "" + Sessions.MAX_WAIT.toMillis()));
     User admin = gateway.catalog().state().access().user(User.ADMIN);
     return new SqlSession(
-        new SessionState(cluster, startup, admin, this, ChangeLayout::rulesOf), plans);
+        new SessionState(
+            cluster, startup, admin, this, ChangeLayout::rulesOf, Checks::beforeCommit),
+        plans);
   }
 
   private static List<String> run(Session session, String sql, Runnable beforeRows) {

@@ -92,6 +92,17 @@ class AccessTest extends OnCluster {
       keeper DROP SCHEMA own
       keeper CREATE INDEX by_n ON t (n)
       keeper DROP INDEX by_n
+      keeper CREATE UNIQUE INDEX by_both ON t (n, id)
+      keeper DROP INDEX by_both
+      keeper ALTER TABLE t ADD CONSTRAINT positive CHECK (id > 0)
+      keeper ALTER TABLE t DROP CONSTRAINT positive
+      anyone SET CONSTRAINTS ALL DEFERRED
+      keeper CREATE SEQUENCE numbers
+      keeper GRANT USAGE ON SEQUENCE numbers TO writer
+      writer SELECT nextval('numbers')
+      keeper SELECT setval('numbers', 5)
+      keeper ALTER SEQUENCE numbers RESTART
+      keeper DROP SEQUENCE numbers
       keeper CREATE VIEW shown AS SELECT 1
       keeper CREATE OR REPLACE VIEW v AS SELECT id FROM t WHERE n > 0
       keeper DROP VIEW v

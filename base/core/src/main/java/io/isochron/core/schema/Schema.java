@@ -2,8 +2,15 @@ package io.isochron.core.schema;
 
 import io.isochron.core.batch.Sharding;
 import io.isochron.core.bytes.Since;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table's columns at one delta.
@@ -11,8 +18,18 @@ import java.util.Optional;
  * @param columns in the order that users see
  * @param keyIds the ids of the primary key's columns, in the key's order
  * @param shardBy how many leading columns of the key decide a row's shard, or 0 if all do
+ * @param defaults those that are not constants, by the ids of their columns
+ * @param constraints in the order in which they were added; an older table's key is not among them
  */
-public record Schema(List<Column> columns, List<Integer> keyIds, @Since(2) int shardBy) {
+public record Schema(
+    List<Column> columns,
+    List<Integer> keyIds,
+    @Since(2) int shardBy,
+    @Since(3) Map<Integer, ComputedDefault> defaults,
+    @Since(3) List<Constraint> constraints) {
+  /** The key of a table that was given none. It is always the last column. */
+  public static final String HIDDEN_KEY = "sys_row";
+
   public static final int MAX_COLUMNS = 1600;
 
   /** The most that one row's values may take. */
@@ -23,9 +40,76 @@ public record Schema(List<Column> columns, List<Integer> keyIds, @Since(2) int s
     this(columns, keyIds, 0);
   }
 
-  /** The same key, among other columns. */
+  /** Of a table with only constant defaults, and no constraint but its key. */
+  public Schema(List<Column> columns, List<Integer> keyIds, int shardBy) {
+    this(columns, keyIds, shardBy, Map.of(), List.of());
+  }
+
+  /** The same key, among other columns. A default or a constraint goes with any of its columns. */
   public Schema withColumns(List<Column> changed) {
-    return new Schema(changed, keyIds, shardBy);
+    Set<Integer> ids = changed.stream().map(Column::id).collect(Collectors.toSet());
+    Map<Integer, ComputedDefault> kept = new TreeMap<>(defaults);
+    kept.keySet().retainAll(ids);
+    return new Schema(
+        changed.stream().sorted(Comparator.comparing(it -> it.name().equals(HIDDEN_KEY))).toList(),
+        keyIds,
+        shardBy,
+        kept,
+        constraints.stream().filter(it -> ids.containsAll(it.usedColumns())).toList());
+  }
+
+  /** With another column in the place of one, whose default and constraints it takes over. */
+  public Schema withColumnReplaced(Column old, Column replacement) {
+    IntUnaryOperator ids = id -> id == old.id() ? replacement.id() : id;
+    Map<Integer, ComputedDefault> moved = new TreeMap<>();
+    defaults.forEach((id, computed) -> moved.put(ids.applyAsInt(id), computed));
+    return new Schema(
+        columns.stream().map(it -> it.id() == old.id() ? replacement : it).toList(),
+        keyIds.stream().map(ids::applyAsInt).toList(),
+        shardBy,
+        moved,
+        constraints.stream().map(it -> it.with(it.name(), ids)).toList());
+  }
+
+  public Schema withConstraints(List<Constraint> changed) {
+    return new Schema(columns, keyIds, shardBy, defaults, changed);
+  }
+
+  /** With a constant default for a column, or a computed one, or none. */
+  public Schema withDefault(
+      Column column, @Nullable String constant, @Nullable ComputedDefault computed) {
+    Map<Integer, ComputedDefault> changed = new TreeMap<>(defaults);
+    changed.compute(column.id(), (_, _) -> computed);
+    return new Schema(columns, keyIds, shardBy, changed, constraints)
+        .withColumnReplaced(
+            column,
+            new Column(column.id(), column.name(), column.type(), column.notNull(), constant));
+  }
+
+  public boolean hasHiddenKey() {
+    return columns.getLast().name().equals(HIDDEN_KEY);
+  }
+
+  /** The columns that {@code *} stands for. */
+  public List<Column> visibleColumns() {
+    return hasHiddenKey() ? columns.subList(0, columns.size() - 1) : columns;
+  }
+
+  public Optional<Constraint> constraint(String name) {
+    return constraints.stream().filter(it -> it.name().equals(name)).findFirst();
+  }
+
+  public <T extends Constraint> List<T> constraints(Class<T> kind) {
+    return constraints.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  /** Whether a foreign key can refer to these columns, since no two rows are ever equal in them. */
+  public boolean identifiesRowsBy(List<Integer> ids) {
+    Set<Integer> wanted = Set.copyOf(ids);
+    return wanted.equals(Set.copyOf(keyIds))
+        || constraints(Constraint.Unique.class).stream()
+            .filter(it -> it.where() == null && it.timing() == Constraint.Timing.NOT_DEFERRABLE)
+            .anyMatch(it -> wanted.equals(Set.copyOf(it.columns())));
   }
 
   /** The leading columns of the key that decide a row's shard. */

@@ -133,6 +133,8 @@ public final class Branches {
     }
     NameLocks.requireFree(draft.before, write.id(), locks);
     branch.locks().forEach(locks::remove);
+    // No rollback takes back a counter or an id.
+    draft.sequences = seen.sequences().withDefinitions(draft.sequences.byName());
     Edits edits = Diffs.between(draft.before, seen, makesDelta ? ownDelta : 0);
     put(
         draft,
@@ -150,7 +152,10 @@ public final class Branches {
 
   /** A running stream would go on making rows for the columns that it began with. */
   private static void requireNoStream(OpenWrite write, Command.Definition command) {
-    if (!write.streams().isEmpty() && command instanceof Command.ChangeColumns) {
+    if (!write.streams().isEmpty()
+        && (command instanceof Command.ChangeColumns
+            || command instanceof Command.ChangeConstraints
+            || command instanceof Command.RebuildTable)) {
       throw SqlState.OBJECT_IN_USE.error(
           "columns cannot change while a stream of write %d is running; let the joined connections finish first"
               .formatted(write.id()));
@@ -282,6 +287,7 @@ public final class Branches {
       return List.of();
     }
     Diffs.apply(draft, branch);
+    Counters.forgetUnused(draft);
     CatalogState merged = draft.state();
     List<String> names = new ArrayList<>();
     branch

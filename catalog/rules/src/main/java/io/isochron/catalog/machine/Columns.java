@@ -68,7 +68,7 @@ final class Columns {
       }
     }
     Schema schema = table.schema().withColumns(List.copyOf(columns));
-    int idsUsed = draft.isInBranch() ? idsUsed(table) : table.schemas().getLast().idsUsed();
+    int idsUsed = draft.isInBranch() ? table.idsUsed() : table.schemas().getLast().idsUsed();
     if (idsUsed > 0 && command.change() instanceof ColumnChange.Add) {
       idsUsed++;
     }
@@ -86,7 +86,7 @@ final class Columns {
           "table \"%s\" was changed by delta %d while the column was being added; try again"
               .formatted(table.name(), table.lastDelta()));
     }
-    int everHad = idsUsed(table);
+    int everHad = table.idsUsed();
     if (everHad >= Schema.MAX_COLUMNS) {
       throw SqlState.TOO_MANY_COLUMNS.error(
           "tables can have at most " + Schema.MAX_COLUMNS + " columns, counting dropped ones");
@@ -97,13 +97,6 @@ final class Columns {
         add.type(),
         add.notNull(),
         add.defaultValue());
-  }
-
-  /** Stored and staged rows keep the values of dropped columns, so no id is given out twice. */
-  private static int idsUsed(Table table) {
-    return Math.max(
-        table.schemas().getLast().idsUsed(),
-        table.schema().keyIds().size() + table.everyValueId().length);
   }
 
   private static Column droppable(Table table, String name) {

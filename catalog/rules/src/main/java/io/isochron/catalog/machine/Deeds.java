@@ -41,6 +41,19 @@ final class Deeds {
                   it.purge() ? "every delta of it is destroyed" : "its old deltas stay readable");
           case Command.ChangeColumns it ->
               one("alter_table", table(before, it.table()), words(it.change()));
+          case Command.ChangeConstraints it ->
+              one("alter_table", table(before, it.table()), Constraints.words(it.change()));
+          case Command.RebuildTable it ->
+              one("alter_table", table(before, it.table()), "change the primary key");
+          case Command.CreateSequence it ->
+              one("create_sequence", it.name(), "from " + it.options().start());
+          case Command.AlterSequence it ->
+              one(
+                  "alter_sequence",
+                  it.name(),
+                  it.restart() == null ? "" : "restart with " + it.restart());
+          case Command.DropSequences it ->
+              it.names().stream().map(name -> Deed.of("drop_sequence", name, ""));
           case Command.SetEngines it ->
               one("set_engines", table(before, it.table()), EngineList.print(it.engines()));
           case Command.SetPolicies it -> {

@@ -53,6 +53,8 @@ final class Diffs {
         tables,
         changed(committed.views(), wanted.views()),
         removed(committed.views(), wanted.views()),
+        changed(committed.sequences().byName(), wanted.sequences().byName()),
+        removed(committed.sequences().byName(), wanted.sequences().byName()),
         changed(committed.tags(), wanted.tags()),
         removed(committed.tags(), wanted.tags()),
         changed(committed.access().users(), wanted.access().users()),
@@ -116,6 +118,11 @@ final class Diffs {
     Edits edits = branch.edits();
     edits.tables().forEach((id, edit) -> apply(draft, branch, id, edit));
     draft.views = draft.views.minusAll(edits.droppedViews()).plusAll(edits.views());
+    draft.sequences =
+        draft.sequences.withDefinitions(
+            Draft.persistent(draft.sequences.byName())
+                .minusAll(edits.droppedSequences())
+                .plusAll(edits.sequences()));
     draft.tags = draft.tags.minusAll(edits.droppedTags());
     for (Tag tag : edits.tags().values()) {
       boolean ofOwnDelta = edits.makeDelta() && tag.delta() == edits.delta();

@@ -13,6 +13,7 @@ import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.Sequences;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.Tag;
 import io.isochron.catalog.state.User;
@@ -74,6 +75,10 @@ final class Draft {
   Access access;
   @Nullable ColdClaims coldClaims;
   Backlog backlog;
+  Sequences sequences;
+
+  /** The number that the entry's command asks for, if any. */
+  long answer;
 
   /** For {@link Format2Definitions}, the write that commits with this entry's definitions, or 0. */
   long committing;
@@ -122,6 +127,7 @@ final class Draft {
     lineage = state.lineage();
     tags = persistent(state.tags());
     views = persistent(state.views());
+    sequences = state.sequences();
     access = state.access();
     backlog = state.backlog();
     decidedAt = state.decidedAt();
@@ -158,6 +164,10 @@ final class Draft {
     scratch.branchOf = write;
     scratch.schemaBytes = schemaBytes;
     return scratch;
+  }
+
+  long branchOf() {
+    return branchOf;
   }
 
   boolean isInBranch() {
@@ -292,7 +302,7 @@ final class Draft {
 
   Step finish() {
     CatalogState next = state();
-    Outcome outcome = new Outcome(index, next.lastDelta(), refusal);
+    Outcome outcome = new Outcome(index, next.lastDelta(), refusal, false, answer);
     if (!audited) {
       return new Step(next, outcome, delta == null ? List.of() : List.of(delta), List.of());
     }
@@ -330,6 +340,7 @@ final class Draft {
         backlog,
         audited ? recorder.audit(writes, tables) : before.audit(),
         lineage,
-        before.clocks());
+        before.clocks(),
+        sequences);
   }
 }

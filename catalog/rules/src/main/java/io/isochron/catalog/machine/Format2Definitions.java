@@ -343,6 +343,11 @@ final class Format2Definitions {
                       .map(Table::name))
               .map(RELATION::of);
       case Command.CreateView it -> Stream.of(RELATION.of(it.view().name()));
+      case Command.ChangeConstraints it -> relation(state, it.table());
+      case Command.RebuildTable it -> relation(state, it.table());
+      case Command.CreateSequence it -> Stream.of(RELATION.of(it.name()));
+      case Command.AlterSequence it -> Stream.of(RELATION.of(it.name()));
+      case Command.DropSequences it -> it.names().stream().map(RELATION::of);
       case Command.DropViews it -> it.names().stream().map(RELATION::of);
       case Command.CreateTag it -> Stream.of(TAG.of(it.name()));
       case Command.DropTag it -> Stream.of(TAG.of(it.name()));

@@ -16,6 +16,7 @@ import io.isochron.catalog.state.Index;
 import io.isochron.catalog.state.NameLock;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
@@ -51,6 +52,7 @@ public final class NameLocks {
     NameLocks needed = new NameLocks(before, after);
     needed.addTables();
     needed.addViews();
+    needed.addSequences();
     needed.addTags();
     needed.addUsers();
     needed.addGrants();
@@ -132,6 +134,10 @@ public final class NameLocks {
       } else {
         continue;
       }
+      table.schema().defaults().values().stream()
+          .flatMap(it -> it.expression().sequences().values().stream())
+          .flatMap(id -> after.sequences().find(id).stream())
+          .forEach(sequence -> add(RELATION, sequence.name(), USE));
       List<Index> oldIndexes = old == null ? List.of() : old.indexes();
       addIndexes(table.indexes(), oldIndexes);
       addIndexes(oldIndexes, table.indexes());
@@ -147,6 +153,18 @@ public final class NameLocks {
     indexes.stream()
         .filter(index -> !except.contains(index))
         .forEach(index -> add(RELATION, index.name(), EXCLUSIVE));
+  }
+
+  private void addSequences() {
+    Map<String, Sequence> old = before.sequences().byName();
+    Map<String, Sequence> now = after.sequences().byName();
+    Diffs.removed(old, now).forEach(name -> add(RELATION, name, EXCLUSIVE));
+    for (Sequence sequence : Diffs.changed(old, now).values()) {
+      add(RELATION, sequence.name(), EXCLUSIVE);
+      if (sequence.ownedBy() != null) {
+        add(RELATION, after.nameOf(Securable.table(sequence.ownedBy().table())), USE);
+      }
+    }
   }
 
   private void addViews() {

@@ -8,6 +8,8 @@ import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.error.SqlState;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -58,6 +60,9 @@ final class Nodes {
             "the numbers between deltas %d and %d are skipped; the catalog goes on with %s"
                 .formatted(
                     draft.before.lastDelta(), recover.nextDelta(), String.join(", ", members))));
+    Counters.skipLost(
+        draft,
+        recover.nextDelta() - ChronoUnit.MICROS.between(Instant.EPOCH, draft.before.stampedAt()));
     // No lost move can have had that epoch, so the files of all of them are swept.
     for (Table table : draft.tables.values()) {
       draft.put(table.withHistory(table.history().inEpoch(recover.nextDelta())));

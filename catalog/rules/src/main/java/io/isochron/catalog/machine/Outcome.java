@@ -13,15 +13,20 @@ import org.jspecify.annotations.Nullable;
  * @param index that of the state which the request made, or which refused it
  * @param delta the last delta of that state
  * @param committed whether a submitted command made a delta
+ * @param answer as in {@link Accepted}
  */
 public record Outcome(
-    long index, long delta, @Nullable Failure refusal, @Since(3) boolean committed) {
+    long index,
+    long delta,
+    @Nullable Failure refusal,
+    @Since(3) boolean committed,
+    @Since(3) long answer) {
   public Outcome(long index, long delta, @Nullable Failure refusal) {
-    this(index, delta, refusal, false);
+    this(index, delta, refusal, false, 0);
   }
 
   Outcome asCommit() {
-    return new Outcome(index, delta, refusal, true);
+    return new Outcome(index, delta, refusal, true, answer);
   }
 
   static Outcome refused(CatalogState state, IsochronException refusal) {
@@ -33,6 +38,6 @@ public record Outcome(
     if (refusal != null) {
       throw refusal.toException();
     }
-    return new Accepted(index, delta);
+    return new Accepted(index, delta, answer);
   }
 }

@@ -6,6 +6,7 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Grants;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
 import io.isochron.core.error.SqlState;
@@ -27,6 +28,12 @@ final class Ownership {
     if (as.command() instanceof Command.CreateTable create) {
       int id = requireNonNull(draft.tableIds.get(create.name())).getLast();
       put(draft, Securable.table(id), Grants.ownedBy(as.user()));
+    } else if (as.command() instanceof Command.CreateSequence create) {
+      String owner =
+          create.ownedBy() == null
+              ? as.user()
+              : draft.access.on(Securable.table(create.ownedBy().table())).owner();
+      put(draft, SequenceRules.named(draft, create.name()).securable(), Grants.ownedBy(owner));
     } else if (as.command() instanceof Command.CreateView create) {
       // A view reads as its owner, so nobody but a superuser may write a query for another.
       if (draft.before.views().containsKey(create.view().name())
@@ -51,10 +58,22 @@ final class Ownership {
     set(draft, grants);
   }
 
+  static void forget(Draft draft, Securable thing) {
+    set(draft, Draft.persistent(draft.access.grants()).minus(thing));
+  }
+
   static void setOwner(Draft draft, Command.SetOwner set) {
     requireSame(draft, set.thing(), set.names());
     String owner = draft.access.user(set.owner()).name();
     put(draft, set.thing(), new Grants(owner, draft.access.on(set.thing()).given()));
+    for (Sequence sequence : draft.sequences.byName().values()) {
+      if (set.thing().kind() == Securable.Kind.TABLE && sequence.belongsTo(set.thing().id())) {
+        put(
+            draft,
+            sequence.securable(),
+            new Grants(owner, draft.access.on(sequence.securable()).given()));
+      }
+    }
     Writes.endUnpermitted(draft);
   }
 

@@ -1,6 +1,7 @@
 package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.ConstraintChange;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
@@ -8,6 +9,7 @@ import io.isochron.catalog.state.Tag;
 import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Constraint;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,20 @@ final class Permits {
       case Command.CreateTable it -> rights.requireCreatable(it.name());
       case Command.DropTable drop -> rights.require(Right.OWNER, draft.table(drop.table()));
       case Command.ChangeColumns it -> rights.require(Right.OWNER, draft.table(it.table()));
+      case Command.ChangeConstraints it -> {
+        rights.require(Right.OWNER, draft.table(it.table()));
+        if (it.change() instanceof ConstraintChange.Add(Constraint.ForeignKey key)) {
+          rights.require(Right.OWNER, draft.table(key.parent()));
+        }
+      }
+      case Command.RebuildTable it -> rights.require(Right.OWNER, draft.table(it.table()));
+      case Command.CreateSequence it -> rights.requireCreatable(it.name());
+      case Command.AlterSequence it -> rights.require(Right.OWNER, it.known().securable());
+      case Command.DropSequences it ->
+          it.names()
+              .forEach(
+                  name ->
+                      rights.require(Right.OWNER, SequenceRules.named(draft, name).securable()));
       case Command.SetEngines set -> rights.require(Right.OWNER, draft.table(set.table()));
       case Command.SetPolicies set -> rights.require(Right.OWNER, draft.table(set.table()));
       case Command.RaiseFloor raise -> rights.require(Right.OWNER, draft.table(raise.table()));

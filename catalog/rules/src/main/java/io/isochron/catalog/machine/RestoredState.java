@@ -71,6 +71,7 @@ public final class RestoredState {
         draft.tags = draft.tags.minus(tag.name());
       }
     }
+    Counters.skipLost(draft, 0);
     return draft.finish().state();
   }
 

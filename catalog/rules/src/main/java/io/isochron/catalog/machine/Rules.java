@@ -71,6 +71,7 @@ public final class Rules {
       case Command.As as -> {
         Permits.require(draft, as);
         run(draft, sender, as.command());
+        Dependents.follow(draft, as.command());
         Ownership.adopt(draft, as);
         Deeds.of(as, draft).forEach(deed -> draft.recorder.add(as.user(), deed));
       }
@@ -110,6 +111,13 @@ public final class Rules {
       case Command.CreateTable create -> Tables.create(draft, create);
       case Command.DropTable drop -> Tables.drop(draft, drop);
       case Command.ChangeColumns change -> Columns.change(draft, change);
+      case Command.ChangeConstraints change -> Constraints.change(draft, change);
+      case Command.RebuildTable rebuild -> Rebuilds.rebuild(draft, rebuild);
+      case Command.CreateSequence create -> SequenceRules.create(draft, create);
+      case Command.AlterSequence alter -> SequenceRules.alter(draft, alter);
+      case Command.DropSequences drop -> SequenceRules.drop(draft, drop);
+      case Command.TakeNumbers take -> Counters.take(draft, take);
+      case Command.SetCounter set -> Counters.set(draft, set);
       case Command.SetEngines set -> Tables.setEngines(draft, set);
       case Command.CreateTag create -> Tags.create(draft, create);
       case Command.DropTag drop -> Tags.drop(draft, drop);

@@ -28,6 +28,11 @@ final class Tables {
       throw SqlState.DUPLICATE_TABLE.error(
           "relation \"%s\" already exists".formatted(create.name()));
     }
+    var _ = add(draft, create);
+  }
+
+  /** Creates a table whose name is free, and returns its id. */
+  static int add(Draft draft, Command.CreateTable create) {
     List<String> engines = engines(draft, create.engines());
     int id = draft.before.nextTableId(draft.committing);
     if (id == 0) {
@@ -60,6 +65,7 @@ final class Tables {
             create.name(),
             TreePVector.from(draft.tableIds.getOrDefault(create.name(), List.of())).plus(id));
     draft.makeDelta(draft.index, create.label(), create.user(), List.of(create.name()), 0, null);
+    return id;
   }
 
   /** An engine that is named twice gets two copies of each shard. */

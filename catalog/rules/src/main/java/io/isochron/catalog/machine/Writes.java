@@ -23,6 +23,7 @@ import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Constraint;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -184,7 +185,9 @@ final class Writes {
         claim.tables().stream()
             .filter(id -> draft.tables.containsKey(id) || !write.newTables().contains(id))
             .toList();
-    tables.forEach(id -> rights.requireAnyChange(draft.table(id).id()));
+    tables.stream()
+        .filter(id -> !refersToAny(draft.table(id), write.tables()))
+        .forEach(rights::requireAnyChange);
     String label = write.label();
     if (claim.label() != null && !claim.label().equals(label)) {
       label = claim.label();
@@ -208,6 +211,13 @@ final class Writes {
       }
     }
     draft.put(write.withClaim(List.copyOf(held), label, write.shared() || claim.shared()));
+  }
+
+  /** A write needs no right to take a table whose foreign key its changes to another may affect. */
+  private static boolean refersToAny(Table table, List<Integer> held) {
+    return !held.isEmpty()
+        && table.schema().constraints(Constraint.ForeignKey.class).stream()
+            .anyMatch(key -> key.parent() != table.id() && held.contains(key.parent()));
   }
 
   static void requireUnlocked(Draft draft, Table table) {
@@ -391,7 +401,8 @@ final class Writes {
           || !write.tables().stream()
               .allMatch(
                   id ->
-                      !rights.changes(id).isEmpty()
+                      (!rights.changes(id).isEmpty()
+                              || refersToAny(draft.table(id), write.tables()))
                           && rights.changes(id).containsAll(before.changes(id)))) {
         end(draft, write);
       }

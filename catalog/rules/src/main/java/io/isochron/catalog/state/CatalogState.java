@@ -2,6 +2,7 @@ package io.isochron.catalog.state;
 
 import io.isochron.core.bytes.Since;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Constraint;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -43,7 +44,8 @@ public record CatalogState(
     @Since(2) Backlog backlog,
     @Since(2) Audit audit,
     @Since(2) Lineage lineage,
-    @Since(3) ClockDoubts clocks) {
+    @Since(3) ClockDoubts clocks,
+    @Since(3) Sequences sequences) {
 
   public CatalogState {
     if (backlog.bytes().isEmpty() && !stages.isEmpty()) {
@@ -76,7 +78,8 @@ public record CatalogState(
           Backlog.NONE,
           Audit.NONE,
           Lineage.NONE,
-          ClockDoubts.NONE);
+          ClockDoubts.NONE,
+          Sequences.NONE);
 
   /** The table that had this name at a delta. */
   public Optional<Table> table(String name, long delta) {
@@ -133,7 +136,8 @@ public record CatalogState(
         backlog,
         audit,
         lineage,
-        clocks);
+        clocks,
+        other.sequences);
   }
 
   public CatalogState withClocks(ClockDoubts doubts) {
@@ -157,7 +161,8 @@ public record CatalogState(
         backlog,
         audit,
         lineage,
-        doubts);
+        doubts,
+        sequences);
   }
 
   /** The table that has an index of this name. */
@@ -174,10 +179,23 @@ public record CatalogState(
             () -> SqlState.UNDEFINED_OBJECT.error("index \"%s\" does not exist".formatted(index)));
   }
 
-  /** Whether a living table, a view or an index has this name. */
+  /** The name under which a table has the index of one of its constraints. */
+  public String indexName(Table table, Constraint constraint) {
+    return Namespace.storedName(access.schemaOf(table.name()), constraint.name());
+  }
+
+  /** Whether a gateway must see a table's rows to check a constraint, its own or another's. */
+  public boolean checksRowsOf(Table table) {
+    return table.schema().constraints().stream()
+            .anyMatch(it -> !(it instanceof Constraint.PrimaryKey))
+        || !Reference.to(table.id(), tables.values()).isEmpty();
+  }
+
+  /** Whether a living table, a view, a sequence or an index has this name. */
   public boolean hasRelation(String name) {
     return table(name, lastDelta).isPresent()
         || views.containsKey(name)
+        || sequences.byName().containsKey(name)
         || findIndexed(name).isPresent();
   }
 
@@ -185,7 +203,8 @@ public record CatalogState(
   public Stream<String> namesInSchemas() {
     return Stream.of(
             tables.values().stream().filter(it -> it.droppedAt() == 0).map(Table::name),
-            views.keySet().stream())
+            views.keySet().stream(),
+            sequences.byName().keySet().stream())
         .flatMap(names -> names);
   }
 
@@ -229,6 +248,7 @@ public record CatalogState(
       case SCHEMA ->
           access.schemaNames().filter(name -> access.schema(name).equals(thing)).findAny();
       case TABLE -> Optional.ofNullable(tables.get(thing.id())).map(Table::name);
+      case SEQUENCE -> sequences.find(thing.id()).map(Sequence::name);
       case VIEW ->
           views.values().stream().filter(it -> it.id() == thing.id()).map(View::name).findAny();
     };

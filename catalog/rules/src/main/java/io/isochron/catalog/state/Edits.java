@@ -16,6 +16,8 @@ public record Edits(
     Map<Integer, TableEdit> tables,
     Map<String, View> views,
     List<String> droppedViews,
+    Map<String, Sequence> sequences,
+    List<String> droppedSequences,
     Map<String, Tag> tags,
     List<String> droppedTags,
     Map<String, User> users,
@@ -26,7 +28,7 @@ public record Edits(
   public static final Edits NONE =
       new Edits(
           0, Map.of(), Map.of(), List.of(), Map.of(), List.of(), Map.of(), List.of(), Map.of(),
-          List.of(), Map.of());
+          List.of(), Map.of(), List.of(), Map.of());
 
   /** Whether a table outlives the commit. */
   public enum Fate {

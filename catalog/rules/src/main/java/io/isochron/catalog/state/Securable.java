@@ -8,7 +8,8 @@ public record Securable(Kind kind, int id) implements Comparable<Securable> {
   public enum Kind {
     SCHEMA,
     TABLE,
-    VIEW
+    VIEW,
+    SEQUENCE
   }
 
   /** The schema {@code public}. */

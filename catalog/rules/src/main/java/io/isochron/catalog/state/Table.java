@@ -70,6 +70,11 @@ public record Table(
       this(since, schema, backfills, 0);
     }
 
+    /** The same columns under other constraints or defaults, from a delta on. */
+    public Columns withSchema(long delta, Schema changed) {
+      return new Columns(delta, changed, backfills, idsUsed);
+    }
+
     /** The same columns, made by another delta. */
     public Columns renumbered(long delta) {
       List<Backfill> moved =
@@ -161,6 +166,11 @@ public record Table(
   public @Nullable Columns columnsMadeBy(long delta) {
     Columns columns = columnsAt(delta);
     return columns.since() == delta ? columns : null;
+  }
+
+  /** Stored and staged rows keep the values of dropped columns, so no id is given out twice. */
+  public int idsUsed() {
+    return Math.max(schemas.getLast().idsUsed(), schema().keyIds().size() + everyValueId().length);
   }
 
   /** The id of every value column that the table ever had, ascending. */

@@ -5,6 +5,7 @@ import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,5 +77,22 @@ public record View(
   /** The ids of the tables that it reads itself, at any delta. */
   public Stream<Integer> allTables() {
     return Stream.concat(tables.values().stream(), pastTables.stream());
+  }
+
+  /** The same view, once a table that it reads has been succeeded by another with its columns. */
+  public View following(Table old, int successor) {
+    Map<String, Integer> read = new TreeMap<>(tables);
+    Map<Integer, Schema> meant = new TreeMap<>(schemas);
+    if (tables.containsValue(old.id())) {
+      read.replaceAll((_, table) -> table == old.id() ? successor : table);
+      meant.remove(old.id());
+      meant.put(successor, schemaOf(old));
+    }
+    List<Integer> past =
+        pastTables.contains(old.id())
+            ? Stream.concat(pastTables.stream(), Stream.of(successor)).toList()
+            : pastTables;
+    return new View(
+        id, name, query, columns, madeAt, read, used, views, past, zone, tags, meant, homes);
   }
 }

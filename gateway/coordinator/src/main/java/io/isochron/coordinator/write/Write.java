@@ -97,6 +97,9 @@ public final class Write {
 
   private List<Staged> corrections = List.of();
 
+  /** As {@link #freeze} found it. */
+  private @Nullable OpenWrite frozen;
+
   private CommitGuard guard = CommitGuard.NONE;
   private final WriteBranch branch;
   private final boolean openedToDefine;
@@ -248,10 +251,25 @@ public final class Write {
     };
   }
 
-  /** Sends its changes so far to the nodes, and reads them back. It must not be shared. */
+  /** Sends its changes so far to the nodes, and reads them back. If shared, it must be frozen. */
   public StagedRows staged(Table table, WholeRows rules) {
+    if (frozen != null) {
+      StagedChanges.Streams all =
+          new StagedChanges.Streams(
+              frozen.staged(),
+              frozen.patches(),
+              writes.peers().catalog().state().index() + 1,
+              Set.of());
+      return new StagedChanges(writes, id, all, table, rules, maxWait);
+    }
     invariant(!shared, "only a stream can say what a shared write has staged");
     return new StagedChanges(writes, id, staging().soFar(), table, rules, maxWait);
+  }
+
+  /** Gives a shared write as it stands. It will commit only if nobody has added to that. */
+  public OpenWrite freeze() {
+    frozen = idle();
+    return frozen;
   }
 
   private void statementFailed() {
@@ -378,7 +396,7 @@ public final class Write {
     if (!shared && own.patches().isEmpty()) {
       return;
     }
-    OpenWrite open = idle();
+    OpenWrite open = frozen != null ? frozen : idle();
     Map<Long, Patch> patches = shared ? open.patches() : own.patches();
     if (!patches.isEmpty()) {
       settled = shared ? open.staged() : staging().drain();
@@ -496,7 +514,7 @@ public final class Write {
   /** The write as it stands now, with no stream running. */
   private OpenWrite idle() {
     OpenWrite open = asItStands();
-    if (!open.streams().isEmpty()) {
+    if (!open.streams().isEmpty() || frozen != null && !frozen.staged().equals(open.staged())) {
       throw stillRunning();
     }
     if (shared && readDelta != null) {

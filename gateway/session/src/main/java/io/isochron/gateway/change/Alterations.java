@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
+import io.isochron.catalog.ConstraintChange;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
@@ -13,6 +14,7 @@ import io.isochron.coordinator.write.StagedRows;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.Shards;
+import io.isochron.core.batch.Vector;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Backfill;
 import io.isochron.engine.Scan;
@@ -25,8 +27,8 @@ import io.isochron.gateway.session.Transaction;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.statement.Alteration;
 import io.isochron.sql.statement.ColumnDefinition;
+import io.isochron.sql.statement.ConstraintAlteration;
 import io.isochron.sql.statement.Statement;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +65,10 @@ public final class Alterations {
   private static Result run(
       SessionState session, Statement.AlterTable statement, Alteration alteration) {
     switch (alteration) {
-      case Alteration.AddColumn _, Alteration.DropColumn _, Alteration.RenameColumn _ ->
+      case Alteration.AddColumn _,
+          Alteration.OfConstraints _,
+          Alteration.DropColumn _,
+          Alteration.RenameColumn _ ->
           session.definitions().takeLabel();
       case Alteration.ArchiveHistory _ -> requireAlone(session.transaction());
       default -> {}
@@ -89,9 +94,12 @@ public final class Alterations {
 
   private void run(Alteration alteration) {
     switch (alteration) {
-      case Alteration.AddColumn(ColumnDefinition column, boolean ifNotExists) -> {
+      case Alteration.OfConstraints(ConstraintAlteration change) ->
+          new ConstraintDefinitions(HeldTable.take(session, table)).run(change);
+      case Alteration.AddColumn(ColumnDefinition column, var constraints, boolean ifNotExists) -> {
         if (!ifNotExists || !has(column.name())) {
           add(column);
+          new ConstraintDefinitions(HeldTable.take(session, table)).addAll(constraints);
         }
       }
       case Alteration.DropColumn(String column, boolean ifExists, boolean cascade) -> {
@@ -119,8 +127,9 @@ public final class Alterations {
   }
 
   private void add(ColumnDefinition column) {
-    String defaultValue = Definitions.storedDefault(column, session.settings().zone());
-    if (column.notNull() && defaultValue == null && !has(column.name())) {
+    ConstraintChange.SetDefault defined = ColumnDefaults.define(session, view.state(), column);
+    Vector ofOldRows = ColumnDefaults.sharedValue(session, column, defined);
+    if (column.notNull() && ofOldRows != null && ofOldRows.isNull(0) && !has(column.name())) {
       session.definitions().lockToAlter(table, view);
       if (hasRows()) {
         throw SqlState.NOT_NULL_VIOLATION.error(
@@ -128,17 +137,19 @@ public final class Alterations {
                 .formatted(column.name(), table.name()));
       }
     }
-    byte[] backfill =
-        defaultValue == null
-            ? null
-            : Backfill.valueOf(ChangeLayout.defaultOf(column.type(), defaultValue, ZoneOffset.UTC));
+    byte[] backfill = ofOldRows == null || ofOldRows.isNull(0) ? null : Backfill.valueOf(ofOldRows);
     change(
         new ColumnChange.Add(
-            column.name(), column.type(), column.notNull(), defaultValue, backfill, null));
+            column.name(), column.type(), column.notNull(), defined.constant(), backfill, null));
     if (backfill != null) {
       Table altered = requireNonNull(locked().state().tables().get(table.id()));
       Backfill added = altered.schemas().getLast().backfills().getLast();
       session.transaction().overlay().addColumn(table.id(), added);
+    }
+    HeldTable held = HeldTable.take(session, table);
+    ColumnDefaults.complete(held, column.name(), column.byDefault(), defined);
+    if (ofOldRows == null) {
+      ColumnDefaults.fill(held, held.table().column(column.name()));
     }
   }
 
@@ -193,6 +204,7 @@ public final class Alterations {
       throw SqlState.NOT_SUPPORTED.error(
           "shard_by cannot be changed; create another table, and copy the rows into it");
     }
+    named.remove(Definitions.FILLFACTOR_OPTION);
     boolean anyPolicy = named.removeAll(HistoryStatements.POLICIES);
     List<Command.Definition> commands = new ArrayList<>();
     if (!named.isEmpty()) {

@@ -15,11 +15,16 @@ import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
+import io.isochron.core.schema.ComputedDefault;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.KeyCodec;
 import io.isochron.core.schema.Schema;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.rows.Rows;
+import io.isochron.gateway.constraint.Expressions;
+import io.isochron.gateway.session.SessionState;
 import io.isochron.pgvalues.ValueFormats;
-import io.isochron.sql.statement.IndexNames;
+import io.isochron.sql.VolatileFunction;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
@@ -64,7 +69,15 @@ public final class ChangeLayout implements WholeRows {
   private final int rowsAtOnce;
   private final Map<Integer, Vector> defaults = new HashMap<>();
 
+  /** Computes defaults; null for a layout that makes no new rows. */
+  private final @Nullable SessionState session;
+
   ChangeLayout(Table table, List<Column> named) {
+    this(table, named, null);
+  }
+
+  ChangeLayout(Table table, List<Column> named, @Nullable SessionState session) {
+    this.session = session;
     schema = table.schema();
     this.table = table.name();
     this.named = named;
@@ -110,6 +123,54 @@ public final class ChangeLayout implements WholeRows {
     return !omitted.isEmpty();
   }
 
+  /** Whether each row gets a new key, since a volatile default gives a part of it. */
+  boolean generatesKeys() {
+    return keyColumns.stream()
+        .anyMatch(
+            it ->
+                !named.contains(it)
+                    && isComputed(it.id())
+                    && VolatileFunction.isCalledBy(defaultExpression(it)));
+  }
+
+  private boolean isComputed(int column) {
+    return schema.defaults().containsKey(column);
+  }
+
+  Expr defaultExpression(Column column) {
+    ComputedDefault computed = schema.defaults().get(column.id());
+    return computed != null
+        ? Expressions.ofDefault(computed.expression(), column)
+        : Expr.Literal.of(
+            column.type(), defaultOf(column.type(), column.defaultValue(), ZoneOffset.UTC), 0);
+  }
+
+  /** An omitted column's default, for so many rows. It blocks if that draws on a sequence. */
+  private Vector defaults(Column column, int rows) {
+    return isComputed(column.id()) && rows > 0
+        ? Expressions.compute(requireNonNull(session), defaultExpression(column), rows)
+        : defaultFor(column).select(new int[rows], rows);
+  }
+
+  /** The computed defaults outside the key, for as many rows as some upserts do not replace. */
+  Batch computeDefaults(Batch replaced) {
+    int[] ids = IntStream.of(omittedIds).filter(this::isComputed).toArray();
+    LongVector from = replaced.longs(ColumnIds.SYS_FROM);
+    int rows =
+        ids.length == 0
+            ? 0
+            : (int) IntStream.range(0, from.size()).filter(row -> from.get(row) == 0).count();
+    return new Batch(
+        rows,
+        ids,
+        IntStream.of(ids).mapToObj(id -> defaults(schema.column(id), rows)).toArray(Vector[]::new));
+  }
+
+  /** Changes of one kind, from rows that begin with the named columns. */
+  Batch arrange(Rows rows, long op) {
+    return arrange(rows.columns(), LongVector.filled(op, rows.count()), Locator.NOWHERE);
+  }
+
   /** KEY, OP and the named values, from a vector for each named column. */
   Batch arrange(Vector[] columns, LongVector ops, Locator locator) {
     int rows = ops.size();
@@ -117,7 +178,7 @@ public final class ChangeLayout implements WholeRows {
     for (int i = 0; i < keyParts.length; i++) {
       Column column = keyColumns.get(i);
       int at = named.indexOf(column);
-      keyParts[i] = at < 0 ? defaultFor(column).select(new int[rows], rows) : columns[at];
+      keyParts[i] = at < 0 ? defaults(column, rows) : columns[at];
       requireValues(column, keyParts[i], null, locator);
     }
     SortedMap<Integer, Vector> vectors = new TreeMap<>();
@@ -154,7 +215,8 @@ public final class ChangeLayout implements WholeRows {
   /** Adds the omitted columns: from each upsert's row before it, or else their defaults. */
   Batch complete(Batch changes, List<StoredRow> before, Locator locator) {
     List<StoredRow> replaced = IntStream.of(upserts(changes)).mapToObj(before::get).toList();
-    Batch whole = fill(changes, StoredRow.toBatch(replaced, omittedIds), locator);
+    Batch stored = StoredRow.toBatch(replaced, omittedIds);
+    Batch whole = fill(changes, stored, computeDefaults(stored), locator);
     requireOmitted(whole, locator);
     return whole;
   }
@@ -180,8 +242,9 @@ public final class ChangeLayout implements WholeRows {
    * As {@link #complete}, without looking for NULLs.
    *
    * @param replaced for each upsert, the omitted columns and SYS_FROM of the row before it
+   * @param computed what {@link #computeDefaults} gives for those
    */
-  Batch fill(Batch changes, Batch replaced, Locator locator) {
+  Batch fill(Batch changes, Batch replaced, Batch computed, Locator locator) {
     int ofNewRows = replaced.rows();
     int ofDeletes = ofNewRows + 1;
     LongVector ops = changes.longs(ColumnIds.OP);
@@ -207,7 +270,15 @@ public final class ChangeLayout implements WholeRows {
       choices.appendRange(stored, 0, ofNewRows);
       choices.append(requireNonNull(defaults.get(all[i])), 0);
       choices.appendNull();
-      whole[i] = choices.select(places, places.length);
+      int[] chosen = places;
+      if (computed.has(all[i])) {
+        choices.appendRange(computed.column(all[i]), 0, computed.rows());
+        chosen = places.clone();
+        for (int row = 0, next = ofDeletes + 1; row < chosen.length; row++) {
+          chosen[row] = chosen[row] == ofNewRows ? next++ : chosen[row];
+        }
+      }
+      whole[i] = choices.select(chosen, chosen.length);
     }
     return withinLimits(new Batch(changes.rows(), all, whole), locator);
   }
@@ -231,6 +302,15 @@ public final class ChangeLayout implements WholeRows {
             error.with(
                 IsochronException.Field.DETAIL,
                 "Key " + describe(changes.keys().get(row), ZoneOffset.UTC) + ".");
+    // The nodes that made these rows know only the constant defaults.
+    for (Column column : omitted) {
+      if (isComputed(column.id())
+          && IntStream.of(upserts(changes)).anyMatch(changes.column(column.id())::isNull)) {
+        throw SqlState.NOT_SUPPORTED.error(
+            "a write that others may join cannot delete a row and add it again without column \"%s\", whose default is computed"
+                .formatted(column.name()));
+      }
+    }
     requireOmitted(withinLimits(changes, byKey), byKey);
   }
 
@@ -252,15 +332,6 @@ public final class ChangeLayout implements WholeRows {
     }
     String names = keyColumns.stream().map(Column::name).collect(Collectors.joining(", "));
     return "(" + names + ")=(" + values + ")";
-  }
-
-  /** The error for an INSERT of a key that exists. */
-  IsochronException duplicate(byte[] key, ZoneId zone) {
-    return SqlState.UNIQUE_VIOLATION
-        .error("duplicate key value violates unique constraint \"" + IndexNames.ofKey(table) + '"')
-        .with(IsochronException.Field.DETAIL, "Key " + describe(key, zone) + " already exists.")
-        .with(IsochronException.Field.TABLE, table)
-        .with(IsochronException.Field.CONSTRAINT, IndexNames.ofKey(table));
   }
 
   /** Refuses a key or a row that is too large, blaming a row on its largest value. */

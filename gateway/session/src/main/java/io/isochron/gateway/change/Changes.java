@@ -6,11 +6,11 @@ import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.write.Write;
 import io.isochron.core.batch.Batch;
-import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
-import io.isochron.core.batch.LongVector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.Schema;
 import io.isochron.executor.Query;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.rows.Rows;
@@ -29,12 +29,11 @@ import io.isochron.gateway.settings.Setting;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.Planned;
-import io.isochron.sql.Planner;
 import io.isochron.sql.Tables;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** INSERT, UPSERT, UPDATE, DELETE, TRUNCATE and LOCK TABLE. They block. */
@@ -101,7 +100,7 @@ public final class Changes {
     return session.definitions().over(catalog.state()).state();
   }
 
-  private static void lockLatest(SessionState session, List<TableName> names, Settings settings) {
+  static void lockLatest(SessionState session, List<TableName> names, Settings settings) {
     List<Integer> ids = latestIds(session, names);
     while (true) {
       try {
@@ -182,7 +181,11 @@ public final class Changes {
               });
       try (OwnChanges own = snapshot.ownChanges(plan);
           var _ = Queries.holdHistory(session, snapshot, plan)) {
+        if (statement.truncates()) {
+          writer.skipConstraints(); // The tables that refer to it are emptied too.
+        }
         write(
+            session,
             plan,
             new Run(session, session.settings(), snapshot, parameters, own),
             writer,
@@ -224,64 +227,59 @@ public final class Changes {
     };
   }
 
-  private static void write(CompiledPlan plan, Run run, TableWriter writer, Returned returned) {
+  private static void write(
+      SessionState session, CompiledPlan plan, Run run, TableWriter writer, Returned returned) {
     Planned.Change change = (Planned.Change) plan.planned();
-    ChangeLayout layout = new ChangeLayout(writer.table(), change.columns());
-    long op = change.verb() == Statement.Verb.DELETE ? ColumnIds.DELETE : ColumnIds.UPSERT;
-    Function<Rows, Batch> arrange =
-        rows ->
-            layout.arrange(
-                rows.columns(), LongVector.filled(op, rows.count()), ChangeLayout.Locator.NOWHERE);
+    ChangeLayout layout = writer.layout(change.columns());
+    if (change.conflict() != Planned.Conflict.REFUSE) {
+      try (Conflicts conflicts = new Conflicts(session, change, run, writer, layout)) {
+        plan.query()
+            .run(run)
+            .drain(
+                rows -> {
+                  Rows written = conflicts.write(rows);
+                  if (written.count() > 0 && plan.returned() != null) {
+                    plan.returned()
+                        .run(run.with(Planned.Change.WRITTEN, written))
+                        .drain(returned::add);
+                  }
+                });
+      }
+      return;
+    }
     Query namedKeys = plan.namedKeys();
-    int width = change.columns().size();
-    Consumer<Batch> sink =
+    Schema schema = change.table().schema();
+    int named = change.columns().size();
+    int width =
+        named + (change.assigned().stream().anyMatch(schema::isKey) ? schema.keyIds().size() : 0);
+    if (change.verb() == Statement.Verb.UPDATE) {
+      writer.assignsOnly(change.assigned().stream().map(Column::id).toList());
+    }
+    long op = change.verb() == Statement.Verb.DELETE ? ColumnIds.DELETE : ColumnIds.UPSERT;
+    BiConsumer<Rows, Batch> sink =
         switch (change.verb()) {
-          case INSERT ->
-              switch (change.conflict()) {
-                case REFUSE -> batch -> writer.insert(batch, layout);
-                case SKIP, UPDATE -> writer::add;
-              };
+          case INSERT -> (_, batch) -> writer.insert(batch, layout);
           case UPSERT, UPDATE ->
-              batch -> writer.upsert(batch, layout, ChangeLayout.Locator.NOWHERE);
-          case DELETE -> namedKeys == null ? writer::add : writer::deleteNamed;
+              width == named
+                  ? (_, batch) -> writer.upsert(batch, layout, ChangeLayout.Locator.NOWHERE)
+                  : (rows, batch) ->
+                      writer.update(
+                          schema.keyCodec().encode(rows.columnRange(named, width).columns()),
+                          batch);
+          case DELETE ->
+              namedKeys == null
+                  ? (_, batch) -> writer.add(batch)
+                  : (_, batch) -> writer.deleteNamed(batch);
         };
     (namedKeys == null ? plan.query() : namedKeys)
         .run(run)
         .drain(
             rows -> {
-              Rows kept = rows;
-              if (change.conflict() != Planned.Conflict.REFUSE) {
-                BytesVector keys = arrange.apply(rows).keys();
-                int[] chosen =
-                    change.conflict() == Planned.Conflict.SKIP
-                        ? writer.claimAbsent(keys)
-                        : writer.claimOnce(keys, (LongVector) rows.column(rows.width() - 1));
-                kept = rows.select(chosen, chosen.length).columnRange(0, width);
-              }
-              if (kept.count() > 0) {
-                sink.accept(arrange.apply(kept));
-                if (plan.returned() == null) {
-                  returned.add(kept.columnRange(width, kept.width()));
-                } else {
-                  plan.returned().run(run.with(Planned.Change.WRITTEN, kept)).drain(returned::add);
-                }
+              if (rows.count() > 0) {
+                sink.accept(rows, layout.arrange(rows, op));
+                returned.add(rows.columnRange(width, rows.width()));
               }
             });
-  }
-
-  /** Deletes every row, so that the history stays. */
-  public static Result truncate(SessionState session, List<TableName> names) {
-    lockLatest(session, names, session.settings());
-    for (TableName name : names) {
-      Statement.Change delete = Statement.Truncate.delete(name);
-      run(
-          session,
-          delete,
-          Parameters.NONE,
-          tables ->
-              CompiledPlan.of(Planner.plan(delete, List.of(), session.settings().zone(), tables)));
-    }
-    return new Result.Completed("TRUNCATE TABLE");
   }
 
   /** Takes all the tables, or none. */

@@ -110,7 +110,9 @@ public final class CopyLoad {
     spareMemory = session.memory().hold("a COPY");
     Table table = writer.table();
     List<String> names =
-        given.isEmpty() ? table.schema().columns().stream().map(Column::name).toList() : given;
+        given.isEmpty()
+            ? table.schema().visibleColumns().stream().map(Column::name).toList()
+            : given;
     width = names.size();
     opColumn = names.indexOf(OP_COLUMN);
     rights.require(Right.INSERT, table);
@@ -120,7 +122,19 @@ public final class CopyLoad {
     }
     onlyInserts = !rights.has(Right.UPDATE, Securable.table(table.id()));
     List<Column> columns = columns(table, names);
-    layout = new ChangeLayout(table, columns);
+    layout = writer.layout(columns);
+    if (opColumn >= 0) {
+      writer.mayMixDeletes();
+      if (layout.generatesKeys()) {
+        throw SqlState.INVALID_PARAMETER.error(
+            "a COPY with sys_op must name every column of the key");
+      }
+    }
+    if (statement.options().containsKey("default")
+        && columns.stream().anyMatch(it -> table.schema().defaults().containsKey(it.id()))) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "COPY's option DEFAULT is not supported for a column whose default is computed; leave the column out");
+    }
     List<DataType> types = new ArrayList<>(columns.stream().map(Column::type).toList());
     if (opColumn >= 0) {
       types.add(opColumn, DataType.INTEGER);
@@ -286,9 +300,12 @@ public final class CopyLoad {
     int bad = rows.skipped();
     int bytes = segment.byteSize();
     CopyFilter where = filter;
-    // A condition may ask the session, so it is tested in the stream's order.
+    // A condition may ask the session, so it is tested in the stream's order. Keys are drawn in it
+    // too.
     Runnable send =
-        where == null ? arrange(rows, bytes) : () -> arrange(where.apply(rows), bytes).run();
+        where == null && !layout.generatesKeys()
+            ? arrange(rows, bytes)
+            : () -> arrange(where == null ? rows : where.apply(rows), bytes).run();
     return () -> {
       skipped += bad;
       options.requireFewSkipped(skipped);
@@ -307,11 +324,12 @@ public final class CopyLoad {
             : ops((LongVector) columns.remove(opColumn), rows);
     Batch changes = layout.arrange(columns.toArray(Vector[]::new), ops, rows::locate);
     if (onlyInserts) {
-      return () -> writer.insert(changes, layout);
+      return () -> writer.insert(changes, layout, rows::locate);
     }
-    if (layout.isPartial()) {
+    if (layout.isPartial() || layout.generatesKeys()) {
       return () -> writer.upsert(changes, layout, rows::locate);
     }
+    writer.check(changes, rows::locate);
     ShardedBatch sharded = session.cluster().writes().shard(writer.table(), changes);
     if (keepsSpares && !writer.mayKeepRows()) {
       spares.give(rows, bytes);

@@ -1,34 +1,34 @@
 package io.isochron.gateway.change;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.ConstraintChange;
 import io.isochron.catalog.EngineList;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.ColumnIds;
-import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
+import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.Schema;
 import io.isochron.gateway.read.OldViews;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.session.CatalogView;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
-import io.isochron.pgvalues.ValueFormats;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.statement.ColumnDefinition;
+import io.isochron.sql.statement.ConstraintDefinition;
+import io.isochron.sql.statement.DefaultDefinition;
 import io.isochron.sql.statement.Source;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -37,23 +37,38 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** CREATE TABLE and DROP TABLE. They block. */
 public final class Definitions {
   private static final String ENGINES_OPTION = "engines";
   static final String SHARD_BY_OPTION = "shard_by";
 
+  /** It tunes PostgreSQL's pages, and has no effect here. */
+  static final String FILLFACTOR_OPTION = "fillfactor";
+
   private Definitions() {}
 
   public static Result create(SessionState session, Statement.CreateTable statement) {
     String tag = "CREATE TABLE";
-    String name = session.searchPath().place(session.fresh(), statement.table());
+    CatalogState state = session.fresh();
+    String name = session.searchPath().place(state, statement.table());
+    Map<String, Column> columns = new LinkedHashMap<>();
+    Map<ColumnDefinition, ConstraintChange.SetDefault> computed = new LinkedHashMap<>();
+    for (ColumnDefinition given : statement.columns()) {
+      int id = ColumnIds.of(columns.size(), given.type().holdsBytes());
+      ConstraintChange.SetDefault defined = ColumnDefaults.define(session, state, given);
+      columns.put(
+          given.name(),
+          new Column(id, given.name(), given.type(), given.notNull(), defined.constant()));
+      if (defined.computed() != null || given.byDefault() instanceof DefaultDefinition.Numbered) {
+        computed.put(given, defined);
+      }
+    }
     requireKnown(statement.options().keySet());
     Command.Definition create =
         new Command.CreateTable(
             name,
-            schema(statement, session.settings().zone()),
+            schema(statement, columns, state, name),
             engines(session.cluster(), statement.options()),
             HistoryStatements.age(statement.options(), HistoryStatements.HOT),
             HistoryStatements.age(statement.options(), HistoryStatements.RETAIN),
@@ -67,7 +82,13 @@ public final class Definitions {
       if (!statement.ifNotExists() || e.state() != SqlState.DUPLICATE_TABLE) {
         throw e;
       }
+      return new Result.Completed(tag);
     }
+    HeldTable held = new HeldTable(session, name);
+    computed.forEach(
+        (given, defined) ->
+            ColumnDefaults.complete(held, given.name(), given.byDefault(), defined));
+    new ConstraintDefinitions(held).addAll(statement.constraints());
     return new Result.Completed(tag);
   }
 
@@ -108,6 +129,16 @@ public final class Definitions {
       }
       commands.add(new Command.DropViews(oldViews, true));
     }
+    for (Table table : living) {
+      // A foreign key between two of the tables needs no CASCADE.
+      for (Constraint.ForeignKey key : table.schema().constraints(Constraint.ForeignKey.class)) {
+        if (key.parent() != table.id() && ids.contains(key.parent())) {
+          commands.add(
+              new Command.ChangeConstraints(
+                  table.id(), new ConstraintChange.Drop(key.name(), false)));
+        }
+      }
+    }
     ids.forEach(
         id ->
             commands.add(
@@ -122,26 +153,34 @@ public final class Definitions {
     session.definitions().submit(List.of(command));
   }
 
-  private static Schema schema(Statement.CreateTable statement, ZoneId zone) {
-    Map<String, Column> columns = new LinkedHashMap<>();
-    for (ColumnDefinition given : statement.columns()) {
-      int id = ColumnIds.of(columns.size(), given.type().holdsBytes());
-      columns.put(
-          given.name(),
-          new Column(id, given.name(), given.type(), given.notNull(), storedDefault(given, zone)));
+  private static Schema schema(
+      Statement.CreateTable statement,
+      Map<String, Column> columns,
+      CatalogState state,
+      String table) {
+    ConstraintDefinition.PrimaryKey key = statement.key();
+    List<String> names = key == null ? List.of() : key.columns();
+    List<Integer> ids = names.stream().map(name -> requireNonNull(columns.get(name)).id()).toList();
+    Schema schema = new Schema(List.copyOf(columns.values()), ids, shardBy(statement, names));
+    if (key == null) {
+      return Rebuild.withHiddenKey(schema, columns.size());
     }
-    return new Schema(
-        List.copyOf(columns.values()),
-        statement.key().stream().map(name -> requireNonNull(columns.get(name)).id()).toList(),
-        shardBy(statement));
+    String name = key.name();
+    if (name == null) {
+      name = IndexDefinitions.freeName(state, table, List.of(), "pkey");
+    } else if (!state.hasRelation(table)) {
+      IndexDefinitions.requireFree(
+          state, Namespace.storedName(state.access().schemaOf(table), name));
+    }
+    return schema.withConstraints(List.of(new Constraint.PrimaryKey(name, ids)));
   }
 
-  private static int shardBy(Statement.CreateTable statement) {
+  private static int shardBy(Statement.CreateTable statement, List<String> key) {
     String named = statement.options().get(SHARD_BY_OPTION);
     if (named == null) {
       return 0;
     }
-    List<String> key = statement.key();
+
     Tokens tokens = new Source(named, 0).tokens();
     List<String> names = tokens.list(tokens::name);
     tokens.expect(Token.Kind.END);
@@ -153,21 +192,11 @@ public final class Definitions {
     return names.size() == key.size() ? 0 : names.size();
   }
 
-  /** Checks the default, and gives it in a form that means the same in every time zone. */
-  static @Nullable String storedDefault(ColumnDefinition given, ZoneId zone) {
-    if (given.defaultValue() == null) {
-      return null;
-    }
-    ByteSink text = new ByteSink();
-    ValueFormats.text(given.type(), ZoneOffset.UTC)
-        .write(ChangeLayout.defaultOf(given.type(), given.defaultValue(), zone), 0, text);
-    return new String(text.toArray(), UTF_8);
-  }
-
   static void requireKnown(Collection<String> options) {
     for (String option : options) {
       if (!option.equals(ENGINES_OPTION)
           && !option.equals(SHARD_BY_OPTION)
+          && !option.equals(FILLFACTOR_OPTION)
           && !HistoryStatements.POLICIES.contains(option)) {
         throw SqlState.INVALID_PARAMETER.error(
             "unrecognized parameter \""

@@ -6,10 +6,12 @@ import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
 import io.isochron.core.error.SqlState;
 import io.isochron.gateway.read.ReadRules;
+import io.isochron.gateway.read.VolatileCalls;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgwire.Result;
 import io.isochron.sql.statement.Statement;
@@ -62,6 +64,9 @@ public final class Granting {
   }
 
   private static Stream<Right> rights(Privilege privilege, Statement.Grant statement) {
+    if (statement.on() instanceof Granted.Sequences) {
+      return ofSequence(privilege);
+    }
     boolean onSchema = statement.on() instanceof Granted.Schema;
     boolean forSchema = privilege == Privilege.CREATE || privilege == Privilege.USAGE;
     if (privilege != Privilege.ALL && onSchema != forSchema) {
@@ -94,12 +99,33 @@ public final class Granting {
     };
   }
 
+  private static Stream<Right> ofSequence(Privilege privilege) {
+    return switch (privilege) {
+      case USAGE, SELECT, UPDATE, OWNER -> Stream.of(Right.valueOf(privilege.name()));
+      case ALL -> Stream.of(Right.USAGE, Right.SELECT, Right.UPDATE);
+      default ->
+          throw SqlState.INVALID_GRANT.error(
+              "invalid privilege type %s for sequence".formatted(privilege));
+    };
+  }
+
   /** A revoke also reaches the dropped tables of a name, since their old deltas stay readable. */
   private static Stream<Securable> things(
       Statement.Grant statement, CatalogState state, SessionState session) {
     Rights rights = session.rights(state);
     return switch (statement.on()) {
       case Granted.Schema(List<String> names) -> names.stream().map(state.access()::schema);
+      case Granted.Sequences(List<TableName> names, List<String> schemas) -> {
+        schemas.forEach(state.access()::schema);
+        yield Stream.concat(
+                names.stream().map(name -> VolatileCalls.sequenceNamed(session, state, name)),
+                state.sequences().byName().values().stream()
+                    .filter(
+                        it ->
+                            schemas.contains(state.access().schemaOf(it.name()))
+                                && rights.has(Right.OWNER, it.securable())))
+            .map(Sequence::securable);
+      }
       case Granted.AllTables(List<String> schemas) -> {
         schemas.forEach(state.access()::schema);
         Predicate<String> isMeant = name -> schemas.contains(state.access().schemaOf(name));
@@ -125,8 +151,15 @@ public final class Granting {
     };
   }
 
-  /** The view of this name, or else the last table that had it, even if that is dropped. */
+  /**
+   * The view or the sequence of this name, or else the last table that had it, even if that is
+   * dropped.
+   */
   private static Optional<Securable> find(CatalogState state, String name) {
+    Sequence sequence = state.sequences().byName().get(name);
+    if (sequence != null) {
+      return Optional.of(sequence.securable());
+    }
     View view = state.views().get(name);
     return view != null
         ? Optional.of(Securable.view(view.id()))

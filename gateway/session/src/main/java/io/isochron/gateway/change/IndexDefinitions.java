@@ -1,13 +1,17 @@
 package io.isochron.gateway.change;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.ConstraintChange;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Index;
 import io.isochron.catalog.state.Namespace;
+import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Backoff;
+import io.isochron.core.schema.Constraint;
+import io.isochron.gateway.constraint.Violations;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgwire.Result;
@@ -31,13 +35,21 @@ public final class IndexDefinitions {
             state, session.searchPath().find(state, statement.table()), state.lastDelta());
     // A missing column is an error even where IF NOT EXISTS would skip the index.
     statement.columns().forEach(table::column);
+    if (statement.where() != null) {
+      // The index has all the rows, which changes no answer.
+      var _ =
+          ConstraintDefinitions.predicate(
+              statement.where(), statement.table().name(), table.schema(), session);
+    }
     String schema = state.access().schemaOf(table.name());
-    String bare = statement.name() != null ? statement.name() : freeName(state, table, statement);
+    String bare =
+        statement.name() != null
+            ? statement.name()
+            : freeName(state, table.name(), statement.columns(), "idx");
     String name = session.searchPath().place(state, new TableName(schema, bare));
     try {
-      if (keyedBy(state, name).isPresent()) {
-        throw SqlState.DUPLICATE_TABLE.error("relation \"%s\" already exists".formatted(name));
-      }
+      session.rights(state).require(Right.OWNER, table);
+      requireFree(state, name);
       Command.CreateIndex create = new Command.CreateIndex(table.id(), name, statement.columns());
       Definitions.submit(session, create);
     } catch (IsochronException e) {
@@ -52,8 +64,28 @@ public final class IndexDefinitions {
               "indexes are kept in the row engine, which does not hold \"%s\"; add it with ALTER TABLE"
                   .formatted(table.name())));
     }
-    session.definitions().afterCommit(entry -> awaitBuilt(session, table, entry));
+    awaitBuiltAtCommit(session, table);
     return new Result.Completed(tag);
+  }
+
+  /** A unique index is a constraint, so it takes the table and a delta. */
+  public static Result create(SessionState session, Statement.CreateUniqueIndex statement) {
+    session.definitions().takeLabel();
+    CatalogState state = session.fresh();
+    Table table = ReadRules.latest(state, session.searchPath(), statement.table());
+    String name = statement.index().name();
+    if (!statement.ifNotExists()
+        || name == null
+        || !isTaken(state, Namespace.storedName(state.access().schemaOf(table.name()), name))) {
+      new ConstraintDefinitions(HeldTable.take(session, table)).add(statement.index());
+    }
+    return new Result.Completed("CREATE INDEX");
+  }
+
+  static void awaitBuiltAtCommit(SessionState session, Table table) {
+    if (table.copies().contains(Index.ENGINE)) {
+      session.definitions().afterCommit(entry -> awaitBuilt(session, table, entry));
+    }
   }
 
   private static void awaitBuilt(SessionState session, Table table, long entry) {
@@ -64,16 +96,33 @@ public final class IndexDefinitions {
     }
   }
 
-  /** As PostgreSQL names an index. */
-  private static String freeName(CatalogState state, Table table, Statement.CreateIndex index) {
-    String columns = String.join("_", index.columns());
-    String schema = state.access().schemaOf(table.name());
-    String bare = state.access().bareName(table.name());
-    String name = IndexNames.of(bare, columns, "idx");
-    for (int number = 1; state.hasRelation(Namespace.storedName(schema, name)); number++) {
-      name = IndexNames.of(bare, columns, "idx" + number);
+  /** As PostgreSQL names an index, a constraint or a sequence of a table. */
+  static String freeName(CatalogState state, String table, List<String> columns, String suffix) {
+    String schema = state.access().schemaOf(table);
+    for (int number = 0; ; number++) {
+      String name =
+          IndexNames.of(
+              state.access().bareName(table),
+              String.join("_", columns),
+              number == 0 ? suffix : suffix + number);
+      if (!isTaken(state, Namespace.storedName(schema, name))
+          && state
+              .table(table, state.lastDelta())
+              .flatMap(it -> it.schema().constraint(name))
+              .isEmpty()) {
+        return name;
+      }
     }
-    return name;
+  }
+
+  private static boolean isTaken(CatalogState state, String name) {
+    return state.hasRelation(name) || keyedBy(state, name).isPresent();
+  }
+
+  static void requireFree(CatalogState state, String name) {
+    if (isTaken(state, name)) {
+      throw SqlState.DUPLICATE_TABLE.error("relation \"%s\" already exists".formatted(name));
+    }
   }
 
   /** Whether it names an index that can be dropped. Refuses any other thing of that name. */
@@ -96,14 +145,17 @@ public final class IndexDefinitions {
   /** The table whose primary key's index has this name. */
   private static Optional<Table> keyedBy(CatalogState state, String name) {
     return state.tables().values().stream()
-        .filter(table -> table.droppedAt() == 0 && keyName(state, table).equals(name))
+        .filter(
+            table ->
+                table.droppedAt() == 0
+                    && !table.schema().hasHiddenKey()
+                    && keyName(state, table).equals(name))
         .findFirst();
   }
 
   private static String keyName(CatalogState state, Table table) {
     return Namespace.storedName(
-        state.access().schemaOf(table.name()),
-        IndexNames.ofKey(state.access().bareName(table.name())));
+        state.access().schemaOf(table.name()), Violations.keyName(state, table));
   }
 
   public static Result drop(SessionState session, Statement.DropIndexes statement) {
@@ -114,9 +166,26 @@ public final class IndexDefinitions {
             .map(name -> session.searchPath().find(state, name))
             .filter(name -> isIndex(state, name) || !statement.ifExists())
             .toList();
-    if (!names.isEmpty()) {
-      Definitions.submit(session, new Command.DropIndexes(names));
-    }
+    session
+        .definitions()
+        .submit(
+            names.stream()
+                .distinct()
+                .map(name -> dropping(state, name, statement.cascade()))
+                .toList());
     return new Result.Completed(tag);
+  }
+
+  private static Command.Definition dropping(CatalogState state, String index, boolean cascade) {
+    Table table = state.indexed(index);
+    String name = state.access().bareName(index);
+    if (!(table.schema().constraint(name).orElse(null) instanceof Constraint.Unique unique)) {
+      return new Command.DropIndexes(List.of(index));
+    } else if (!unique.isIndex()) {
+      throw SqlState.DEPENDED_ON.error(
+          "cannot drop index %s because constraint %s on table %s requires it"
+              .formatted(index, name, table.name()));
+    }
+    return new Command.ChangeConstraints(table.id(), new ConstraintChange.Drop(name, cascade));
   }
 }

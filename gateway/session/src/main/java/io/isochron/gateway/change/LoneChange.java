@@ -1,6 +1,7 @@
 package io.isochron.gateway.change;
 
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Reference;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
@@ -8,6 +9,7 @@ import io.isochron.coordinator.write.AutocommitWrite;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
+import io.isochron.core.schema.Constraint;
 import io.isochron.gateway.read.CompiledPlan;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.ReadRules;
@@ -153,8 +155,18 @@ public final class LoneChange {
    * that is taken from it, and whatever else the statement reads waits for a fresh state after all.
    */
   private boolean mayGuess() {
-    return (statement.verb() == Statement.Verb.INSERT || statement.verb() == Statement.Verb.UPSERT)
-        && session.cluster().writes().isInTouch();
+    return mayOnlyAddKeys() && session.cluster().writes().isInTouch() && !mayDrawNumbers();
+  }
+
+  /** A guess that fails runs again, which would use up a sequence's numbers twice. */
+  private boolean mayDrawNumbers() {
+    CatalogState known = session.cluster().catalog().state();
+    return !known.sequences().byName().isEmpty()
+        && known
+            .table(session.searchPath().find(known, statement.table()), known.lastDelta())
+            .stream()
+            .flatMap(table -> table.schema().defaults().values().stream())
+            .anyMatch(it -> !it.expression().sequences().isEmpty());
   }
 
   /** Returns null if a longer write holds the table, or the user has only some of WRITE. */
@@ -162,6 +174,7 @@ public final class LoneChange {
     CatalogState known = guessing ? session.cluster().catalog().state() : session.fresh();
     Table table = ReadRules.latest(known, session.searchPath(), statement.table());
     if (session.cluster().writes().queues().isHeldForLong(table.id())
+        || needsLock(table, known)
         || !known.rights(session.user()).has(Right.WRITE, Securable.table(table.id()))) {
       return null;
     }
@@ -174,5 +187,18 @@ public final class LoneChange {
         guessing ? snapshot : snapshot.knowing(known),
         parameters,
         planner);
+  }
+
+  /**
+   * Only the lock keeps the other rows still, on which a unique constraint or a foreign key rests.
+   */
+  private boolean needsLock(Table table, CatalogState state) {
+    return table.schema().constraints().stream()
+            .anyMatch(it -> it instanceof Constraint.Unique || it instanceof Constraint.ForeignKey)
+        || !mayOnlyAddKeys() && !Reference.to(table.id(), state.tables().values()).isEmpty();
+  }
+
+  private boolean mayOnlyAddKeys() {
+    return statement.verb() == Statement.Verb.INSERT || statement.verb() == Statement.Verb.UPSERT;
   }
 }

@@ -25,6 +25,7 @@ import io.isochron.gateway.session.SessionState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -96,6 +97,9 @@ final class PatchWriter {
   private final Overlay.Layer layer;
   private final Hold memory;
 
+  /** Is shown the whole rows, if they are final. */
+  private final BiConsumer<Batch, ChangeLayout.Locator> watch;
+
   /** Whether no earlier change of the write can have made a row that the committed table lacks. */
   private final boolean isFirst;
 
@@ -109,7 +113,9 @@ final class PatchWriter {
       TableAccess committed,
       ChangeLayout layout,
       ChangeStream statement,
-      Overlay.Layer layer) {
+      Overlay.Layer layer,
+      BiConsumer<Batch, ChangeLayout.Locator> watch) {
+    this.watch = watch;
     this.layer = layer;
     this.session = session;
     this.committed = committed;
@@ -204,9 +210,11 @@ final class PatchWriter {
       done = answered < upserts.length ? upserts[answered] : changes.rows();
       ChangeLayout.Locator within = locator.from(from);
       int to = done;
-      Batch whole = compute(() -> layout.fill(changes.slice(from, to), replaced, within));
+      Batch computed = layout.computeDefaults(replaced);
+      Batch whole = compute(() -> layout.fill(changes.slice(from, to), replaced, computed, within));
       if (isFirst) {
         layout.requireOmitted(whole, within);
+        watch.accept(whole, within);
       }
       stream.add(whole);
       layer.addPatch(whole, layout::over);

@@ -6,6 +6,7 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -79,6 +80,15 @@ public final class SchemaDefinitions {
     for (Table table : tables) {
       session.rights(state).require(Right.OWNER, table);
       commands.add(new Command.DropTable(table.id(), false, true, session.user(), null));
+    }
+    List<String> sequences =
+        state.sequences().byName().values().stream()
+            .filter(it -> tables.stream().noneMatch(table -> it.belongsTo(table.id())))
+            .map(Sequence::name)
+            .filter(isInside)
+            .toList();
+    if (!sequences.isEmpty()) {
+      commands.add(new Command.DropSequences(sequences, true));
     }
     session.definitions().lockToDrop(tables, view);
     return commands;

@@ -1,5 +1,7 @@
 package io.isochron.gateway.change;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;
@@ -14,7 +16,16 @@ import io.isochron.core.batch.StoredRow;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.Schema;
 import io.isochron.executor.context.OpenTable;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.rows.Rows;
+import io.isochron.executor.rows.Selection;
+import io.isochron.gateway.constraint.Checks;
+import io.isochron.gateway.constraint.Departures;
+import io.isochron.gateway.constraint.RowWatch;
+import io.isochron.gateway.constraint.Violations;
 import io.isochron.gateway.read.OverlaidTable;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.read.TableAccess;
@@ -22,11 +33,12 @@ import io.isochron.gateway.session.CatalogView;
 import io.isochron.gateway.session.Overlay;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Settings;
+import io.isochron.sql.VolatileFunction;
 import io.isochron.sql.statement.TableName;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,12 +64,28 @@ final class TableWriter {
   private @Nullable PatchWriter patches;
   private @Nullable StagedRows staged;
   private @Nullable AbsenceCheck absence;
+  private @Nullable KeyMoves moves;
   private long rows;
+  private final Violations violations;
+
+  /** Null unless the table has constraints, or others refer to it. */
+  private @Nullable RowWatch watch;
+
+  /** Whether the statement may both delete rows and name only some of their columns. */
+  private boolean mixesDeletes;
 
   /** Takes the table. The caller must end with {@link #finish} or {@link #fail}. */
   TableWriter(SessionState session, TableName name, CatalogState fresh) {
+    this(session, ReadRules.latest(fresh, session.searchPath(), name), fresh);
+  }
+
+  /** For a write that is open. */
+  TableWriter(SessionState session, Table table) {
+    this(session, table, session.cluster().catalog().state());
+  }
+
+  private TableWriter(SessionState session, Table named, CatalogState fresh) {
     Settings settings = session.settings();
-    Table named = ReadRules.latest(fresh, session.searchPath(), name);
     int id = named.id();
     this.session = session;
     stream = session.transaction().stream(id, settings);
@@ -87,6 +115,68 @@ final class TableWriter {
     keyMemory = session.memory().hold("the keys of a statement");
     rowMemory = session.memory().hold("the rows that a statement replaces");
     keys = new KeySet(session.cluster().queryMemoryBytes(), keyMemory);
+    violations = Violations.of(session, locked.state());
+    if (locked.state().checksRowsOf(table)) {
+      // A shared write's rows are gathered as it commits.
+      watch = new RowWatch(session, locked.state(), table, !overlay.isShared());
+      if (watch.mayLookUp()) {
+        var _ = staged();
+      }
+    }
+  }
+
+  ChangeLayout layout(List<Column> named) {
+    return new ChangeLayout(table(), named, session);
+  }
+
+  /**
+   * Whether a constraint needs the rows, so that they cannot be sent as {@link ShardedBatch}es
+   * alone.
+   */
+  boolean checksRows() {
+    return watch != null;
+  }
+
+  /** For a statement that cannot violate any. */
+  void skipConstraints() {
+    if (watch != null) {
+      watch.close();
+      watch = null;
+    }
+    session.transaction().checks().forgetStaged();
+  }
+
+  /** As {@link RowWatch#assignsOnly}. */
+  void assignsOnly(List<Integer> columns) {
+    if (watch != null) {
+      watch.assignsOnly(columns);
+    }
+  }
+
+  void mayMixDeletes() {
+    mixesDeletes = true;
+  }
+
+  /** Tests whole rows against the CHECK constraints. Any thread may. */
+  void test(Batch changes, ChangeLayout.Locator locator) {
+    if (watch != null) {
+      watch.test(changes, (error, row) -> locator.locate(error, row, ""));
+    }
+  }
+
+  /** Shows whole rows and deletes to the constraints. Any thread may, in any order. */
+  void check(Batch changes, ChangeLayout.Locator locator) {
+    if (watch != null) {
+      checkNew(changes, locator);
+      watch.noteReplaced(changes, null, wanted -> visible().lookup(wanted));
+    }
+  }
+
+  private void checkNew(Batch changes, ChangeLayout.Locator locator) {
+    if (watch != null) {
+      test(changes, locator);
+      watch.noteWritten(changes);
+    }
   }
 
   long order() {
@@ -99,9 +189,19 @@ final class TableWriter {
 
   /** Adds or replaces rows, and deletes others. Omitted columns keep the values that they had. */
   void upsert(Batch changes, ChangeLayout layout, ChangeLayout.Locator locator) {
+    if (layout.generatesKeys()) {
+      insert(changes, layout, locator);
+      return;
+    }
     rows += changes.rows();
     if (!layout.isPartial()) {
-      send(changes);
+      check(changes, locator);
+      stage(changes);
+    } else if (needsFinalRows()) {
+      layout.inPieces(
+          changes,
+          locator,
+          (piece, within) -> send(layout.complete(piece, rowsBefore(piece), within)));
     } else if (rows <= FEW_ROWS && overlay.isComplete(table().id())) {
       layout.inPieces(changes, locator, (piece, within) -> upsertFew(piece, layout, within));
     } else if (patches == null && ChangeLayout.upserts(changes).length == 0) {
@@ -109,6 +209,16 @@ final class TableWriter {
     } else {
       patch(changes, layout, locator);
     }
+  }
+
+  /**
+   * A {@link PatchWriter} fills rows from the committed table, and the commit puts right those that
+   * the write had changed before. That is too late for a constraint or a computed default.
+   */
+  private boolean needsFinalRows() {
+    return (watch != null || !table().schema().defaults().isEmpty())
+        && !overlay.isShared()
+        && (mixesDeletes || overlay.mayHaveChanged(table().id()));
   }
 
   /** Rows that are too large to look up at once go the way of many, and so do all after them. */
@@ -131,7 +241,7 @@ final class TableWriter {
   private void patch(Batch changes, ChangeLayout layout, ChangeLayout.Locator locator) {
     if (patches == null) {
       session.transaction().takeLock();
-      patches = new PatchWriter(session, committed, layout, stream, layer);
+      patches = new PatchWriter(session, committed, layout, stream, layer, this::check);
     }
     session.cluster().traffic().rowsReceived().add(changes.rows());
     patches.add(changes, locator);
@@ -150,6 +260,9 @@ final class TableWriter {
             anyUpsert
                 ? lookUp(visible(), changed)
                 : Collections.nCopies(ops.size(), StoredRow.ABSENT));
+    if (!mixesDeletes) {
+      return before;
+    }
     int[] numbers = keys.number(changed);
     for (int row = 0; row < ops.size(); row++) {
       if (ops.get(row) == ColumnIds.DELETE) {
@@ -170,43 +283,118 @@ final class TableWriter {
   }
 
   void insert(Batch changes, ChangeLayout layout) {
-    layout.inPieces(
-        changes, ChangeLayout.Locator.NOWHERE, (piece, _) -> insertPiece(piece, layout));
+    insert(changes, layout, ChangeLayout.Locator.NOWHERE);
   }
 
-  private void insertPiece(Batch changes, ChangeLayout layout) {
-    ZoneId zone = session.settings().zone();
-    BytesVector offered = changes.keys();
-    rows += changes.rows();
-    if (rows > FEW_ROWS && absence == null) {
+  void insert(Batch changes, ChangeLayout layout, ChangeLayout.Locator locator) {
+    layout.inPieces(
+        changes,
+        locator,
+        (piece, within) -> {
+          Batch whole = layout.asNewRows(piece);
+          rows += piece.rows();
+          checkNew(whole, within);
+          if (!table().schema().hasHiddenKey()) {
+            requireAbsent(piece.keys(), layout.generatesKeys());
+          }
+          stage(whole);
+        });
+  }
+
+  /** A shared write takes only generated keys, which no other connection is given. */
+  private void requireAbsent(BytesVector offered, boolean areGenerated) {
+    boolean amongOthers = areGenerated && overlay.isShared();
+    if ((rows > FEW_ROWS || amongOthers) && absence == null) {
       session.transaction().takeLock();
-      absence = new AbsenceCheck(committed, visible().staged(), key -> layout.duplicate(key, zone));
+      absence =
+          new AbsenceCheck(committed, amongOthers ? staged() : visible().staged(), this::duplicate);
     }
     List<StoredRow> before = absence == null ? lookUp(visible(), offered) : List.of();
-    Batch whole = layout.asNewRows(changes);
-    int[] numbers = keys.number(offered);
-    for (int row = 0; row < changes.rows(); row++) {
-      if (!before.isEmpty() && before.get(row).exists() || !keys.add(numbers[row])) {
+    int[] numbers = areGenerated && keysNeverRepeat() ? null : keys.number(offered);
+    for (int row = 0; row < offered.size(); row++) {
+      if (!before.isEmpty() && before.get(row).exists()
+          || numbers != null && !keys.add(numbers[row])) {
         if (absence != null) {
           absence.add(offered, row);
           absence.finish(); // An earlier row's error comes first.
         }
-        throw layout.duplicate(offered.get(row), zone);
+        throw duplicate(offered.get(row));
       }
     }
     if (absence != null) {
       absence.add(offered, offered.size());
     }
-    send(whole);
   }
 
-  /** The places of the keys that have no row, and that this statement has not met before. */
-  int[] claimAbsent(BytesVector offered) {
+  /**
+   * Whether the key is one column, whose default is a random UUID or a sequence that never cycles.
+   */
+  private boolean keysNeverRepeat() {
+    List<Column> key = table().schema().keyColumns();
+    Expr value = layout(List.of()).defaultExpression(key.getFirst());
+    return key.size() == 1
+        && (value instanceof Expr.Cast cast && !cast.explicit() ? cast.operand() : value)
+            instanceof Expr.SessionCall call
+        && (call.name().equals(VolatileFunction.GEN_RANDOM_UUID.sqlName())
+            || call.name().equals(VolatileFunction.NEXTVAL.sqlName())
+                && requireNonNull(table().schema().defaults().get(key.getFirst().id()))
+                    .expression()
+                    .sequences()
+                    .values()
+                    .stream()
+                    .flatMap(id -> violations.state().sequences().find(id).stream())
+                    .anyMatch(it -> !it.options().cycles()));
+  }
+
+  private IsochronException duplicate(byte[] key) {
+    Schema schema = table().schema();
+    return violations.duplicate(
+        table(),
+        Violations.keyName(violations.state(), table()),
+        schema.keyIds(),
+        new Rows(1, schema.keyCodec().decode(BytesVector.of(key))));
+  }
+
+  /** Sends whole rows in the place of those of some keys, which may be other keys than theirs. */
+  void update(BytesVector formerKeys, Batch changes) {
+    rows += changes.rows();
+    checkNew(changes, ChangeLayout.Locator.NOWHERE);
+    if (watch != null) {
+      watch.noteReplaced(changes, formerKeys, wanted -> visible().lookup(wanted));
+    }
+    Selection moved =
+        new Selection(changes.rows())
+            .keep(row -> formerKeys.compare(row, changes.keys(), row) != 0);
+    OpenTable before = visible();
+    if (moved.size() > 0) {
+      moves = moves == null ? new KeyMoves(keys, this::duplicate) : moves;
+      BytesVector newKeys = (BytesVector) moved.of(changes.keys());
+      moves.add((BytesVector) moved.of(formerKeys), newKeys, lookUp(before, newKeys));
+    }
+    stage(changes);
+  }
+
+  /**
+   * The places of the keys that have no row, and that this statement has not met before.
+   *
+   * @param claims is asked for each of those, in order, whether its row will be written
+   */
+  int[] claimAbsent(BytesVector offered, IntPredicate claims) {
     List<StoredRow> before = lookUp(visible(), offered);
     int[] numbers = keys.number(offered);
     return IntStream.range(0, offered.size())
-        .filter(row -> !before.get(row).exists() && keys.add(numbers[row]))
+        .filter(
+            row ->
+                !before.get(row).exists()
+                    && !keys.contains(numbers[row])
+                    && claims.test(row)
+                    && keys.add(numbers[row]))
         .toArray();
+  }
+
+  static IsochronException affectedTwice() {
+    return SqlState.CARDINALITY_VIOLATION.error(
+        "ON CONFLICT DO UPDATE command cannot affect row a second time; send each key once, or use UPSERT");
   }
 
   /**
@@ -217,8 +405,7 @@ final class TableWriter {
     int[] numbers = keys.number(offered);
     for (int row = 0; row < offered.size(); row++) {
       if (keys.contains(numbers[row])) {
-        throw SqlState.CARDINALITY_VIOLATION.error(
-            "ON CONFLICT DO UPDATE command cannot affect row a second time; send each key once, or use UPSERT");
+        throw affectedTwice();
       }
       if (!wanted.isNull(row) && wanted.get(row) != 0) {
         keys.add(numbers[row]);
@@ -304,28 +491,62 @@ final class TableWriter {
   }
 
   private void send(Batch changes) {
+    check(changes, ChangeLayout.Locator.NOWHERE);
+    stage(changes);
+  }
+
+  private void stage(Batch changes) {
     session.cancellation().check();
     session.cluster().traffic().rowsReceived().add(changes.rows());
     stream.add(table(), changes);
     layer.add(changes);
   }
 
-  /** Ends the statement, and returns how many rows it changed. */
+  /**
+   * Ends the statement with its foreign keys' actions and its checks. Returns how many rows it
+   * changed.
+   */
   long finish() {
+    boolean isWatched = watch != null;
+    List<Departures> departures = finishUnchecked();
+    if (isWatched && !overlay.isShared()) {
+      ReferentialActions.run(session, departures);
+      Checks.afterStatement(session);
+    } else {
+      departures.forEach(Departures::close);
+    }
+    return rows;
+  }
+
+  long rows() {
+    return rows;
+  }
+
+  /**
+   * Ends its part of a statement, which has yet to act on what is returned and to run its checks.
+   */
+  List<Departures> finishUnchecked() {
+    if (moves != null) {
+      ChangeLayout ofKeys = layout(table().schema().keyColumns());
+      moves.finish(deletes -> stage(ofKeys.asNewRows(deletes)));
+    }
     if (absence != null) {
       absence.finish();
     }
-    letGo();
     if (patches != null) {
       patches.finish();
     }
+    letGo();
     stream.finish();
     layer.finish();
-    return rows;
+    return watch == null || overlay.isShared() ? List.of() : watch.finish();
   }
 
   /** As {@link ChangeStream#fail}. */
   void fail() {
+    if (watch != null) {
+      watch.close();
+    }
     letGo();
     if (patches != null) {
       patches.close();

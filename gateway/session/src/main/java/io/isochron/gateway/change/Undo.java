@@ -17,6 +17,7 @@ import io.isochron.core.schema.Schema;
 import io.isochron.engine.Scan;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
+import io.isochron.gateway.constraint.Checks;
 import io.isochron.gateway.read.Cells;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.Queries;
@@ -85,7 +86,7 @@ public final class Undo {
     }
     try (var _ = session.cluster().reads().holdHistory(Stream.of(table))) {
       long rows = undo.stage(table, delta, Long.MAX_VALUE);
-      undo.describe("restore_table", table.name(), "to delta " + delta);
+      undo.finish("restore_table", table.name(), "to delta " + delta);
       return new Result.Completed("RESTORE " + rows);
     }
   }
@@ -99,7 +100,7 @@ public final class Undo {
     try {
       session.transaction().lock(tables.stream().map(Table::id).toList(), session.settings());
       tables.forEach(table -> undo.stage(table, delta - 1, delta));
-      undo.describe(
+      undo.finish(
           "revert_delta",
           tables.stream().map(Table::name).collect(Collectors.joining(",")),
           "delta " + delta);
@@ -110,7 +111,8 @@ public final class Undo {
     return Queries.result(session, SKIPPED_COLUMNS, undo.new SkippedKeys(history));
   }
 
-  private void describe(String kind, String object, String detail) {
+  private void finish(String kind, String object, String detail) {
+    Checks.afterStatement(session);
     session.transaction().describe(Deed.of(kind, object, detail), session.settings());
   }
 
@@ -175,8 +177,7 @@ public final class Undo {
       Schema then = history.table().schemaAt(after);
       requireNoneReplaced(history.table(), then, after);
       int[] kept = ColumnIds.union(then.valueIds(), ColumnIds.KEY, ColumnIds.OP);
-      ChangeLayout layout =
-          new ChangeLayout(history.table(), sharedColumns(history.table().schema(), then));
+      ChangeLayout layout = writer.layout(sharedColumns(history.table().schema(), then));
       for (int shard = 0; shard < Shards.COUNT; shard++) {
         if (history.table().shards().get(shard).neededFor(through) > after) {
           stage(
@@ -188,7 +189,9 @@ public final class Undo {
                       (piece, _) -> writer.add(layout.asNewRows(piece))));
         }
       }
-      return writer.finish();
+      // The old rows are to come back as they were, so no foreign key takes its action.
+      writer.finishUnchecked().forEach(gone -> gone.leaveAllToCheck(session));
+      return writer.rows();
     } finally {
       writer.fail();
     }

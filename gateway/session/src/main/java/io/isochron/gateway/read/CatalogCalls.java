@@ -83,11 +83,13 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
       case PG_GET_VIEWDEF ->
           ofKind("v", oid).map(Entry::definition).map(it -> " " + it + ";").orElse(null);
       case PG_SIZE_PRETTY -> size(oid);
+      case PG_GET_SERIAL_SEQUENCE ->
+          VolatileCalls.serialSequence(
+              session, text, new String(((BytesVector) in.column(1)).get(row), UTF_8));
       case PG_ENCODING_TO_CHAR -> "UTF8";
       case PG_RELATION_IS_PUBLISHABLE -> false;
       case PG_GET_RULEDEF,
           PG_GET_STATISTICSOBJDEF_COLUMNS,
-          PG_GET_SERIAL_SEQUENCE,
           OBJ_DESCRIPTION,
           COL_DESCRIPTION,
           PG_TABLE_SIZE ->

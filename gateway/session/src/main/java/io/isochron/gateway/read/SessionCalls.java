@@ -18,6 +18,7 @@ import io.isochron.gateway.settings.Setting;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.sql.CatalogFunction;
 import io.isochron.sql.SessionFunction;
+import io.isochron.sql.VolatileFunction;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -45,6 +46,10 @@ final class SessionCalls {
   }
 
   Vector answer(Expr.SessionCall call, Rows arguments) {
+    VolatileFunction changing = VolatileFunction.named(call.name()).orElse(null);
+    if (changing != null) {
+      return new VolatileCalls(session).answer(changing, arguments);
+    }
     CatalogFunction ofCatalog = CatalogFunction.named(call.name()).orElse(null);
     IntFunction<@Nullable Object> function =
         ofCatalog == null

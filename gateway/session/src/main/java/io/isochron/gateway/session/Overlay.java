@@ -302,7 +302,7 @@ public final class Overlay {
     return changed.contains(table);
   }
 
-  synchronized boolean isShared() {
+  public synchronized boolean isShared() {
     return shared;
   }
 

@@ -2,12 +2,14 @@ package io.isochron.gateway.session;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.machine.Branches;
+import io.isochron.catalog.machine.NameLocks;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.write.Write;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
 import io.isochron.gateway.settings.Setting;
 import io.isochron.pgwire.Result;
 import java.util.ArrayList;
@@ -29,6 +31,9 @@ public final class OwnDefinitions {
   private final List<LongConsumer> afterCommit = new ArrayList<>();
   private boolean running;
   private boolean endsTransaction;
+
+  /** Whether the running statement has had an effect, so that it cannot begin again. */
+  private boolean hasSubmitted;
 
   /** The state on which the running statement has resolved its names. */
   private @Nullable CatalogState resolvedOn;
@@ -92,6 +97,7 @@ public final class OwnDefinitions {
     Result result;
     endsTransaction = last;
     running = true;
+    hasSubmitted = false;
     try {
       result =
           session
@@ -114,7 +120,10 @@ public final class OwnDefinitions {
       try {
         return statement.get();
       } catch (IsochronException e) {
-        if (tries == MOST_TRIES || !mayBeOutdated(e)) {
+        if (hasSubmitted && NameLocks.holder(e).isPresent()) {
+          throw e.state().error(e.getMessage(), e);
+        }
+        if (hasSubmitted || tries == MOST_TRIES || !mayBeOutdated(e)) {
           throw e;
         }
       }
@@ -190,7 +199,19 @@ public final class OwnDefinitions {
     if (endsTransaction) {
       write.expectByKey(); // Others wait for it, however slow the cluster is just now.
     }
-    write.branch().define(parts, absent);
+    session.transaction().checks().forgetStaged();
+    Runnable define = () -> write.branch().define(parts, absent);
+    if (hasSubmitted) {
+      var _ =
+          session
+              .cluster()
+              .writes()
+              .queues()
+              .pastNameLocks(session.patience(), Futures.asSupplier(define));
+    } else {
+      define.run();
+    }
+    hasSubmitted = true;
   }
 
   /** Runs an action once the transaction has committed, with an index of the catalog after that. */

@@ -20,6 +20,7 @@ import io.isochron.pgwire.Client;
 import io.isochron.pgwire.Session;
 import io.isochron.pgwire.Startup;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,11 @@ public final class SessionState {
   private @Nullable Long lastCommitDelta;
 
   private final OwnDefinitions definitions;
+  private final SessionSequences sequences = new SessionSequences(this);
+
+  /** Checks the constraints that are left when a transaction commits. */
+  private final Consumer<SessionState> lastChecks;
+
   private final Repeats repeats = new Repeats(this);
 
   public SessionState(
@@ -44,7 +50,9 @@ public final class SessionState {
       Startup startup,
       User login,
       Client client,
-      Function<Table, WholeRows> rowRules) {
+      Function<Table, WholeRows> rowRules,
+      Consumer<SessionState> lastChecks) {
+    this.lastChecks = lastChecks;
     this.rowRules = rowRules;
     identity = new Identity(login);
     this.cluster = cluster;
@@ -220,6 +228,10 @@ public final class SessionState {
     repeats.noteSpent();
   }
 
+  public SessionSequences sequences() {
+    return sequences;
+  }
+
   public OwnDefinitions definitions() {
     return definitions;
   }
@@ -275,7 +287,27 @@ public final class SessionState {
     commitWrite(transaction());
   }
 
+  /** They are a statement of the transaction, which has already ended for all else. */
+  private void runLastChecks(Transaction ending) {
+    Transaction current = transaction;
+    transaction = ending;
+    try {
+      lastChecks.accept(this);
+    } catch (RuntimeException e) {
+      ending.release(settings());
+      throw e;
+    } finally {
+      transaction = current;
+      if (current == null) {
+        watchdog.stop();
+      }
+    }
+  }
+
   private void commitWrite(Transaction ending) {
+    if (ending.mayHaveUnchecked()) {
+      runLastChecks(ending);
+    }
     Long delta = ending.commit(settings(), rowRules, client::requireConnected);
     if (delta != null) {
       noteCommit(delta);

@@ -45,7 +45,8 @@ public final class Transaction {
    * @param write null if it had no write of its own
    * @param joinedChanges how many changes it had made to another connection's write
    */
-  record Mark(Write.@Nullable Mark write, int overlay, long joinedChanges) {}
+  record Mark(
+      Write.@Nullable Mark write, int overlay, long joinedChanges, PendingChecks.Modes modes) {}
 
   private final Cluster cluster;
   private final SessionSettings scopes;
@@ -79,6 +80,7 @@ public final class Transaction {
   private volatile @Nullable ReadSet readSet;
 
   private @Nullable Overlay overlay;
+  private @Nullable PendingChecks checks;
   private @Nullable Cursors cursors;
   private @Nullable Savepoints savepoints;
 
@@ -289,8 +291,8 @@ public final class Transaction {
   Mark mark() {
     takeLock();
     return write == null
-        ? new Mark(null, 0, joined.changes())
-        : new Mark(write.mark(), overlay().mark(), joined.changes());
+        ? new Mark(null, 0, joined.changes(), checks().modes())
+        : new Mark(write.mark(), overlay().mark(), joined.changes(), checks().modes());
   }
 
   /** Forgets a savepoint of its write, and all later ones. */
@@ -305,6 +307,7 @@ public final class Transaction {
 
   /** Undoes its work since a savepoint. If it throws, the work before that is gone too. */
   void rewind(Mark mark) {
+    checks().restore(mark.modes);
     try {
       if (joined.changes() != mark.joinedChanges || joined.changes() > 0 && failed) {
         throw SqlState.NOT_SUPPORTED.error(
@@ -340,6 +343,26 @@ public final class Transaction {
     if (savepoints != null) {
       savepoints.close();
     }
+  }
+
+  public PendingChecks checks() {
+    if (checks == null) {
+      checks = new PendingChecks();
+    }
+    return checks;
+  }
+
+  boolean mayHaveUnchecked() {
+    return ownsSharedWrite() || checks != null && !checks.isEmpty();
+  }
+
+  public boolean ownsSharedWrite() {
+    return write != null && write.isShared();
+  }
+
+  /** As {@link Write#freeze}. */
+  public OpenWrite freeze() {
+    return requireNonNull(write).freeze();
   }
 
   public Overlay overlay() {
@@ -471,7 +494,7 @@ public final class Transaction {
   }
 
   /** It needs the lock, and others should not wait for its end. */
-  void mayTakeLong() {
+  public void mayTakeLong() {
     takeLock();
     if (write != null) {
       write.beginsScan();
@@ -584,7 +607,7 @@ public final class Transaction {
    * Takes a table for a definition that rests on none of its rows, even if they have changed since
    * this transaction's delta. A later change to those rows is still refused then.
    */
-  void lockAsItIs(int table, Settings settings) {
+  public void lockAsItIs(int table, Settings settings) {
     takeLock();
     if (write == null || !write.lacking(List.of(table)).isEmpty()) {
       Write holder = claim(List.of(table), null, false, settings);
@@ -693,6 +716,9 @@ public final class Transaction {
     unlocked = null;
     readSet = null;
     dropOverlay();
+    if (checks != null) {
+      checks.clear();
+    }
   }
 
   private void dropOverlay() {

@@ -13,13 +13,13 @@ final class MissingFunctions {
           """
           acosh any_value array_append array_dims array_fill array_lower array_ndims
           array_position array_positions array_prepend array_remove array_replace array_to_json
-          asinh atanh bit_and bit_count bit_length bit_or bit_xor clock_timestamp convert
-          convert_from convert_to cosd cosh cot currval date_add
-          date_bin date_subtract decode factorial format gcd gen_random_uuid
-          get_bit get_byte isfinite justify_days justify_hours justify_interval lastval lcm
-          make_interval make_time make_timestamp make_timestamptz min_scale mod mode nextval
+          asinh atanh bit_and bit_count bit_length bit_or bit_xor convert
+          convert_from convert_to cosd cosh cot date_add
+          date_bin date_subtract decode factorial format gcd
+          get_bit get_byte isfinite justify_days justify_hours justify_interval lcm
+          make_interval make_time make_timestamp make_timestamptz min_scale mod mode
           normalize num_nonnulls num_nulls parse_ident pg_sleep pg_typeof quote_literal
-          quote_nullable random row_to_json scale set_bit set_byte setseed setval sha224 sha384
+          quote_nullable row_to_json scale set_bit set_byte setseed sha224 sha384
           sha512 sind sinh statement_timestamp string_to_array string_to_table tand tanh
           timeofday to_ascii to_json to_jsonb to_number trim_array trim_scale txid_current
           unistr uuidv4 uuidv7\

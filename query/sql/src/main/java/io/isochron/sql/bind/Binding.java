@@ -33,6 +33,7 @@ public final class Binding {
   private final Map<Tables.Reference, Tables.Relation> resolved = new LinkedHashMap<>();
   private final ParameterTypes parameters;
   private int depth;
+  private int volatileCalls;
   private long expandedBytes;
   private @Nullable String view;
   private ZoneId zone;
@@ -94,6 +95,22 @@ public final class Binding {
   void expand(Tables.View used) {
     expandedBytes += Footprint.of(used.query());
     tables.expandTo(expandedBytes);
+  }
+
+  /** Gives each call of a volatile function a number of its own. */
+  int countVolatileCall() {
+    return volatileCalls++;
+  }
+
+  /** Binds a text that was written in another time zone. */
+  <T> T inZone(ZoneId inner, Supplier<T> binder) {
+    ZoneId outer = zone;
+    zone = inner;
+    try {
+      return binder.get();
+    } finally {
+      zone = outer;
+    }
   }
 
   <T> T inView(Tables.View inner, Supplier<T> binder) {

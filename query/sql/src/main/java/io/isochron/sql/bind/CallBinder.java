@@ -12,12 +12,14 @@ import io.isochron.executor.plan.SortKey;
 import io.isochron.executor.plan.Types;
 import io.isochron.sql.CatalogFunction;
 import io.isochron.sql.SessionFunction;
+import io.isochron.sql.VolatileFunction;
 import io.isochron.sql.lex.TypeNames;
 import io.isochron.sql.logical.Nodes;
 import io.isochron.sql.syntax.Syntax;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -173,6 +175,10 @@ final class CallBinder {
     DataType type = TypeNames.plain(name);
     if (type != null && arguments.size() == 1) {
       return Exprs.cast(arguments.getFirst(), type);
+    }
+    Optional<VolatileFunction> volatileFunction = VolatileFunction.named(name);
+    if (volatileFunction.isPresent()) {
+      return VolatileCalls.bind(volatileFunction.get(), arguments, binder.queries.binding);
     }
     return switch (name) {
       case "coalesce" -> arguments.isEmpty() ? Functions.call(name) : Exprs.coalesce(arguments);

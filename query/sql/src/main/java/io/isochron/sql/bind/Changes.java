@@ -3,6 +3,7 @@ package io.isochron.sql.bind;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
+import io.isochron.core.schema.ComputedDefault;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
 import io.isochron.executor.plan.Expr;
@@ -11,7 +12,6 @@ import io.isochron.executor.plan.Plan;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.sql.Planned;
 import io.isochron.sql.Tables;
-import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.logical.Node;
 import io.isochron.sql.logical.Nodes;
@@ -21,9 +21,7 @@ import io.isochron.sql.statement.Statements;
 import io.isochron.sql.statement.TableStatements;
 import io.isochron.sql.syntax.Syntax;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
@@ -36,11 +34,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans INSERT, UPSERT, UPDATE and DELETE as queries for the rows or keys to write. */
 public final class Changes {
+  /** Whose value an INSERT sets aside in an identity column. */
+  private enum Overriding {
+    NOTHING,
+    SYSTEM_VALUE,
+    USER_VALUE
+  }
+
   private final Statement.Change change;
   private final Binding binding;
   private final Tables.Stored table;
   private final ChangeText text;
+  private final Assignments assignments;
   private String alias;
+  private Planned.Arbiters arbiters = Planned.Arbiters.KEY;
+  private List<Column> assigned = List.of();
+  private Overriding overriding = Overriding.NOTHING;
   private Planned.Conflict conflict = Planned.Conflict.REFUSE;
   private List<String> returning = List.of();
   private @Nullable Plan returned;
@@ -53,6 +62,7 @@ public final class Changes {
       throw SqlState.WRONG_OBJECT_TYPE.error("cannot change view \"" + change.table() + '"');
     }
     table = stored;
+    assignments = new Assignments(table, binding);
     alias = change.table().name();
     text = ChangeText.of(change.source());
     if (text.hasConflict() && change.verb() != Statement.Verb.INSERT) {
@@ -84,6 +94,8 @@ public final class Changes {
         columns,
         plan,
         conflict,
+        arbiters,
+        assigned,
         returning,
         returned,
         namedKeys,
@@ -92,34 +104,73 @@ public final class Changes {
         binding.resolved());
   }
 
-  private static Column column(Tables.Stored table, String name) {
-    return table
-        .schema()
-        .column(name)
-        .orElseThrow(
-            () ->
-                SqlState.UNDEFINED_COLUMN.error(
-                    "column \"%s\" of relation \"%s\" does not exist"
-                        .formatted(name, table.name())));
-  }
-
   /** Reads an INSERT up to its rows, and returns the columns that it names, if any. */
   private List<Column> readHead(Tokens tokens) {
     Statements.target(change.verb(), tokens);
     if (tokens.accept("as")) {
       alias = tokens.name();
     }
-    if (!tokens.at("(") || !tokens.peek(1).isName() || tokens.at("(", "values", "(")) {
-      return List.of();
-    }
-    List<String> names = tokens.enclosedList(tokens::name);
+    boolean lists = tokens.at("(") && tokens.peek(1).isName() && !tokens.at("(", "values", "(");
+    List<String> names = lists ? tokens.enclosedList(tokens::name) : List.of();
     TableStatements.requireDistinct(names);
-    return names.stream().map(name -> column(table, name)).toList();
+    if (tokens.accept("overriding", "system", "value")) {
+      overriding = Overriding.SYSTEM_VALUE;
+    } else if (tokens.accept("overriding", "user", "value")) {
+      overriding = Overriding.USER_VALUE;
+    }
+    return names.stream().map(assignments::column).toList();
+  }
+
+  /**
+   * The places of those of some columns whose given values count. The caller computes the others'
+   * defaults for many rows at once.
+   */
+  private List<Integer> counted(List<Column> columns, List<List<Expr>> rows) {
+    List<Integer> places = new ArrayList<>();
+    for (int i = 0; i < columns.size(); i++) {
+      int place = i;
+      Column column = columns.get(i);
+      ComputedDefault computed = table.schema().defaults().get(column.id());
+      boolean isOverridden =
+          overriding == Overriding.USER_VALUE && computed != null && computed.isIdentity();
+      boolean isDefault =
+          rows.stream().allMatch(row -> assignments.isComputed(row.get(place), column));
+      if (!isDefault && overriding == Overriding.NOTHING && assignments.isAlwaysGenerated(column)) {
+        throw SqlState.GENERATED_ALWAYS
+            .error("cannot insert a non-DEFAULT value into column \"%s\"".formatted(column.name()))
+            .with(IsochronException.Field.HINT, "Use OVERRIDING SYSTEM VALUE to override.");
+      }
+      // To an UPSERT, leaving out a value means keeping it.
+      if (!isOverridden
+          && !(isDefault
+              && (change.verb() == Statement.Verb.INSERT || table.schema().isKey(column)))) {
+        places.add(i);
+      }
+    }
+    return places;
+  }
+
+  private static <T> List<T> pick(List<T> all, List<Integer> places) {
+    return places.size() == all.size() ? all : places.stream().map(all::get).toList();
+  }
+
+  private Planned.Change insertValues(List<Column> targets, List<List<Expr>> given) {
+    List<Integer> places = counted(targets, given);
+    List<Column> columns = pick(targets, places);
+    List<List<Expr>> rows = given.stream().map(row -> pick(row, places)).toList();
+    if (text.hasConflict() || text.hasReturning()) {
+      return inserting(columns, QueryBinder.values(binding.workspace(), rows));
+    }
+    if (binding.parameters().anyInferred()) {
+      rows.forEach(row -> row.forEach(binding.parameters()::check));
+      binding.workspace().visitSubqueries(binding.parameters()::check);
+    }
+    return planned(columns, new Plan.Values(ExprTrees.types(rows.getFirst()), rows), null);
   }
 
   /** The columns for rows of some width. Without a list, those left over take their defaults. */
   private List<Column> targets(List<Column> named, int width) {
-    List<Column> all = named.isEmpty() ? table.schema().columns() : named;
+    List<Column> all = named.isEmpty() ? table.schema().visibleColumns() : named;
     if (width > all.size()) {
       throw SqlState.SYNTAX_ERROR.error(
           change.verb() + " has more expressions than target columns");
@@ -134,20 +185,13 @@ public final class Changes {
   private Planned.Change insert() {
     Tokens tokens = text.head();
     List<Column> named = readHead(tokens);
-    List<Column> all = named.isEmpty() ? table.schema().columns() : named;
+    List<Column> all = named.isEmpty() ? table.schema().visibleColumns() : named;
     List<List<Expr>> rows =
         tokens.accept("default", "values") && tokens.atEnd()
-            ? List.of(all.stream().map(Constants::defaultOf).toList())
-            : new PlainRows(tokens, all, binding).read();
+            ? List.of(all.stream().map(assignments::defaultOf).toList())
+            : new PlainRows(tokens, all, binding, assignments::defaultOf).read();
     if (rows != null) {
-      List<Column> columns = targets(named, rows.getFirst().size());
-      if (text.hasConflict() || text.hasReturning()) {
-        return inserting(columns, QueryBinder.values(binding.workspace(), rows));
-      }
-      if (binding.parameters().anyInferred()) {
-        rows.forEach(row -> row.forEach(binding.parameters()::check));
-      }
-      return planned(columns, new Plan.Values(ExprTrees.types(rows.getFirst()), rows), null);
+      return insertValues(targets(named, rows.getFirst().size()), rows);
     }
     tokens = text.head();
     readHead(tokens);
@@ -162,16 +206,17 @@ public final class Changes {
       ExprBinder binder = new ExprBinder(queries, Scope.EMPTY, "VALUES");
       List<List<Expr>> rows = new ArrayList<>();
       for (List<SqlNode> row : cells) {
-        rows.add(zip(row, columns, (cell, column) -> assign(binder, cell, column)));
+        rows.add(zip(row, columns, (cell, column) -> assignments.assign(binder, cell, column)));
         binding.parameters().learn(rows.getLast());
       }
-      return inserting(columns, QueryBinder.values(queries.workspace, rows));
+      return insertValues(columns, rows);
     }
     Relation query = queries.bind(source, Scope.EMPTY);
     List<Column> columns = targets(named, query.values().size());
     List<Expr> values = zip(query.values(), columns, Constants::assign);
     binding.parameters().learn(values);
-    return inserting(columns, query.withValues(values));
+    List<Integer> places = counted(columns, List.of(values));
+    return inserting(pick(columns, places), query.withValues(pick(values, places)));
   }
 
   /** ON CONFLICT and RETURNING see whole rows, so for them the plan fills in the defaults. */
@@ -180,7 +225,8 @@ public final class Changes {
       return planned(named, binding.plan(given), null);
     }
     List<Column> columns = table.schema().columns();
-    if (change.verb() == Statement.Verb.UPSERT && named.size() < columns.size()) {
+    if (change.verb() == Statement.Verb.UPSERT
+        && named.size() < table.schema().visibleColumns().size()) {
       throw SqlState.NOT_SUPPORTED.error(
           "RETURNING in an UPSERT of only some columns is not supported; use INSERT with ON CONFLICT");
     }
@@ -190,31 +236,32 @@ public final class Changes {
                 it ->
                     named.contains(it)
                         ? given.values().get(named.indexOf(it))
-                        : Constants.defaultOf(it))
+                        : assignments.defaultOf(it))
             .toList();
     Relation rows = new Relation(given.node(), columns.stream().map(Column::name).toList(), whole);
     if (!text.hasConflict()) {
-      return planned(columns, plan(rows, columns), null);
+      return planned(columns, plan(rows, columns, List.of()), null);
     }
-    OnConflict clause = new OnConflict(text.conflict(), table);
+    OnConflict clause = new OnConflict(text.conflict(), table, change.table().name(), assignments);
     conflict = clause.doesNothing() ? Planned.Conflict.SKIP : Planned.Conflict.UPDATE;
     if (conflict == Planned.Conflict.UPDATE) {
       showsRows();
       rows = clause.update(rows, alias, binding);
     }
+    arbiters = clause.arbiters();
     Plan plan = binding.plan(binding.workspace().materialize(rows, Nodes::hasSubquery));
     if (text.hasReturning()) {
-      returned = binding.plan(returning(written(columns)));
+      returned = binding.plan(returning(given(Planned.Change.WRITTEN, columns, binding)));
     }
     return planned(columns, plan, null);
   }
 
-  /** The rows that the caller has chosen to write. */
-  private Relation written(List<Column> columns) {
+  /** Rows that the plan's caller gives it, as the system view of a name. */
+  static Relation given(String view, List<Column> columns, Binding binding) {
     List<DataType> types = columns.stream().map(Column::type).toList();
     List<Expr.Input> inputs = types.stream().map(binding.workspace()::newColumn).toList();
     return new Relation(
-        new Node.Leaf(new Plan.SystemView(Planned.Change.WRITTEN, types), inputs),
+        new Node.Leaf(new Plan.SystemView(view, types), inputs),
         columns.stream().map(Column::name).toList(),
         List.copyOf(inputs));
   }
@@ -224,17 +271,20 @@ public final class Changes {
     Relation list =
         SelectBinder.returning(
             new QueryBinder(binding, binding.parse(text.returning())),
-            named(FromBinder.of(alias, rows)));
+            named(FromBinder.of(alias, visible(rows, table.schema()))));
     returning = list.names();
     return list;
   }
 
-  /** The plan of some columns of whole rows, and then of the list of RETURNING. */
-  private Plan plan(Relation whole, List<Column> columns) {
+  /**
+   * The plan of some columns of whole rows, of further values, and then of the list of RETURNING.
+   */
+  private Plan plan(Relation whole, List<Column> columns, List<Expr> further) {
     Relation rows =
         binding.workspace().materialize(whole, it -> text.hasReturning() || Nodes.hasSubquery(it));
     List<Expr> values = new ArrayList<>();
     columns.forEach(it -> values.add(rows.values().get(table.schema().columns().indexOf(it))));
+    values.addAll(further);
     if (text.hasReturning()) {
       values.addAll(returning(rows).values());
     }
@@ -246,18 +296,6 @@ public final class Changes {
     return IntStream.range(0, values.size())
         .mapToObj(i -> f.apply(values.get(i), columns.get(i)))
         .toList();
-  }
-
-  private static Expr assign(ExprBinder binder, SqlNode value, Column column) {
-    Syntax syntax = binder.queries.syntax;
-    Token token = syntax.value(value);
-    try {
-      return token != null && token.is("default")
-          ? Constants.defaultOf(column)
-          : Constants.assign(binder.bind(value), column);
-    } catch (IsochronException e) {
-      throw syntax.locate(e, value);
-    }
   }
 
   /** The table's rows that pass a WHERE clause, and the scope in which they have names. */
@@ -274,7 +312,8 @@ public final class Changes {
     if (where != null) {
       showsRows();
     }
-    return new Target(from.everything().withNode(Node.filter(from.node(), conditions)), scope);
+    return new Target(
+        whole(from, table.schema()).withNode(Node.filter(from.node(), conditions)), scope);
   }
 
   private FromBinder.From named(FromBinder.From rows) {
@@ -292,7 +331,8 @@ public final class Changes {
     ExprBinder binder = new ExprBinder(queries, target.scope(), "UPDATE");
     List<Column> columns = table.schema().columns();
     List<Expr> before = target.rows().values();
-    List<Expr> values = assigned(update, before, table, binder);
+    List<Expr> values = assignments.set(update, before, binder);
+    assigned = assignments.changed(before, values);
     if (IntStream.range(0, values.size())
         .anyMatch(
             i ->
@@ -300,37 +340,29 @@ public final class Changes {
                     && !ExprTrees.inputs(values.get(i)).isEmpty())) {
       showsRows();
     }
-    return planned(columns, plan(target.rows().withValues(values), columns), null);
+    List<Expr> oldKey =
+        assigned.stream().anyMatch(table.schema()::isKey)
+            ? table.schema().keyColumns().stream()
+                .map(it -> before.get(columns.indexOf(it)))
+                .toList()
+            : List.of();
+    return planned(columns, plan(target.rows().withValues(values), columns, oldKey), null);
   }
 
-  /** A row after the assignments of a SET. */
-  static List<Expr> assigned(
-      SqlUpdate update, List<Expr> before, Tables.Stored table, ExprBinder binder) {
-    QueryBinder queries = binder.queries;
-    List<Column> columns = table.schema().columns();
-    List<Expr> values = new ArrayList<>(before);
-    Set<Column> assigned = new HashSet<>();
-    for (int i = 0; i < update.getTargetColumnList().size(); i++) {
-      SqlIdentifier name = (SqlIdentifier) update.getTargetColumnList().get(i);
-      Column column = column(table, String.join(".", name.names));
-      if (!assigned.add(column)) {
-        throw queries.syntax.error(
-            SqlState.SYNTAX_ERROR,
-            "multiple assignments to same column \"" + column.name() + '"',
-            name);
-      }
-      int position = columns.indexOf(column);
-      Expr value = assign(binder, update.getSourceExpressionList().get(i), column);
-      if (table.schema().isKey(column) && !value.equals(values.get(position))) {
-        throw queries.syntax.error(
-            SqlState.NOT_SUPPORTED,
-            "UPDATE cannot change a primary key; delete the row and insert it again",
-            name);
-      }
-      values.set(position, value);
+  /** All the columns of a table's rows, even a hidden key. */
+  static Relation whole(FromBinder.From rows, Schema schema) {
+    List<Expr> values = new ArrayList<>(rows.everything().values());
+    if (schema.hasHiddenKey()) {
+      values.addAll(rows.ranges().getFirst().key());
     }
-    queries.binding.parameters().learn(values);
-    return values;
+    return new Relation(rows.node(), schema.columns().stream().map(Column::name).toList(), values);
+  }
+
+  /** Whole rows, without a hidden key. */
+  static Relation visible(Relation whole, Schema schema) {
+    int width = schema.visibleColumns().size();
+    return new Relation(
+        whole.node(), whole.names().subList(0, width), whole.values().subList(0, width));
   }
 
   private Planned.Change delete() {
@@ -338,7 +370,7 @@ public final class Changes {
     SqlDelete delete = (SqlDelete) queries.syntax.root();
     Relation rows = target(queries, delete.getAlias(), delete.getCondition()).rows();
     Schema schema = table.schema();
-    Plan plan = plan(rows, schema.keyColumns());
+    Plan plan = plan(rows, schema.keyColumns(), List.of());
     List<List<Expr>> named =
         text.hasReturning()
             ? null

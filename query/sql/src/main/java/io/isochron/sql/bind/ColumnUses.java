@@ -36,7 +36,7 @@ public final class ColumnUses {
 
   /** The fields begin with the table's columns, in their order. */
   void watch(Tables.Stored table, List<Scope.Field> fields) {
-    for (int i = 0; i < table.schema().columns().size(); i++) {
+    for (int i = 0; i < table.schema().visibleColumns().size(); i++) {
       watched.put(
           fields.get(i).column(), new Origin(table.name(), table.schema().columns().get(i).id()));
     }

@@ -119,8 +119,4 @@ final class Constants {
   static Expr assign(Expr value, Column column) {
     return fold(Exprs.assign(value, column.type(), "column \"" + column.name() + '"'));
   }
-
-  static Expr defaultOf(Column column) {
-    return assign(Exprs.untyped(column.defaultValue()), column);
-  }
 }

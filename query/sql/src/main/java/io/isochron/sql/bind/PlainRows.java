@@ -13,6 +13,7 @@ import io.isochron.sql.lex.TypeNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +29,10 @@ final class PlainRows {
   private final Tokens tokens;
   private final List<Column> columns;
   private final Binding binding;
+  private final Function<Column, Expr> defaults;
 
-  PlainRows(Tokens tokens, List<Column> columns, Binding binding) {
+  PlainRows(Tokens tokens, List<Column> columns, Binding binding, Function<Column, Expr> defaults) {
+    this.defaults = defaults;
     this.tokens = tokens;
     this.columns = columns;
     this.binding = binding;
@@ -75,7 +78,7 @@ final class PlainRows {
     Token first = tokens.peek();
     try {
       if (tokens.accept("default")) {
-        return Constants.defaultOf(column);
+        return defaults.apply(column);
       }
       boolean enclosed = tokens.accept("(");
       Expr value = value();

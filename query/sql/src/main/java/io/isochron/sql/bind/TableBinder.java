@@ -6,6 +6,7 @@ import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Schema;
 import io.isochron.executor.function.JsonReads;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Exprs;
@@ -198,7 +199,7 @@ final class TableBinder {
   From stored(String alias, TableRef table) {
     List<ScanColumn> scanned = new ArrayList<>();
     List<String> names = new ArrayList<>();
-    for (Column column : table.schema().columns()) {
+    for (Column column : table.schema().visibleColumns()) {
       scanned.add(ScanColumn.of(column));
       names.add(column.name());
     }
@@ -211,6 +212,10 @@ final class TableBinder {
         };
     scanned.addAll(hidden);
     hidden.forEach(it -> names.add(it.name().toLowerCase(Locale.ROOT)));
+    if (table.schema().hasHiddenKey()) {
+      scanned.add(ScanColumn.of(table.schema().columns().getLast()));
+      names.add(Schema.HIDDEN_KEY);
+    }
     Plan scan = new Plan.TableScan(table, scanned);
     List<Expr.Input> columns = queries.newColumns(scan.types());
     if (table.period() == Period.CURRENT) {

@@ -71,7 +71,7 @@ final class Views {
         && then instanceof Tables.Stored old
         && old.id() == table.id()) {
       List<Integer> ids = table.schema().columns().stream().map(Column::id).toList();
-      for (Column column : old.schema().columns()) {
+      for (Column column : old.schema().visibleColumns()) {
         int position = ids.indexOf(column.id());
         // One that is gone keeps its place, which a list of aliases counts on.
         Expr.Input value =

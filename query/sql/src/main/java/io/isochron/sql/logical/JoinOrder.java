@@ -3,6 +3,7 @@ package io.isochron.sql.logical;
 import io.isochron.core.schema.Schema;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Plan;
+import io.isochron.executor.plan.ScanColumn;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -119,7 +120,7 @@ final class JoinOrder {
         Schema schema = scan.table().schema();
         schema
             .keyColumns()
-            .forEach(it -> key.set(columns.get(schema.columns().indexOf(it)).index()));
+            .forEach(it -> key.set(columns.get(scan.columns().indexOf(ScanColumn.of(it))).index()));
         yield key;
       }
       case Node.Group group ->

@@ -29,7 +29,9 @@ public sealed interface Alteration {
   /** {@code OWNER TO} among other changes. */
   record SetOwner(String owner) implements Alteration {}
 
-  record AddColumn(ColumnDefinition column, boolean ifNotExists) implements Alteration {}
+  record AddColumn(
+      ColumnDefinition column, List<ConstraintDefinition> constraints, boolean ifNotExists)
+      implements Alteration {}
 
   record DropColumn(String column, boolean ifExists, boolean cascade) implements Alteration {}
 
@@ -44,4 +46,16 @@ public sealed interface Alteration {
   record ArchiveHistory(long beforeDelta) implements Alteration {}
 
   record TruncateHistory(long beforeDelta) implements Alteration {}
+
+  record OfConstraints(ConstraintAlteration change) implements Alteration {
+    @Override
+    public Pass pass() {
+      return change.drops() ? Pass.DROP : Pass.OTHER;
+    }
+
+    @Override
+    public boolean standsAlone() {
+      return change instanceof ConstraintAlteration.Rename;
+    }
+  }
 }

@@ -1,7 +1,9 @@
 package io.isochron.sql.statement;
 
+import io.isochron.core.schema.Constraint;
 import io.isochron.sql.lex.Tokens;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads CREATE INDEX and DROP INDEX. What only tunes a B-tree is taken and has no effect. */
@@ -10,11 +12,9 @@ final class IndexStatements {
 
   /** Returns null, having taken nothing, if the statement is of another kind. */
   static @Nullable Statement read(Tokens tokens) {
-    if (tokens.at("create", "unique")) {
-      throw tokens.unsupported("a unique index");
-    }
-    if (tokens.accept("create", "index")) {
-      return create(tokens);
+    boolean unique = tokens.accept("create", "unique", "index");
+    if (unique || tokens.accept("create", "index")) {
+      return create(tokens, unique);
     }
     if (!tokens.accept("drop", "index")) {
       return null;
@@ -22,11 +22,10 @@ final class IndexStatements {
     tokens.accept("concurrently");
     boolean ifExists = tokens.accept("if", "exists");
     List<TableName> names = tokens.list(() -> Statements.tableName(tokens));
-    TableStatements.cascade(tokens);
-    return new Statement.DropIndexes(names, ifExists);
+    return new Statement.DropIndexes(names, ifExists, TableStatements.cascade(tokens));
   }
 
-  private static Statement create(Tokens tokens) {
+  private static Statement create(Tokens tokens, boolean unique) {
     tokens.accept("concurrently");
     boolean ifNotExists = tokens.accept("if", "not", "exists");
     String name = tokens.at("on") && !ifNotExists ? null : tokens.name();
@@ -40,13 +39,18 @@ final class IndexStatements {
     if (tokens.accept("include")) {
       tokens.enclosedList(tokens::name);
     }
-    if (tokens.at("where")) {
-      throw tokens.unsupported("a partial index");
-    }
+    boolean nullsDistinct = ConstraintClauses.nullsDistinct(tokens);
+    Source where = tokens.accept("where") ? Source.ofExpression(tokens, Set.of()) : null;
     if (tokens.at("with") || tokens.at("tablespace")) {
       throw tokens.unsupported("this clause of CREATE INDEX");
     }
-    return new Statement.CreateIndex(name, ifNotExists, table, columns);
+    return unique
+        ? new Statement.CreateUniqueIndex(
+            ifNotExists,
+            table,
+            new ConstraintDefinition.Unique(
+                name, columns, where, nullsDistinct, true, Constraint.Timing.NOT_DEFERRABLE))
+        : new Statement.CreateIndex(name, ifNotExists, table, columns, where);
   }
 
   private static String column(Tokens tokens) {
@@ -54,6 +58,7 @@ final class IndexStatements {
     if (name == null || tokens.at("(")) {
       throw tokens.unsupported("an index on an expression");
     }
+    tokens.acceptAny("text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops");
     tokens.acceptAny("asc", "desc");
     if (tokens.accept("nulls") && !tokens.acceptAny("first", "last")) {
       throw tokens.syntaxError();

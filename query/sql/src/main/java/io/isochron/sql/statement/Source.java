@@ -1,7 +1,9 @@
 package io.isochron.sql.statement;
 
 import io.isochron.sql.lex.Lexer;
+import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
+import java.util.Set;
 
 /**
  * The text of one statement or query.
@@ -12,5 +14,24 @@ public record Source(String text, int offset) {
   /** A new reader of the text. */
   public Tokens tokens() {
     return new Tokens(new Lexer(text, offset));
+  }
+
+  /** Skips an expression, which ends with its list's item or before one of some words. */
+  public static Source ofExpression(Tokens tokens, Set<String> ends) {
+    int start = tokens.peek().start();
+    int end = start;
+    for (int depth = 0; !tokens.atEnd(); ) {
+      Token token = tokens.peek();
+      if (depth == 0 && (token.is(",") || token.is(")") || end > start && token.isAny(ends))) {
+        break;
+      }
+      depth +=
+          token.isAny(Set.of("(", "[", "case")) ? 1 : token.isAny(Set.of(")", "]", "end")) ? -1 : 0;
+      end = tokens.next().end();
+    }
+    if (end == start) {
+      throw tokens.syntaxError();
+    }
+    return new Source(tokens.lexer().text().substring(start, end), start);
   }
 }

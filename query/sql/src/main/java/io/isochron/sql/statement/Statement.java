@@ -35,7 +35,8 @@ public sealed interface Statement {
 
   record Explain(Plannable statement, boolean analyze) implements Statement {}
 
-  record Truncate(List<TableName> tables) implements Statement {
+  record Truncate(List<TableName> tables, boolean restartsIdentity, boolean cascade)
+      implements Statement {
     /** The DELETE that empties one of the tables. */
     public static Change delete(TableName table) {
       return new Change(Verb.DELETE, table, new Source("DELETE FROM " + table.quoted(), 0), true);
@@ -69,7 +70,8 @@ public sealed interface Statement {
       TableName table,
       boolean ifNotExists,
       List<ColumnDefinition> columns,
-      List<String> key,
+      ConstraintDefinition.@Nullable PrimaryKey key,
+      List<ConstraintDefinition> constraints,
       Map<String, String> options)
       implements Statement {}
 
@@ -109,10 +111,23 @@ public sealed interface Statement {
   record DropTag(String name, boolean ifExists) implements Statement {}
 
   record CreateIndex(
-      @Nullable String name, boolean ifNotExists, TableName table, List<String> columns)
+      @Nullable String name,
+      boolean ifNotExists,
+      TableName table,
+      List<String> columns,
+      @Nullable Source where)
       implements Statement {}
 
-  record DropIndexes(List<TableName> names, boolean ifExists) implements Statement {}
+  record CreateUniqueIndex(boolean ifNotExists, TableName table, ConstraintDefinition.Unique index)
+      implements Statement {}
+
+  record OfSequences(SequenceStatement definition) implements Statement {}
+
+  /** SET CONSTRAINTS, for all if none is named. */
+  record SetConstraints(List<TableName> names, boolean deferred) implements Statement {}
+
+  record DropIndexes(List<TableName> names, boolean ifExists, boolean cascade)
+      implements Statement {}
 
   record Restore(TableName table, Operand delta) implements Statement {}
 
@@ -154,6 +169,9 @@ public sealed interface Statement {
   /** What a grant is on. */
   sealed interface Granted {
     record Named(List<TableName> names) implements Granted {}
+
+    /** Some sequences, and all those in some schemas. */
+    record Sequences(List<TableName> names, List<String> schemas) implements Granted {}
 
     record AllTables(List<String> schemas) implements Granted {}
 

@@ -117,6 +117,12 @@ public final class Statements {
   private Statement statement() {
     Statement statement = tokens.peek().isAny(QUERY) ? perhapsLocking() : plannable();
     if (statement == null) {
+      statement = ConstraintClauses.setModes(tokens);
+    }
+    if (statement == null) {
+      statement = SequenceStatements.read(tokens);
+    }
+    if (statement == null) {
       statement = SessionStatements.read(tokens);
     }
     if (statement == null) {

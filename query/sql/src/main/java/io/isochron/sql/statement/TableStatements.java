@@ -1,41 +1,29 @@
 package io.isochron.sql.statement;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.isochron.core.batch.Vector;
-import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.ComputedDefault;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
-import io.isochron.executor.plan.Types;
-import io.isochron.pgvalues.ValueFormat;
-import io.isochron.pgvalues.ValueFormats;
-import io.isochron.sql.lex.Keywords;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.lex.TypeNames;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the statements that define tables and look after their history. */
 public final class TableStatements {
-  private static final Set<String> OTHER_CONSTRAINTS =
-      Keywords.of("check collate foreign generated like references unique");
-
   private final Tokens tokens;
+  private final ConstraintClauses constraintClauses;
 
   private TableStatements(Tokens tokens) {
     this.tokens = tokens;
+    constraintClauses = new ConstraintClauses(tokens);
   }
 
   /** Returns null, having taken nothing, if the statement is of another kind. */
@@ -73,8 +61,9 @@ public final class TableStatements {
     if (tokens.accept("truncate")) {
       tokens.accept("table");
       List<TableName> tables = tables();
-      tokens.acceptAny("cascade", "restrict");
-      return new Statement.Truncate(tables);
+      boolean restarts =
+          !tokens.accept("continue", "identity") && tokens.accept("restart", "identity");
+      return new Statement.Truncate(tables, restarts, cascade(tokens));
     }
     return tokens.accept("lock") ? lock() : history();
   }
@@ -162,13 +151,13 @@ public final class TableStatements {
       throw tokens.unsupported("CREATE TABLE AS");
     }
     List<ColumnDefinition> columns = new ArrayList<>();
-    List<List<String>> keys = new ArrayList<>();
+    List<ConstraintDefinition> constraints = new ArrayList<>();
     tokens.expect("(");
     do {
-      if (acceptPrimaryKey()) {
-        keys.add(tokens.enclosedList(tokens::name));
+      if (constraintClauses.comesNext()) {
+        constraints.add(constraintClauses.ofTable(constraintClauses.name()));
       } else {
-        columns.add(column(keys));
+        columns.add(column(constraints));
       }
     } while (tokens.accept(","));
     tokens.expect(")");
@@ -176,12 +165,27 @@ public final class TableStatements {
     if (tokens.at("partition") || tokens.at("inherits")) {
       throw tokens.unsupported("this clause of CREATE TABLE");
     }
-    if (keys.size() != 1) {
-      throw SqlState.INVALID_TABLE_DEFINITION.error(
-          "table \"" + table + "\" must have exactly one PRIMARY KEY");
+    if (columns.isEmpty()) {
+      throw tokens.unsupported("a table without columns");
     }
-    List<String> key = keys.getFirst();
-    return new Statement.CreateTable(table, ifNotExists, keyed(columns, key), key, options);
+    ConstraintDefinition.PrimaryKey key = null;
+    for (ConstraintDefinition constraint : constraints) {
+      if (constraint instanceof ConstraintDefinition.PrimaryKey another) {
+        if (key != null) {
+          throw SqlState.INVALID_TABLE_DEFINITION.error(
+              "multiple primary keys for table \"" + table.name() + "\" are not allowed");
+        }
+        key = another;
+      }
+    }
+    constraints.remove(key);
+    return new Statement.CreateTable(
+        table,
+        ifNotExists,
+        keyed(columns, key == null ? List.of() : key.columns()),
+        key,
+        constraints,
+        options);
   }
 
   private static List<ColumnDefinition> keyed(List<ColumnDefinition> columns, List<String> key) {
@@ -201,38 +205,40 @@ public final class TableStatements {
       }
       ColumnDefinition column = columns.get(index);
       TypeNames.requireFitForKey(column.type());
-      keyed.set(index, new ColumnDefinition(name, column.type(), true, column.defaultValue()));
+      keyed.set(index, new ColumnDefinition(name, column.type(), true, column.byDefault()));
     }
     return keyed;
   }
 
-  private boolean acceptPrimaryKey() {
-    if (tokens.accept("constraint")) {
-      tokens.name();
-    }
-    if (tokens.peek().isAny(OTHER_CONSTRAINTS) && !tokens.peek().isName()) {
-      throw tokens.unsupported(tokens.peek().text().toUpperCase(Locale.ROOT) + " in a table");
-    }
-    return tokens.accept("primary", "key");
-  }
-
-  /** Reads a column, and adds to {@code keys} if it calls itself the key. */
-  private ColumnDefinition column(List<List<String>> keys) {
+  /** Reads a column, and adds its constraints to a list. */
+  private ColumnDefinition column(List<ConstraintDefinition> constraints) {
     String name = columnName();
-    DataType type = TypeNames.readForColumn(tokens);
+    DataType serial = DefaultClauses.serial(tokens);
+    DataType type = serial != null ? serial : TypeNames.readForColumn(tokens);
+    DefaultDefinition byDefault =
+        serial == null
+            ? DefaultDefinition.NONE
+            : new DefaultDefinition.Numbered(ComputedDefault.Identity.NONE, SequenceClauses.NONE);
     boolean notNull = false;
-    String defaultValue = null;
     while (true) {
-      if (acceptPrimaryKey()) {
-        keys.add(List.of(name));
+      String constraintName = constraintClauses.name();
+      ConstraintDefinition constraint = constraintClauses.read(constraintName, name);
+      DefaultDefinition given = constraint == null ? DefaultClauses.read(tokens) : null;
+      if (constraint != null) {
+        constraints.add(constraint);
       } else if (tokens.accept("not", "null")) {
         notNull = true;
-      } else if (tokens.accept("default")) {
-        defaultValue = constant(type);
-      } else if (tokens.at("generated")) {
-        throw tokens.unsupported("a generated column");
+      } else if (given != null) {
+        if (!byDefault.equals(DefaultDefinition.NONE)) {
+          throw SqlState.SYNTAX_ERROR.error(
+              "multiple default values specified for column \"" + name + '"');
+        }
+        byDefault = given;
+      } else if (tokens.at("collate")) {
+        throw tokens.unsupported("COLLATE in a table");
       } else if (!tokens.accept("null")) {
-        return new ColumnDefinition(name, type, notNull, defaultValue);
+        return new ColumnDefinition(
+            name, type, notNull || byDefault instanceof DefaultDefinition.Numbered, byDefault);
       }
     }
   }
@@ -243,50 +249,6 @@ public final class TableStatements {
           SqlState.DUPLICATE_COLUMN, "column names that begin with sys_ are the system's");
     }
     return tokens.name();
-  }
-
-  /** A cast is taken only where leaving it out changes nothing. */
-  private @Nullable String constant(DataType type) {
-    DataType stated = TypeNames.atTypedLiteral(tokens) ? TypeNames.read(tokens) : type;
-    Token first = tokens.peek();
-    boolean literal =
-        first.kind() == Token.Kind.STRING
-            || first.kind() == Token.Kind.NUMBER
-            || first.isAny(Set.of("-", "+", "true", "false", "null"));
-    String value = literal ? tokens.value() : null;
-    if (tokens.accept("::")) {
-      stated = TypeNames.read(tokens);
-    }
-    boolean goesOn =
-        tokens.peek().kind() == Token.Kind.SYMBOL && !tokens.peek().isAny(Set.of(",", ")", ";"));
-    boolean converts =
-        !stated.equals(type)
-            && (stated.precision() != 0
-                || (stated.kind() != type.kind() && !stated.equals(DataType.TEXT)));
-    if (!literal || goesOn || converts) {
-      throw tokens.unsupported("a default other than a constant of the column's type");
-    }
-    if (value == null || first.is("null")) {
-      return null;
-    }
-    if (first.kind() == Token.Kind.STRING || first.kind() == Token.Kind.WORD) {
-      return value;
-    }
-    String number = asPrinted(value);
-    return stated.equals(type) && Types.isInteger(type.kind())
-        ? new BigDecimal(number).setScale(0, RoundingMode.HALF_UP).toPlainString()
-        : number;
-  }
-
-  /** A number stands for its value, however it is spelt. */
-  private static String asPrinted(String number) {
-    ValueFormat format = ValueFormats.text(DataType.NUMERIC, ZoneOffset.UTC);
-    byte[] written = number.getBytes(UTF_8);
-    Vector value = DataType.NUMERIC.newVector(1);
-    format.parse(written, 0, written.length, value);
-    ByteSink printed = new ByteSink();
-    format.write(value, 0, printed);
-    return new String(printed.toArray(), UTF_8);
   }
 
   private Map<String, String> options() {
@@ -326,17 +288,20 @@ public final class TableStatements {
     if (tokens.accept("owner", "to")) {
       return new Alteration.SetOwner(tokens.name());
     }
+    ConstraintAlteration change = constraintClauses.alteration();
+    if (change != null) {
+      return new Alteration.OfConstraints(change);
+    }
     if (tokens.accept("add")) {
+      if (constraintClauses.comesNext()) {
+        return new Alteration.OfConstraints(constraintClauses.addition());
+      }
       tokens.accept("column");
       boolean ifNotExists = tokens.accept("if", "not", "exists");
-      List<List<String>> keys = new ArrayList<>();
-      ColumnDefinition column = acceptPrimaryKey() ? null : column(keys);
-      if (column == null || !keys.isEmpty()) {
-        throw tokens.unsupported("changing a primary key");
-      }
-      return new Alteration.AddColumn(column, ifNotExists);
+      List<ConstraintDefinition> constraints = new ArrayList<>();
+      return new Alteration.AddColumn(column(constraints), constraints, ifNotExists);
     }
-    if (!tokens.at("drop", "constraint") && tokens.accept("drop")) {
+    if (tokens.accept("drop")) {
       tokens.accept("column");
       boolean ifExists = tokens.accept("if", "exists");
       String column = tokens.name();

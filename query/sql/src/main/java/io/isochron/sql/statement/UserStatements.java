@@ -97,6 +97,9 @@ final class UserStatements {
   }
 
   private static Statement.Granted granted(Tokens tokens) {
+    if (tokens.accept("all", "sequences", "in", "schema")) {
+      return new Statement.Granted.Sequences(List.of(), tokens.list(tokens::name));
+    }
     boolean allTables = tokens.accept("all", "tables", "in", "schema");
     boolean named = tokens.peek(1).isName() && !tokens.peek(1).isAny(Set.of("to", "from"));
     if (allTables || named && tokens.accept("schema")) {
@@ -105,8 +108,12 @@ final class UserStatements {
           ? new Statement.Granted.AllTables(schemas)
           : new Statement.Granted.Schema(schemas);
     }
+    if (named && tokens.accept("sequence")) {
+      return new Statement.Granted.Sequences(
+          tokens.list(() -> Statements.tableName(tokens)), List.of());
+    }
     if (named && tokens.peek().isAny(OTHER_OBJECTS)) {
-      throw tokens.unsupported("a right on anything but tables, views and schemas");
+      throw tokens.unsupported("a right on anything but tables, views, sequences and schemas");
     }
     tokens.accept("table");
     return new Statement.Granted.Named(tokens.list(() -> Statements.tableName(tokens)));

@@ -13,6 +13,7 @@ import io.isochron.catalog.state.ClockDoubts;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Lineage.Stretch;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Sequences;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.disk.FileKind;
 import io.isochron.core.disk.SmallFile;
@@ -72,7 +73,8 @@ class FollowedLogTest {
             Backlog.NONE,
             Audit.NONE,
             new Lineage(List.of(stretches)),
-            ClockDoubts.NONE);
+            ClockDoubts.NONE,
+            Sequences.NONE);
   }
 
   private FollowedLog start(Stretch... stretches) {

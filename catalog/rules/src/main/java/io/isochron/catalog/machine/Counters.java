@@ -1,0 +1,129 @@
+package io.isochron.catalog.machine;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.Sequence;
+import io.isochron.catalog.state.Sequences;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.DataType;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Gives out the numbers of sequences. Each range is one entry, so no crash can repeat it. */
+final class Counters {
+  /** How many numbers a catalog skips when it goes on from a log that may lack its end. */
+  private static final long SKIPPED = 1L << 32;
+
+  /** And how many more for each microsecond that is lost, which is more than any gateway uses. */
+  private static final long SKIPPED_A_MICROSECOND = 16;
+
+  /** A skip takes at most one part in so many of the numbers that are left. */
+  private static final int PARTS_OF_THE_REST = 16;
+
+  private Counters() {}
+
+  /** Returns the id of a new counter, whose first number is given. */
+  static int create(Draft draft, long first) {
+    Sequences all = draft.sequences;
+    int id = all.lastId() + 1;
+    Sequences.Counter counter = new Sequences.Counter(first, false, draft.branchOf());
+    draft.sequences =
+        new Sequences(all.byName(), Draft.persistent(all.counters()).plus(id, counter), id);
+    return id;
+  }
+
+  static void take(Draft draft, Command.TakeNumbers take) {
+    Sequence sequence = take.sequence();
+    Sequence.Options options = sequence.options();
+    Sequences.Counter counter = counterOf(draft, sequence, take.write());
+    long first = counter.last();
+    if (counter.isCalled() && options.stepsBetween(first, options.end()) > 0) {
+      first += options.increment();
+    } else if (counter.isCalled() && options.cycles()) {
+      first = options.increment() > 0 ? options.min() : options.max();
+    } else if (counter.isCalled()) {
+      throw SqlState.SEQUENCE_EXHAUSTED.error(
+          "nextval: reached %s value of sequence \"%s\" (%d)"
+              .formatted(
+                  options.increment() > 0 ? "maximum" : "minimum", sequence.name(), options.end()));
+    }
+    long last = first + (options.available(first, take.count()) - 1) * options.increment();
+    put(draft, sequence, last, true);
+    draft.answer = first;
+  }
+
+  static void set(Draft draft, Command.SetCounter set) {
+    var _ = counterOf(draft, set.sequence(), set.write());
+    put(draft, set.sequence(), set.value(), set.isCalled());
+  }
+
+  private static Sequences.Counter counterOf(Draft draft, Sequence sequence, long write) {
+    OpenWrite open = draft.writes.get(write);
+    Map<String, Sequence> own = open == null ? Map.of() : open.definitions().edits().sequences();
+    if (!sequence.equals(
+        own.getOrDefault(sequence.name(), draft.sequences.byName().get(sequence.name())))) {
+      throw SqlState.ROLLED_BACK.error(
+          "sequence \"%s\" has been changed meanwhile; try again".formatted(sequence.name()));
+    }
+    return draft.sequences.counterOf(sequence);
+  }
+
+  private static void put(Draft draft, Sequence sequence, long last, boolean isCalled) {
+    Sequences all = draft.sequences;
+    Sequences.Counter counter =
+        new Sequences.Counter(last, isCalled, all.counterOf(sequence).madeBy());
+    draft.sequences =
+        all.withCounters(Draft.persistent(all.counters()).plus(sequence.counter(), counter));
+  }
+
+  /** Forgets the counters that no sequence has, or can get back. */
+  static void forgetUnused(Draft draft) {
+    Sequences all = draft.sequences;
+    Set<Integer> used =
+        all.byName().values().stream().map(Sequence::counter).collect(Collectors.toSet());
+    List<Integer> unused =
+        all.counters().entrySet().stream()
+            .filter(
+                it ->
+                    !used.contains(it.getKey())
+                        && !draft.writes.containsKey(it.getValue().madeBy()))
+            .map(Map.Entry::getKey)
+            .toList();
+    draft.sequences = all.withCounters(Draft.persistent(all.counters()).minusAll(unused));
+  }
+
+  /** Moves each sequence past the numbers that lost entries may have given out. */
+  static void skipLost(Draft draft, long lostMicros) {
+    for (Sequence sequence : draft.sequences.byName().values()) {
+      Sequence.Options options = sequence.options();
+      Sequences.Counter counter = draft.sequences.counterOf(sequence);
+      long left = options.stepsBetween(counter.last(), usableEnd(draft, sequence));
+      long steps =
+          Math.min(
+              SKIPPED + SKIPPED_A_MICROSECOND * Math.max(0, lostMicros), left / PARTS_OF_THE_REST);
+      put(draft, sequence, counter.last() + steps * options.increment(), counter.isCalled());
+    }
+  }
+
+  /** A sequence's last number that fits each integer column whose default it is. */
+  private static long usableEnd(Draft draft, Sequence sequence) {
+    long most = Long.MAX_VALUE;
+    for (Table table : draft.tables.values()) {
+      for (var computed : table.schema().defaults().entrySet()) {
+        DataType type = table.schema().column(computed.getKey()).type();
+        if (computed.getValue().uses(sequence.id())) {
+          most =
+              Math.min(
+                  most,
+                  type.equals(DataType.SMALLINT)
+                      ? Short.MAX_VALUE
+                      : type.equals(DataType.INTEGER) ? Integer.MAX_VALUE : most);
+        }
+      }
+    }
+    return Math.clamp(sequence.options().end(), -most - 1, most);
+  }
+}

@@ -1,0 +1,106 @@
+package io.isochron.catalog.machine;
+
+import io.isochron.catalog.ColumnChange;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.ConstraintChange;
+import io.isochron.catalog.state.Reference;
+import io.isochron.catalog.state.Sequence;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Constraint;
+import io.isochron.core.schema.Schema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * Keeps foreign keys and sequences from naming what is gone. It looks at what a definition has
+ * left, and so covers every way of dropping something.
+ */
+final class Dependents {
+  private Dependents() {}
+
+  /** Drops what the command has left without its table, column or key, or else refuses it. */
+  static void follow(Draft draft, Command.Definition command) {
+    if (draft.entryFormat < 3) {
+      return;
+    }
+    boolean cascade = cascades(command);
+    for (Table table : draft.tables.values()) {
+      for (Constraint.ForeignKey key : table.schema().constraints(Constraint.ForeignKey.class)) {
+        if (table.droppedAt() == 0 && !hasParent(draft, key)) {
+          if (!cascade) {
+            throw SqlState.DEPENDED_ON.error(
+                "cannot drop what constraint %s on table %s depends on; drop that constraint first, or add CASCADE"
+                    .formatted(key.name(), table.name()));
+          }
+          Constraints.change(
+              draft,
+              new Command.ChangeConstraints(
+                  table.id(), new ConstraintChange.Drop(key.name(), false)));
+        }
+      }
+    }
+    for (Sequence sequence : draft.sequences.byName().values()) {
+      if (sequence.ownedBy() != null && !exists(draft, sequence.ownedBy())) {
+        SequenceRules.drop(draft, sequence, cascade);
+      }
+    }
+    requireNoSequenceNamed(draft, command);
+  }
+
+  private static void requireNoSequenceNamed(Draft draft, Command.Definition command) {
+    String name =
+        switch (command) {
+          case Command.CreateTable create -> create.name();
+          case Command.CreateView create -> create.view().name();
+          default -> null;
+        };
+    if (name != null && draft.sequences.byName().containsKey(name)) {
+      throw SqlState.DUPLICATE_TABLE.error("relation \"%s\" already exists".formatted(name));
+    }
+  }
+
+  private static boolean cascades(Command.Definition command) {
+    return switch (command) {
+      case Command.DropTable drop -> drop.cascade();
+      case Command.RebuildTable rebuild -> rebuild.cascade();
+      case Command.ChangeColumns it ->
+          it.change() instanceof ColumnChange.Drop drop && drop.cascade();
+      case Command.ChangeConstraints it ->
+          it.change() instanceof ConstraintChange.Drop drop && drop.cascade();
+      default -> false;
+    };
+  }
+
+  static boolean exists(Draft draft, Sequence.Owner column) {
+    Table table = draft.tables.get(column.table());
+    return table != null
+        && table.droppedAt() == 0
+        && table.schema().columns().stream().anyMatch(it -> it.id() == column.column());
+  }
+
+  private static boolean hasParent(Draft draft, Constraint.ForeignKey key) {
+    Table parent = draft.tables.get(key.parent());
+    return parent != null
+        && parent.droppedAt() == 0
+        && parent.schema().identifiesRowsBy(key.parentColumns());
+  }
+
+  /** Has the foreign keys and sequences that name a table's columns follow them to other ids. */
+  static void move(Draft draft, int from, int to, IntUnaryOperator columns) {
+    for (Reference reference : Reference.to(from, draft.tables.values())) {
+      Schema schema = draft.table(reference.child().id()).schema();
+      List<Constraint> all = new ArrayList<>(schema.constraints());
+      all.set(all.indexOf(reference.key()), reference.key().withParent(to, columns));
+      Constraints.reshape(draft, reference.child().id(), schema.withConstraints(List.copyOf(all)));
+    }
+    for (Sequence sequence : draft.sequences.byName().values()) {
+      Sequence.Owner owner = sequence.ownedBy();
+      if (owner != null && owner.table() == from) {
+        SequenceRules.put(
+            draft, sequence.withOwner(new Sequence.Owner(to, columns.applyAsInt(owner.column()))));
+      }
+    }
+  }
+}

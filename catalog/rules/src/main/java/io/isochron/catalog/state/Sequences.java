@@ -1,0 +1,46 @@
+package io.isochron.catalog.state;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * All sequences. Only their definitions belong to transactions.
+ *
+ * @param counters by id, also those of the sequences that open writes have made
+ * @param lastId the last that a sequence or a counter has been given
+ */
+public record Sequences(Map<String, Sequence> byName, Map<Integer, Counter> counters, int lastId) {
+  public static final Sequences NONE = new Sequences(Map.of(), Map.of(), 0);
+
+  /**
+   * How far a sequence has got.
+   *
+   * @param isCalled whether {@code last} has been given out, or else is the next number
+   * @param madeBy a write; while that is open, a savepoint of it may still need the counter
+   */
+  public record Counter(long last, boolean isCalled, long madeBy) {}
+
+  public Optional<Sequence> find(int id) {
+    return byName.values().stream().filter(it -> it.id() == id).findAny();
+  }
+
+  /** The sequence of a serial or identity column. */
+  public Optional<Sequence> ownedBy(int table, int column) {
+    Sequence.Owner owner = new Sequence.Owner(table, column);
+    return byName.values().stream().filter(it -> owner.equals(it.ownedBy())).findFirst();
+  }
+
+  public Counter counterOf(Sequence sequence) {
+    return requireNonNull(counters.get(sequence.counter()));
+  }
+
+  public Sequences withDefinitions(Map<String, Sequence> changed) {
+    return new Sequences(changed, counters, lastId);
+  }
+
+  public Sequences withCounters(Map<Integer, Counter> changed) {
+    return new Sequences(byName, changed, lastId);
+  }
+}

@@ -1,0 +1,190 @@
+package io.isochron.gateway.change;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.ConstraintChange;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Sequence;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.Vector;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.ComputedDefault;
+import io.isochron.core.schema.StoredExpression;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.ExprTrees;
+import io.isochron.gateway.constraint.Expressions;
+import io.isochron.gateway.constraint.LatestRows;
+import io.isochron.gateway.constraint.Violations;
+import io.isochron.gateway.read.VolatileCalls;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.sql.VolatileFunction;
+import io.isochron.sql.bind.StoredExpressions;
+import io.isochron.sql.statement.ColumnDefinition;
+import io.isochron.sql.statement.ConstraintAlteration;
+import io.isochron.sql.statement.DefaultDefinition;
+import io.isochron.sql.statement.SequenceClauses;
+import io.isochron.sql.statement.Source;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Defines the defaults of columns: constants, expressions, serials and identities. It blocks. */
+final class ColumnDefaults {
+  private ColumnDefaults() {}
+
+  /**
+   * Checks a default that needs no sequence of its own. One that always has the same value becomes
+   * a constant, in a form that means the same in every time zone.
+   */
+  static ConstraintChange.SetDefault define(
+      SessionState session, CatalogState state, Column column, DefaultDefinition given) {
+    if (!(given instanceof DefaultDefinition.Expression(Source source))) {
+      return new ConstraintChange.SetDefault(column.name(), null, null);
+    }
+    StoredExpression stored =
+        StoredExpressions.defineDefault(
+            source,
+            column,
+            session.settings().zone(),
+            name -> VolatileCalls.sequenceNamed(session, state, name).id());
+    Expr value = StoredExpressions.value(stored, column);
+    if (ExprTrees.walk(value).anyMatch(Expr.SessionCall.class::isInstance)) {
+      return new ConstraintChange.SetDefault(
+          column.name(), null, new ComputedDefault(stored, ComputedDefault.Identity.NONE));
+    }
+    String constant =
+        Violations.text(column.type(), Expressions.compute(session, value, 1), ZoneOffset.UTC);
+    return new ConstraintChange.SetDefault(column.name(), constant, null);
+  }
+
+  /** The same for a column that is yet to be made. */
+  static ConstraintChange.SetDefault define(
+      SessionState session, CatalogState state, ColumnDefinition given) {
+    return define(
+        session,
+        state,
+        new Column(0, given.name(), given.type(), given.notNull(), null),
+        given.byDefault());
+  }
+
+  /**
+   * Gives a column that has just been made its default, unless that is a constant, which it has.
+   */
+  static void complete(
+      HeldTable held, String name, DefaultDefinition given, ConstraintChange.SetDefault defined) {
+    if (given instanceof DefaultDefinition.Numbered) {
+      set(held, name, given);
+    } else if (defined.computed() != null) {
+      held.change(defined);
+    }
+  }
+
+  static void set(HeldTable held, String name, DefaultDefinition given) {
+    Column column = ConstraintDefinitions.column(held.table(), name);
+    ComputedDefault old = held.schema().defaults().get(column.id());
+    String subject = subject(held, name);
+    if (!(given instanceof DefaultDefinition.Numbered numbered)) {
+      if (old != null && old.isIdentity()) {
+        throw SqlState.SYNTAX_ERROR.error(subject + " is an identity column");
+      }
+      held.change(define(held.session(), held.state(), column, given));
+    } else if (!column.notNull()) {
+      throw SqlState.UNAVAILABLE.error(
+          subject + " must be declared NOT NULL before identity can be added");
+    } else if (old != null || column.defaultValue() != null) {
+      throw SqlState.UNAVAILABLE.error(
+          subject
+              + (old != null && old.isIdentity()
+                  ? " is already an identity column"
+                  : " already has a default value"));
+    } else {
+      held.change(
+          new ConstraintChange.SetDefault(
+              name, null, SequenceDefinitions.createFor(held, column, numbered)));
+    }
+  }
+
+  static void alterIdentity(HeldTable held, ConstraintAlteration.AlterIdentity alter) {
+    ComputedDefault old =
+        identity(held, alter.column()).orElseThrow(() -> noIdentity(held, alter.column()));
+    if (!alter.sequence().equals(SequenceClauses.NONE)) {
+      SequenceDefinitions.alter(
+          held.session(), held.state(), sequence(held, old), alter.sequence());
+    }
+    if (alter.identity() != null) {
+      held.change(
+          new ConstraintChange.SetDefault(
+              alter.column(), null, new ComputedDefault(old.expression(), alter.identity())));
+    }
+  }
+
+  static void dropIdentity(HeldTable held, String column, boolean ifExists) {
+    Optional<ComputedDefault> old = identity(held, column);
+    if (old.isPresent()) {
+      held.change(new ConstraintChange.SetDefault(column, null, null));
+      held.submit(new Command.DropSequences(List.of(sequence(held, old.get()).name()), false));
+    } else if (!ifExists) {
+      throw noIdentity(held, column);
+    }
+  }
+
+  /** The value that all the old rows get in a new column; null if each gets its own. */
+  static @Nullable Vector sharedValue(
+      SessionState session, ColumnDefinition given, ConstraintChange.SetDefault defined) {
+    if (given.byDefault() instanceof DefaultDefinition.Numbered) {
+      return null;
+    } else if (defined.computed() == null) {
+      return ChangeLayout.defaultOf(given.type(), defined.constant(), ZoneOffset.UTC);
+    }
+    Expr value =
+        StoredExpressions.value(
+            defined.computed().expression(),
+            new Column(0, given.name(), given.type(), false, null));
+    return VolatileFunction.isCalledBy(value) ? null : Expressions.compute(session, value, 1);
+  }
+
+  /**
+   * Gives every row the default of a column that has just been added, where each gets another
+   * value.
+   */
+  static void fill(HeldTable held, Column added) {
+    Table table = held.table();
+    List<Column> columns = table.schema().columns();
+    List<Column> others = columns.stream().filter(it -> it.id() != added.id()).toList();
+    held.session().transaction().overlay().requireUnshared(table);
+    TableWriter writer = new TableWriter(held.session(), table);
+    try (LatestRows latest = new LatestRows(held.session())) {
+      writer.assignsOnly(List.of(added.id()));
+      ChangeLayout layout = writer.layout(others);
+      latest
+          .run(LatestRows.scan(table, others))
+          .drain(rows -> writer.add(layout.asNewRows(layout.arrange(rows, ColumnIds.UPSERT))));
+      var _ = writer.finish();
+    } finally {
+      writer.fail();
+    }
+  }
+
+  private static Optional<ComputedDefault> identity(HeldTable held, String column) {
+    return Optional.ofNullable(held.schema().defaults().get(held.table().column(column).id()))
+        .filter(ComputedDefault::isIdentity);
+  }
+
+  private static Sequence sequence(HeldTable held, ComputedDefault identity) {
+    return held.state()
+        .sequences()
+        .find(identity.expression().sequences().values().iterator().next())
+        .orElseThrow();
+  }
+
+  private static IsochronException noIdentity(HeldTable held, String column) {
+    return SqlState.UNAVAILABLE.error(subject(held, column) + " is not an identity column");
+  }
+
+  private static String subject(HeldTable held, String column) {
+    return "column \"%s\" of relation \"%s\"".formatted(column, held.bareName());
+  }
+}

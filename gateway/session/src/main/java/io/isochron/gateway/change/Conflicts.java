@@ -1,0 +1,151 @@
+package io.isochron.gateway.change;
+
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.run.MemoryBudget.Account.Hold;
+import io.isochron.core.schema.Constraint;
+import io.isochron.executor.Query;
+import io.isochron.executor.plan.Plan;
+import io.isochron.executor.rows.Rows;
+import io.isochron.executor.rows.Selection;
+import io.isochron.gateway.constraint.Expressions;
+import io.isochron.gateway.constraint.LatestRows;
+import io.isochron.gateway.constraint.UniqueConflicts;
+import io.isochron.gateway.read.Run;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.sql.Planned;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Chooses the rows that an INSERT with ON CONFLICT writes. One thread at a time; it blocks. */
+final class Conflicts implements AutoCloseable {
+  private final Planned.Change change;
+  private final Run run;
+  private final TableWriter writer;
+  private final ChangeLayout layout;
+  private final LatestRows latest;
+  private final Hold memory;
+  private final List<UniqueConflicts> uniques = new ArrayList<>();
+
+  /** For each of those, the numbers of the values that the statement has written. */
+  private final List<BitSet> written = new ArrayList<>();
+
+  Conflicts(
+      SessionState session,
+      Planned.Change change,
+      Run run,
+      TableWriter writer,
+      ChangeLayout layout) {
+    this.change = change;
+    this.run = run;
+    this.writer = writer;
+    this.layout = layout;
+    latest = new LatestRows(session);
+    memory = session.memory().hold("the keys of a statement");
+    for (Constraint.Unique unique : change.arbiters().uniques()) {
+      uniques.add(new UniqueConflicts(session, latest, writer.table().id(), unique, memory));
+      written.add(new BitSet());
+    }
+  }
+
+  /**
+   * Writes what comes of some of the plan's rows, and returns the whole rows that it has written.
+   */
+  Rows write(Rows proposed) {
+    if (change.conflict() == Planned.Conflict.SKIP) {
+      return writeNew(proposed);
+    }
+    Plan merge = change.arbiters().merge();
+    if (merge != null) {
+      return writeMerged(proposed, merge);
+    }
+    int[] chosen = writer.claimOnce(changes(proposed).keys(), wanted(proposed));
+    Rows kept = proposed.select(chosen, chosen.length).columnRange(0, change.columns().size());
+    if (kept.count() > 0) {
+      writer.add(changes(kept));
+    }
+    return kept;
+  }
+
+  private Rows writeNew(Rows proposed) {
+    List<UniqueConflicts.Found> found = uniques.stream().map(it -> it.find(proposed)).toList();
+    IntPredicate claims = row -> claimValues(found, row);
+    Batch all = changes(proposed);
+    writer.test(all, ChangeLayout.Locator.NOWHERE);
+    int[] chosen =
+        change.arbiters().key()
+            ? writer.claimAbsent(all.keys(), claims)
+            : IntStream.range(0, proposed.count()).filter(claims).toArray();
+    Rows kept = proposed.select(chosen, chosen.length);
+    if (kept.count() > 0 && change.arbiters().key()) {
+      writer.add(changes(kept));
+    } else if (kept.count() > 0) {
+      writer.insert(changes(kept), layout);
+    }
+    return kept;
+  }
+
+  /** Takes a row's values for it, unless another row has one of them. */
+  private boolean claimValues(List<UniqueConflicts.Found> found, int row) {
+    for (int i = 0; i < found.size(); i++) {
+      int number = found.get(i).numbers()[row];
+      if (number != UniqueConflicts.EXEMPT
+          && (found.get(i).isPresent(row) || written.get(i).get(number))) {
+        return false;
+      }
+    }
+    for (int i = 0; i < found.size(); i++) {
+      if (found.get(i).numbers()[row] != UniqueConflicts.EXEMPT) {
+        written.get(i).set(found.get(i).numbers()[row]);
+      }
+    }
+    return true;
+  }
+
+  private Rows writeMerged(Rows proposed, Plan merge) {
+    writer.test(changes(proposed), ChangeLayout.Locator.NOWHERE);
+    UniqueConflicts.Found found = uniques.getFirst().find(proposed);
+    Run both = run.with(Planned.Arbiters.MET, proposed.beside(found.present()));
+    Rows merged = Expressions.gather(merge.types(), Query.prepare(merge).run(both)::drain);
+    LongVector wanted = wanted(merged);
+    for (int row = 0; row < merged.count(); row++) {
+      int number = found.numbers()[row];
+      if (number != UniqueConflicts.EXEMPT) {
+        if (written.getFirst().get(number)) {
+          throw TableWriter.affectedTwice();
+        }
+        written.getFirst().set(number, !wanted.isNull(row) && wanted.get(row) != 0);
+      }
+    }
+    Selection kept = new Selection(merged.count());
+    kept.keepTrue(wanted);
+    Rows whole = merged.columnRange(0, proposed.width());
+    Rows inserted = kept.copy().keep(at -> !found.isPresent(kept.get(at))).of(whole);
+    Rows updated = kept.copy().keep(at -> found.isPresent(kept.get(at))).of(whole);
+    if (inserted.count() > 0) {
+      writer.insert(changes(inserted), layout);
+    }
+    if (updated.count() > 0) {
+      writer.add(changes(updated));
+    }
+    return kept.of(whole);
+  }
+
+  private static LongVector wanted(Rows merged) {
+    return (LongVector) merged.column(merged.width() - 1);
+  }
+
+  private Batch changes(Rows whole) {
+    return layout.arrange(whole, ColumnIds.UPSERT);
+  }
+
+  @Override
+  public void close() {
+    latest.close();
+    memory.close();
+  }
+}

@@ -1,0 +1,158 @@
+package io.isochron.gateway.change;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.ComputedDefault;
+import io.isochron.core.schema.Constraint;
+import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Schema;
+import io.isochron.core.schema.StoredExpression;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.ExprTrees;
+import io.isochron.executor.plan.Exprs;
+import io.isochron.executor.plan.Plan;
+import io.isochron.executor.rows.Rows;
+import io.isochron.gateway.constraint.Checks;
+import io.isochron.gateway.constraint.Expressions;
+import io.isochron.gateway.constraint.LatestRows;
+import io.isochron.gateway.constraint.Validation;
+import io.isochron.gateway.constraint.Violations;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.sql.VolatileFunction;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Gives a table another key, or other values, by copying its rows into a table that succeeds it
+ * within the same write. It blocks.
+ */
+final class Rebuild {
+  private Rebuild() {}
+
+  /** The same columns and rules, with a hidden key in place of any other. */
+  static Schema withHiddenKey(Schema schema, int nthColumn) {
+    Column key =
+        new Column(ColumnIds.of(nthColumn, true), Schema.HIDDEN_KEY, DataType.UUID, true, null);
+    String call = VolatileFunction.SYS_NEW_ROW.sqlName() + "()";
+    List<Constraint> others =
+        schema.constraints().stream().filter(it -> !(it instanceof Constraint.PrimaryKey)).toList();
+    return new Schema(
+            Stream.concat(schema.columns().stream(), Stream.of(key)).toList(),
+            List.of(key.id()),
+            0,
+            schema.defaults(),
+            others)
+        .withDefault(
+            key,
+            null,
+            new ComputedDefault(
+                new StoredExpression(call, "UTC", Map.of(), Map.of()),
+                ComputedDefault.Identity.NONE));
+  }
+
+  static void addKey(HeldTable held, Constraint.PrimaryKey key) {
+    Schema old = held.schema();
+    List<Column> columns =
+        old.visibleColumns().stream()
+            .map(
+                it ->
+                    new Column(
+                        it.id(),
+                        it.name(),
+                        it.type(),
+                        it.notNull() || key.columns().contains(it.id()),
+                        it.defaultValue()))
+            .toList();
+    List<Constraint> constraints =
+        Stream.concat(old.constraints().stream(), Stream.of(key)).toList();
+    run(
+        held,
+        new Schema(columns, key.columns(), 0, old.defaults(), constraints).withColumns(columns),
+        Map.of(),
+        false);
+  }
+
+  static void dropKey(HeldTable held, boolean cascade) {
+    Table table = held.table();
+    run(held, withHiddenKey(table.schema(), table.idsUsed()), Map.of(), cascade);
+  }
+
+  /**
+   * Rebuilds a table under a schema in which its columns keep their ids. Only the key and NOT NULL
+   * are checked, so the caller validates the constraints of any column that it gives other values.
+   *
+   * @param values for some ids of the new schema, an expression over all the old columns
+   */
+  static void run(HeldTable held, Schema schema, Map<Integer, Expr> values, boolean cascade) {
+    SessionState session = held.session();
+    Table old = held.table();
+    if (session.transaction().checks().concern(old.id())) {
+      Checks.runAll(session);
+    }
+    session.transaction().overlay().requireUnshared(old);
+    session.transaction().mayTakeLong();
+    List<Column> columns = old.schema().hasHiddenKey() ? schema.columns() : schema.visibleColumns();
+    List<Column> source = old.schema().columns();
+    List<Expr> copied =
+        columns.stream()
+            .map(
+                it ->
+                    values.containsKey(it.id())
+                        ? requireNonNull(values.get(it.id()))
+                        : Expressions.inputs(List.of(it.id()), source).getFirst())
+            .toList();
+    try (LatestRows before = new LatestRows(session)) {
+      held.submit(new Command.RebuildTable(old.id(), schema, cascade));
+      if (!schema.hasHiddenKey()) {
+        requireKey(
+            held,
+            before,
+            old,
+            schema.keyColumns().stream().map(it -> copied.get(columns.indexOf(it))).toList());
+      }
+      TableWriter writer = new TableWriter(session, held.table());
+      try {
+        writer.skipConstraints();
+        ChangeLayout layout = writer.layout(columns);
+        before
+            .run(select(old, copied))
+            .drain(rows -> writer.add(layout.arrange(rows, ColumnIds.UPSERT)));
+        var _ = writer.finish();
+      } finally {
+        writer.fail();
+      }
+    }
+  }
+
+  /** Expressions over all of a table's columns, as a plan that reads only those that they need. */
+  private static Plan select(Table table, List<Expr> values) {
+    List<Integer> read =
+        values.stream().flatMap(it -> ExprTrees.inputs(it).stream().boxed()).distinct().toList();
+    return new Plan.Project(
+        LatestRows.scan(table, read.stream().map(table.schema().columns()::get).toList()),
+        ExprTrees.map(
+            values,
+            it ->
+                ExprTrees.mapInputs(
+                    it, input -> new Expr.Input(read.indexOf(input.index()), input.type()))));
+  }
+
+  private static void requireKey(HeldTable held, LatestRows before, Table old, List<Expr> key) {
+    Table table = held.table();
+    Plan keys = select(old, key);
+    List<Expr> parts = ExprTrees.columns(keys.types());
+    // A NULL is refused as it is copied.
+    Plan whole = new Plan.Filter(keys, Exprs.not(Exprs.or(ExprTrees.map(parts, Expr.IsNull::new))));
+    Rows value = before.first(Validation.repeated(whole, parts));
+    if (value != null) {
+      throw Violations.of(held.session(), held.state())
+          .duplicateInOldRows(
+              table, Violations.keyName(held.state(), table), table.schema().keyIds(), value);
+    }
+  }
+}

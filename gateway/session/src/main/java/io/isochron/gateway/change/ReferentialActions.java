@@ -1,0 +1,166 @@
+package io.isochron.gateway.change;
+
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.Constraint;
+import io.isochron.core.schema.Constraint.Action;
+import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Schema;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.ExprTrees;
+import io.isochron.executor.plan.Exprs;
+import io.isochron.executor.rows.Rows;
+import io.isochron.gateway.constraint.Checks;
+import io.isochron.gateway.constraint.Departures;
+import io.isochron.gateway.constraint.Expressions;
+import io.isochron.gateway.constraint.LatestRows;
+import io.isochron.gateway.constraint.LatestRows.Values;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.session.ValueSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * ON DELETE and ON UPDATE: changes the rows that refer to what a statement has removed. It blocks.
+ */
+final class ReferentialActions {
+  private final SessionState session;
+  private final Deque<Departures> waiting = new ArrayDeque<>();
+
+  private ReferentialActions(SessionState session) {
+    this.session = session;
+  }
+
+  /** Takes over the departures, and also acts on those that its own changes cause. */
+  static void run(SessionState session, List<Departures> departures) {
+    ReferentialActions actions = new ReferentialActions(session);
+    actions.waiting.addAll(departures);
+    try {
+      while (!actions.waiting.isEmpty()) {
+        try (Departures gone = actions.waiting.remove()) {
+          actions.act(gone, true);
+          actions.act(gone, false);
+        }
+      }
+    } finally {
+      actions.waiting.forEach(Departures::close);
+    }
+  }
+
+  private void act(Departures gone, boolean ofDeleted) {
+    Constraint.ForeignKey key = gone.reference().key();
+    ValueSet set = ofDeleted ? gone.deleted() : gone.updated();
+    Action action = ofDeleted ? key.onDelete() : key.onUpdate();
+    if (set.isEmpty()) {
+      return;
+    }
+    if (action == Action.NO_ACTION || action == Action.RESTRICT && set.isEverything()) {
+      gone.leaveToCheck(session, set);
+      return;
+    }
+    Checks.lockChild(session, gone.reference().child().id());
+    try (LatestRows latest = new LatestRows(session)) {
+      Table child = latest.table(gone.reference().child().id());
+      if (!child.schema().constraints().contains(key)) {
+        throw SqlState.ROLLED_BACK.error(
+            "constraint \"%s\" has been changed meanwhile; retry the transaction"
+                .formatted(key.name()));
+      }
+      if (set.isEverything()) {
+        throw SqlState.LIMIT_EXCEEDED.error(
+            "this statement changes too many rows for the action of constraint \"%s\"; change fewer at a time"
+                .formatted(key.name()));
+      }
+      Values values = Values.of(set);
+      if (ofDeleted) {
+        // A COPY may have put a row back after deleting it.
+        values = latest.missing(latest.table(key.parent()), key.parentColumns(), values);
+      }
+      if (action == Action.RESTRICT) {
+        Checks.requireUnreferenced(session, latest, gone.reference(), values);
+      } else {
+        new Children(child, key, action, ofDeleted).change(latest, values);
+      }
+    }
+    if (action == Action.SET_DEFAULT) {
+      gone.leaveToCheck(session, set);
+    }
+  }
+
+  /** One action on one table. That counts as changed only if it has a row to change. */
+  private final class Children {
+    private final Table child;
+    private final Constraint.ForeignKey key;
+    private final Action action;
+    private final boolean deletes;
+    private final List<Column> columns;
+    private @Nullable TableWriter writer;
+
+    Children(Table child, Constraint.ForeignKey key, Action action, boolean ofDeleted) {
+      this.child = child;
+      this.key = key;
+      this.action = action;
+      deletes = ofDeleted && action == Action.CASCADE;
+      Schema schema = child.schema();
+      columns =
+          schema.columns().stream()
+              .filter(it -> !deletes || schema.isKey(it) || key.columns().contains(it.id()))
+              .toList();
+    }
+
+    void change(LatestRows latest, Values values) {
+      try {
+        latest.matching(child, columns, key.columns(), values, rows -> write(rows, values.types()));
+        if (writer != null) {
+          waiting.addAll(writer.finishUnchecked());
+        }
+      } finally {
+        if (writer != null) {
+          writer.fail();
+        }
+      }
+    }
+
+    private void write(Rows rows, List<DataType> valueTypes) {
+      if (writer == null) {
+        writer = new TableWriter(session, child);
+        if (!deletes) {
+          writer.assignsOnly(key.columns());
+        }
+      }
+      ChangeLayout layout = writer.layout(columns);
+      Batch before = layout.arrange(rows, ColumnIds.DELETE);
+      if (deletes) {
+        writer.add(layout.asNewRows(before));
+        return;
+      }
+      List<DataType> types =
+          Stream.concat(Expressions.types(columns).stream(), valueTypes.stream()).toList();
+      List<Expr> inputs = ExprTrees.columns(types);
+      List<Expr> after = columns.stream().map(column -> valueOf(column, inputs, layout)).toList();
+      writer.update(
+          before.keys(),
+          layout.arrange(Expressions.compute(session, after, types, rows), ColumnIds.UPSERT));
+    }
+
+    /** The inputs are the row, its parent's old values, and after an update the new ones. */
+    private Expr valueOf(Column column, List<Expr> inputs, ChangeLayout layout) {
+      int place = key.columns().indexOf(column.id());
+      if (place < 0) {
+        return inputs.get(columns.indexOf(column));
+      } else if (action == Action.CASCADE) {
+        Expr value = inputs.get(columns.size() + key.columns().size() + place);
+        return Exprs.assign(value, column.type(), "column \"" + column.name() + '"');
+      }
+      return action == Action.SET_NULL
+          ? new Expr.Literal(column.type(), null)
+          : layout.defaultExpression(column);
+    }
+  }
+}

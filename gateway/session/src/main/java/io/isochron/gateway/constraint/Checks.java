@@ -1,0 +1,235 @@
+package io.isochron.gateway.constraint;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Reference;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.Constraint;
+import io.isochron.executor.rows.KeyTable;
+import io.isochron.executor.rows.Rows;
+import io.isochron.gateway.constraint.LatestRows.Values;
+import io.isochron.gateway.session.PendingChecks.Cause;
+import io.isochron.gateway.session.PendingChecks.Item;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.session.Transaction;
+import io.isochron.gateway.session.ValueSet;
+import io.isochron.pgwire.Result;
+import io.isochron.sql.statement.Statement;
+import io.isochron.sql.statement.TableName;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks unique constraints and foreign keys for the values that a write has touched, once their
+ * rows are staged. It blocks.
+ *
+ * <p>A table has one writer, so nobody can add a duplicate meanwhile. Whoever takes a value from a
+ * foreign key's parent takes the child table too, so the child's writers need no lock on the
+ * parent.
+ */
+public final class Checks {
+  private Checks() {}
+
+  /** Runs those that are not deferred. */
+  public static void afterStatement(SessionState session) {
+    Transaction transaction = session.transaction();
+    transaction
+        .checks()
+        .run(false, session.latestSavepoint() != 0, (item, values) -> run(session, item, values));
+  }
+
+  /**
+   * Runs all that are left. The rows of a shared write have not been seen by any one gateway yet.
+   */
+  public static void beforeCommit(SessionState session) {
+    if (session.transaction().ownsSharedWrite()) {
+      SharedRows.watchAll(session);
+    }
+    runAll(session);
+  }
+
+  /** Runs those that are deferred too. */
+  public static void runAll(SessionState session) {
+    session
+        .transaction()
+        .checks()
+        .run(true, session.latestSavepoint() != 0, (item, values) -> run(session, item, values));
+  }
+
+  /** SET CONSTRAINTS. */
+  public static Result setModes(
+      SessionState session, Statement.SetConstraints statement, boolean inBlock) {
+    for (TableName name : statement.names()) {
+      List<Constraint> named =
+          session.fresh().tables().values().stream()
+              .filter(table -> table.droppedAt() == 0)
+              .flatMap(table -> table.schema().constraint(name.name()).stream())
+              .toList();
+      if (named.isEmpty()) {
+        throw SqlState.UNDEFINED_OBJECT.error(
+            "constraint \"%s\" does not exist".formatted(name.name()));
+      }
+      if (statement.deferred()
+          && named.stream().allMatch(it -> it.timing() == Constraint.Timing.NOT_DEFERRABLE)) {
+        throw SqlState.WRONG_OBJECT_TYPE.error(
+            "constraint \"%s\" is not deferrable".formatted(name.name()));
+      }
+    }
+    session
+        .transaction()
+        .checks()
+        .setDeferred(
+            statement.names().stream().map(TableName::name).toList(), statement.deferred());
+    afterStatement(session);
+    String tag = "SET CONSTRAINTS";
+    return inBlock
+        ? new Result.Completed(tag)
+        : new Result.Completed(
+            tag,
+            SqlState.NO_ACTIVE_TRANSACTION.error(tag + " can only be used in transaction blocks"));
+  }
+
+  /** Takes a foreign key's table for a write that holds its parent. */
+  public static void lockChild(SessionState session, int child) {
+    if (session.cluster().catalog().state().tables().containsKey(child)) {
+      session.transaction().lockAsItIs(child, session.settings());
+    }
+  }
+
+  private static void run(SessionState session, Item item, ValueSet values) {
+    CatalogState known = session.definitions().over(session.cluster().catalog().state()).state();
+    if (item.cause() == Cause.REMOVED && asItIs(item, known) != null) {
+      lockChild(session, item.table());
+    }
+    try (LatestRows latest = new LatestRows(session)) {
+      switch (asItIs(item, latest.state())) {
+        case Constraint.Unique unique ->
+            requireUnique(session, latest, item.table(), unique, values, true);
+        case Constraint.ForeignKey key -> requireParents(session, latest, item, key, values);
+        case null, default -> {}
+      }
+    }
+  }
+
+  /** An item's constraint under its present name; null if it has been dropped. */
+  private static @Nullable Constraint asItIs(Item item, CatalogState state) {
+    Table table = state.tables().get(item.table());
+    return table == null || table.droppedAt() != 0
+        ? null
+        : table.schema().constraints().stream()
+            .filter(it -> rule(it).equals(rule(item.constraint())))
+            .findFirst()
+            .orElse(null);
+  }
+
+  private static Constraint rule(Constraint constraint) {
+    return (constraint instanceof Constraint.ForeignKey key ? key.asValidated() : constraint)
+        .with("", id -> id);
+  }
+
+  /**
+   * Refuses if two rows have one of some values, each of which a staged row has been given.
+   *
+   * @param mayRepeat false if just one staged row has each, so that only the others need be read
+   */
+  static void requireUnique(
+      SessionState session,
+      LatestRows latest,
+      int id,
+      Constraint.Unique unique,
+      ValueSet values,
+      boolean mayRepeat) {
+    Table table = latest.table(id);
+    Function<Rows, IsochronException> duplicate =
+        value ->
+            Violations.of(session, latest.state())
+                .duplicate(table, unique.name(), unique.columns(), value);
+    if (values.isEverything()) {
+      Rows value = new Validation(session, latest).duplicate(table, unique);
+      if (value != null) {
+        throw duplicate.apply(value);
+      }
+      return;
+    }
+    UniqueValues counted = new UniqueValues(session, table.schema(), unique);
+    KeyTable seen = new KeyTable(counted.types());
+    Consumer<Rows> refuse =
+        rows -> {
+          Rows found = counted.of(rows);
+          int next = seen.size();
+          int[] numbers = seen.add(found);
+          for (int row = 0; row < found.count(); row++) {
+            if (!mayRepeat || numbers[row] != next++) {
+              throw duplicate.apply(found.slice(row, row + 1));
+            }
+          }
+        };
+    if (mayRepeat) {
+      latest.matching(table, counted.read(), unique.columns(), Values.of(values), refuse);
+    } else {
+      latest.matchingUnchanged(table, counted.read(), unique.columns(), Values.of(values), refuse);
+    }
+  }
+
+  private static void requireParents(
+      SessionState session,
+      LatestRows latest,
+      Item item,
+      Constraint.ForeignKey key,
+      ValueSet values) {
+    Table child = latest.table(item.table());
+    Violations violations = Violations.of(session, latest.state());
+    Function<Values, IsochronException> error =
+        value ->
+            item.cause() == Cause.WRITTEN
+                ? violations.orphan(child, key, value)
+                : violations.stillReferenced(child, key, value);
+    if (!values.isEverything()) {
+      requireNoChild(
+          latest,
+          child,
+          key,
+          latest.missing(latest.table(key.parent()), key.parentColumns(), Values.of(values)),
+          error);
+      return;
+    }
+    Values value = new Validation(session, latest).orphan(child, key);
+    if (value != null) {
+      throw error.apply(value);
+    }
+  }
+
+  /** RESTRICT, which refuses even if another row of the parent has the value by now. */
+  public static void requireUnreferenced(
+      SessionState session, LatestRows latest, Reference reference, Values values) {
+    requireNoChild(
+        latest,
+        latest.table(reference.child().id()),
+        reference.key(),
+        values,
+        value ->
+            Violations.of(session, latest.state())
+                .stillReferenced(reference.child(), reference.key(), value));
+  }
+
+  private static void requireNoChild(
+      LatestRows latest,
+      Table child,
+      Constraint.ForeignKey key,
+      Values values,
+      Function<Values, IsochronException> error) {
+    List<Column> columns = Expressions.columns(child.schema(), key.columns());
+    latest.matching(
+        child,
+        columns,
+        key.columns(),
+        values,
+        rows -> {
+          throw error.apply(new Values(Expressions.types(columns), rows));
+        });
+  }
+}

@@ -1,0 +1,270 @@
+package io.isochron.gateway.constraint;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Reference;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.Batch;
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.batch.Vector;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.run.Locks;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.Constraint;
+import io.isochron.core.schema.Schema;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.Exprs;
+import io.isochron.executor.rows.Rows;
+import io.isochron.executor.rows.Selection;
+import io.isochron.gateway.session.PendingChecks;
+import io.isochron.gateway.session.PendingChecks.Cause;
+import io.isochron.gateway.session.PendingChecks.Item;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.session.ValueSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sees the whole rows of one statement on their way to the stage. It tests CHECK constraints at
+ * once, and gathers the values for which the others must be checked afterwards. Thread-safe.
+ */
+public final class RowWatch implements AutoCloseable {
+  private final SessionState session;
+  private final Table table;
+  private final Schema schema;
+  private final Violations violations;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Map<Constraint, ValueSet> written = new LinkedHashMap<>();
+  private final List<Departures> departures = new ArrayList<>();
+
+  /** The ids of the only columns that the statement changes; null if it may change any. */
+  private @Nullable Collection<Integer> assigned;
+
+  private boolean isWholeWrite;
+
+  /** Unless it {@code gathers}, it only tests CHECK constraints. */
+  public RowWatch(SessionState session, CatalogState state, Table table, boolean gathers) {
+    this.session = session;
+    this.table = table;
+    schema = table.schema();
+    violations = Violations.of(session, state);
+    if (!gathers) {
+      return;
+    }
+    for (Constraint constraint : schema.constraints()) {
+      if (constraint instanceof Constraint.Unique unique) {
+        // Before the statement counts among the table's changes.
+        var _ = new UniqueValues(session, schema, unique).staged(table.id());
+      }
+      if (constraint instanceof Constraint.Unique || constraint instanceof Constraint.ForeignKey) {
+        written.put(
+            constraint,
+            new ValueSet(
+                session, Expressions.types(Expressions.columns(schema, constraint.columns()))));
+      }
+    }
+    Reference.to(table.id(), state.tables().values())
+        .forEach(it -> departures.add(Departures.none(session, schema, it)));
+  }
+
+  /** The statement is an UPDATE of just these columns. */
+  public void assignsOnly(Collection<Integer> columns) {
+    assigned = columns;
+  }
+
+  /** It is shown every row that the write has staged, and not just one statement's. */
+  void seesWholeWrite() {
+    isWholeWrite = true;
+  }
+
+  /** Whether {@link #noteReplaced} may need the old rows, since their keys do not say enough. */
+  public boolean mayLookUp() {
+    return departures.stream()
+        .anyMatch(it -> !schema.keyIds().containsAll(it.reference().key().parentColumns()));
+  }
+
+  private boolean mayChange(List<Integer> columns) {
+    return assigned == null || !Collections.disjoint(assigned, columns);
+  }
+
+  static Batch upserts(Batch changes) {
+    LongVector ops = changes.longs(ColumnIds.OP);
+    return changes.filter(row -> ops.get(row) == ColumnIds.UPSERT);
+  }
+
+  private static Selection upsertsOf(Batch changes) {
+    LongVector ops = changes.longs(ColumnIds.OP);
+    return new Selection(changes.rows()).keep(row -> ops.get(row) == ColumnIds.UPSERT);
+  }
+
+  /**
+   * Refuses the first row that fails a CHECK constraint.
+   *
+   * @param locator adds to an error where in the input the row of this place lies
+   */
+  public void test(
+      Batch changes, BiFunction<IsochronException, Integer, IsochronException> locator) {
+    List<Constraint.Check> checks =
+        schema.constraints(Constraint.Check.class).stream()
+            .sorted(Comparator.comparing(Constraint::name))
+            .toList();
+    Selection upserts = checks.isEmpty() ? new Selection(0) : upsertsOf(changes);
+    if (upserts.size() == 0) {
+      return;
+    }
+    List<Column> read =
+        Expressions.columns(
+            schema, checks.stream().flatMap(it -> it.columns().stream()).distinct().toList());
+    List<Expr> failures =
+        checks.stream().map(it -> Exprs.not(Expressions.condition(it.condition(), read))).toList();
+    Rows failed =
+        Expressions.compute(
+            session,
+            failures,
+            Expressions.types(read),
+            upserts.of(Expressions.rowsOf(changes, schema, read)));
+    for (int at = 0; at < failed.count(); at++) {
+      for (int i = 0; i < checks.size(); i++) {
+        if (!failed.column(i).isNull(at) && ((LongVector) failed.column(i)).get(at) != 0) {
+          int row = upserts.get(at);
+          Rows whole =
+              Expressions.rowsOf(changes.slice(row, row + 1), schema, schema.visibleColumns());
+          throw locator.apply(violations.check(table, checks.get(i), whole), row);
+        }
+      }
+    }
+  }
+
+  /** Gathers the values that some changes give to rows. */
+  public void noteWritten(Batch changes) {
+    Selection upserts = written.isEmpty() ? new Selection(0) : upsertsOf(changes);
+    if (upserts.size() == 0) {
+      return;
+    }
+    written.forEach(
+        (constraint, gathered) -> {
+          Rows rows =
+              upserts.of(
+                  Expressions.rowsOf(
+                      changes, schema, Expressions.columns(schema, constraint.usedColumns())));
+          Rows values =
+              constraint instanceof Constraint.Unique unique
+                  ? new UniqueValues(session, schema, unique).of(rows)
+                  : referring((Constraint.ForeignKey) constraint, rows);
+          // No lookup or join finds a NULL, which counts under NULLS NOT DISTINCT.
+          boolean hasNull = Expressions.withoutNulls(values).size() < values.count();
+          Runnable gather = hasNull ? gathered::addEverything : () -> gathered.add(values);
+          Locks.holding(lock, gather);
+        });
+  }
+
+  private Rows referring(Constraint.ForeignKey key, Rows rows) {
+    for (int row = 0; key.matchFull() && row < rows.count(); row++) {
+      for (Vector column : rows.columns()) {
+        if (column.isNull(row) != rows.column(0).isNull(row)) {
+          throw violations.partlyNull(table, key);
+        }
+      }
+    }
+    return Expressions.withoutNulls(rows).of(rows);
+  }
+
+  /**
+   * Gathers the values that some changes take from rows to which others may refer.
+   *
+   * @param formerKeys the key that each row had before, if the changes move rows to other keys
+   * @param lookup gives the rows of some keys as they were before the statement
+   */
+  public void noteReplaced(
+      Batch changes,
+      @Nullable BytesVector formerKeys,
+      Function<BytesVector, List<StoredRow>> lookup) {
+    if (departures.isEmpty()) {
+      return;
+    }
+    BytesVector keys = requireNonNullElse(formerKeys, changes.keys());
+    boolean keepsKeys = formerKeys == null && upsertsOf(changes).size() == changes.rows();
+    List<StoredRow> stored = null;
+    for (Departures gone : departures) {
+      List<Integer> ids = gone.reference().key().parentColumns();
+      int[] valueIds =
+          ids.stream()
+              .filter(id -> !schema.keyIds().contains(id))
+              .mapToInt(id -> id)
+              .sorted()
+              .toArray();
+      if (!mayChange(ids) || keepsKeys && valueIds.length == 0 || gone.deleted().isEverything()) {
+        continue;
+      }
+      Batch before = new Batch(keys.size(), new int[] {ColumnIds.KEY}, new Vector[] {keys});
+      if (valueIds.length > 0) {
+        stored = stored == null ? lookup.apply(keys) : stored;
+        before = StoredRow.toBatch(stored, valueIds).with(ColumnIds.KEY, keys);
+      }
+      List<Column> columns = Expressions.columns(schema, ids);
+      Rows old = Expressions.rowsOf(before, schema, columns);
+      Rows now = Expressions.rowsOf(changes, schema, columns);
+      Locks.holding(lock, () -> gone.add(changes.longs(ColumnIds.OP), old, now));
+    }
+  }
+
+  /**
+   * Once the statement's rows are staged, checks its unique constraints unless they are deferred,
+   * and leaves the rest to the transaction. The caller takes over what is returned.
+   */
+  public List<Departures> finish() {
+    PendingChecks pending = session.transaction().checks();
+    for (var rest = written.entrySet().iterator(); rest.hasNext(); ) {
+      var next = rest.next();
+      Constraint constraint = next.getKey();
+      boolean isDue = mayChange(constraint.usedColumns()) && !next.getValue().isEmpty();
+      if (constraint instanceof Constraint.Unique unique) {
+        finishUnique(unique, next.getValue(), isDue && !pending.isDeferred(unique));
+        isDue &= pending.isDeferred(unique);
+      }
+      if (isDue) {
+        pending.add(new Item(table.id(), constraint, Cause.WRITTEN), next.getValue());
+        rest.remove();
+      }
+    }
+    List<Departures> all = List.copyOf(departures);
+    departures.clear();
+    return all;
+  }
+
+  private void finishUnique(Constraint.Unique unique, ValueSet values, boolean checks) {
+    ValueSet staged = new UniqueValues(session, schema, unique).staged(table.id());
+    boolean mayRepeat =
+        values.mayHaveRepeats()
+            || !isWholeWrite && !staged.isEmpty() && staged.mayHaveAny(values.rows());
+    if (values.isEverything() || values.rows().count() > 16 * Batch.ROWS) {
+      staged.addEverything(); // So that a load does not pay for remembering.
+    } else {
+      staged.addAll(values);
+    }
+    if (checks) {
+      try (LatestRows latest = new LatestRows(session)) {
+        Checks.requireUnique(session, latest, table.id(), unique, values, mayRepeat);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    written.values().forEach(ValueSet::close);
+    departures.forEach(Departures::close);
+  }
+}

@@ -1,0 +1,88 @@
+package io.isochron.gateway.constraint;
+
+import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.Reference;
+import io.isochron.catalog.state.Staged;
+import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.write.StagedRows;
+import io.isochron.core.batch.KeyRange;
+import io.isochron.core.run.Futures;
+import io.isochron.core.schema.Constraint;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.session.Transaction;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/** Reads back what all the connections of a shared write have staged, for its constraints. */
+final class SharedRows {
+  private static final int SHARDS_AT_ONCE = 8;
+
+  private SharedRows() {}
+
+  static void watchAll(SessionState session) {
+    Transaction transaction = session.transaction();
+    OpenWrite write = transaction.freeze();
+    try (LatestRows latest = new LatestRows(session)) {
+      for (int id : write.staged().stream().map(Staged::table).distinct().toList()) {
+        Table table = latest.state().tables().get(id);
+        if (table != null && table.droppedAt() == 0 && latest.state().checksRowsOf(table)) {
+          watch(
+              session,
+              latest,
+              table,
+              write.patches().values().stream().anyMatch(it -> it.table() == id));
+        }
+      }
+    }
+  }
+
+  /**
+   * Each stream has tested its own whole rows.
+   *
+   * @param isPatched whether any stream named only some columns, whose rows are whole only now
+   */
+  private static void watch(
+      SessionState session, LatestRows latest, Table table, boolean isPatched) {
+    Set<Integer> ids = new TreeSet<>();
+    for (Constraint constraint : table.schema().constraints()) {
+      if (constraint instanceof Constraint.Check && isPatched) {
+        table.schema().columns().forEach(column -> ids.add(column.id()));
+      } else if (constraint instanceof Constraint.Unique
+          || constraint instanceof Constraint.ForeignKey) {
+        ids.addAll(constraint.usedColumns());
+      }
+    }
+    Reference.to(table.id(), latest.state().tables().values())
+        .forEach(it -> ids.addAll(it.key().parentColumns()));
+    StagedRows staged = ids.isEmpty() ? null : latest.staged(table);
+    if (staged == null) {
+      return;
+    }
+    int[] valueIds =
+        ids.stream()
+            .filter(id -> !table.schema().keyIds().contains(id))
+            .mapToInt(id -> id)
+            .toArray();
+    try (RowWatch watch = new RowWatch(session, latest.state(), table, true)) {
+      watch.seesWholeWrite();
+      Futures.inParallel(
+          session.cluster().scheduler(),
+          IntStream.range(0, table.shards().size()).boxed().toList(),
+          SHARDS_AT_ONCE,
+          shard ->
+              staged
+                  .changes(shard, KeyRange.ALL, valueIds)
+                  .forEach(
+                      changes -> {
+                        session.cancellation().check();
+                        if (isPatched) {
+                          watch.test(changes, (error, _) -> error);
+                        }
+                        watch.noteWritten(changes);
+                        watch.noteReplaced(changes, null, latest.committed(table)::lookup);
+                      }));
+      watch.finish().forEach(gone -> gone.leaveAllToCheck(session));
+    }
+  }
+}

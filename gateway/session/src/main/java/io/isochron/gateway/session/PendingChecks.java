@@ -1,0 +1,119 @@
+package io.isochron.gateway.session;
+
+import io.isochron.core.schema.Constraint;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a transaction has yet to check of its tables' constraints, and when. One thread at a time.
+ */
+public final class PendingChecks {
+  /** Why a constraint may no longer hold for some values. */
+  public enum Cause {
+    /** Rows of its table have been given them. */
+    WRITTEN,
+    /** Rows of a foreign key's parent have lost them. */
+    REMOVED
+  }
+
+  /** A constraint of a table, to be checked for the values of a cause. */
+  public record Item(int table, Constraint constraint, Cause cause) {}
+
+  /** What SET CONSTRAINTS has said: whether all are deferred, and whether some are, by name. */
+  record Modes(@Nullable Boolean all, Map<String, Boolean> named) {}
+
+  private final Map<Item, ValueSet> unchecked = new LinkedHashMap<>();
+
+  /** For unique constraints, the values of every row that the transaction has staged. */
+  private final Map<Item, ValueSet> staged = new HashMap<>();
+
+  private Modes modes = new Modes(null, Map.of());
+
+  /** Takes over the values. */
+  public void add(Item item, ValueSet values) {
+    ValueSet earlier = unchecked.get(item);
+    if (values.isEmpty()) {
+      values.close();
+    } else if (earlier == null) {
+      unchecked.put(item, values);
+    } else {
+      earlier.addAll(values);
+      values.close();
+    }
+  }
+
+  public boolean isEmpty() {
+    return unchecked.isEmpty();
+  }
+
+  /** Whether any is of a table, or refers to it. */
+  public boolean concern(int table) {
+    return unchecked.keySet().stream()
+        .anyMatch(
+            it ->
+                it.table == table
+                    || it.constraint instanceof Constraint.ForeignKey key && key.parent() == table);
+  }
+
+  /**
+   * Runs the checks that are due.
+   *
+   * @param keeps whether a ROLLBACK TO could undo what makes a deferrable one pass
+   */
+  public void run(boolean alsoDeferred, boolean keeps, BiConsumer<Item, ValueSet> check) {
+    for (var rest = unchecked.entrySet().iterator(); rest.hasNext(); ) {
+      var next = rest.next();
+      if (alsoDeferred || !isDeferred(next.getKey().constraint)) {
+        check.accept(next.getKey(), next.getValue());
+        if (!keeps || next.getKey().constraint.timing() == Constraint.Timing.NOT_DEFERRABLE) {
+          next.getValue().close();
+          rest.remove();
+        }
+      }
+    }
+  }
+
+  public boolean isDeferred(Constraint constraint) {
+    Boolean set = modes.named.getOrDefault(constraint.name(), modes.all);
+    return constraint.timing() != Constraint.Timing.NOT_DEFERRABLE
+        && (set == null ? constraint.timing() == Constraint.Timing.INITIALLY_DEFERRED : set);
+  }
+
+  /** For the constraints of some names, or for all if there is none. */
+  public void setDeferred(List<String> names, boolean deferred) {
+    Map<String, Boolean> named = new HashMap<>(modes.named);
+    names.forEach(name -> named.put(name, deferred));
+    modes = names.isEmpty() ? new Modes(deferred, Map.of()) : new Modes(modes.all, named);
+  }
+
+  Modes modes() {
+    return modes;
+  }
+
+  void restore(Modes earlier) {
+    modes = earlier;
+  }
+
+  /** The values that earlier statements have staged in a unique constraint's columns. */
+  public ValueSet staged(Item item, Supplier<ValueSet> ifUnknown) {
+    return staged.computeIfAbsent(item, _ -> ifUnknown.get());
+  }
+
+  /** A definition may take a constraint away for a while, and rows would then go unnoted. */
+  public void forgetStaged() {
+    staged.values().forEach(ValueSet::close);
+    staged.clear();
+  }
+
+  /** The write has ended. */
+  void clear() {
+    forgetStaged();
+    unchecked.values().forEach(ValueSet::close);
+    unchecked.clear();
+  }
+}

@@ -1,0 +1,152 @@
+package io.isochron.gateway.session;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Sequence;
+import io.isochron.coordinator.write.Write;
+import io.isochron.core.batch.LongVector;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Locks;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A session's use of sequences. No rollback undoes any of it. Thread-safe; its calls block. */
+public final class SessionSequences {
+  /** Numbers that the session has taken under a definition, and has not used yet. */
+  private record Range(Sequence sequence, long next, long count) {}
+
+  private final SessionState session;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Map<Integer, Range> cached = new HashMap<>();
+  private final Map<Integer, Long> current = new ConcurrentHashMap<>();
+  private volatile int lastUsed;
+
+  SessionSequences(SessionState session) {
+    this.session = session;
+  }
+
+  /**
+   * Adds a sequence's next numbers to a vector, until that has a size.
+   *
+   * @param finder gives the sequence in a state, if the user may use it
+   */
+  public void fill(LongVector numbers, int size, Function<CatalogState, Sequence> finder) {
+    Transaction.requireWritable(session.settings());
+    using(
+        finder,
+        sequence -> {
+          while (numbers.size() < size) {
+            draw(sequence, size - numbers.size(), numbers);
+          }
+        });
+  }
+
+  private void draw(Sequence sequence, int wanted, LongVector numbers) {
+    Sequence.Options options = sequence.options();
+    Range range = cached.remove(sequence.id());
+    if (range == null || !range.sequence.equals(sequence)) {
+      long count = Math.max(wanted, options.cache());
+      long first = run(new Command.TakeNumbers(sequence, write(), count));
+      range = new Range(sequence, first, options.available(first, count));
+    }
+    long used = Math.min(wanted, range.count);
+    for (int i = 0; i < used; i++) {
+      numbers.append(range.next + i * options.increment());
+    }
+    if (used < range.count) {
+      cached.put(
+          sequence.id(),
+          new Range(sequence, range.next + used * options.increment(), range.count - used));
+    }
+    current.put(sequence.id(), numbers.get(numbers.size() - 1));
+    lastUsed = sequence.id();
+  }
+
+  public void set(long value, boolean isCalled, Function<CatalogState, Sequence> finder) {
+    Transaction.requireWritable(session.settings());
+    using(
+        finder,
+        sequence -> {
+          Sequence.Options options = sequence.options();
+          if (value < options.min() || value > options.max()) {
+            throw SqlState.NUMBER_OUT_OF_RANGE.error(
+                "setval: value %d is out of bounds for sequence \"%s\" (%d..%d)"
+                    .formatted(value, sequence.name(), options.min(), options.max()));
+          }
+          var _ = run(new Command.SetCounter(sequence, write(), value, isCalled));
+          cached.remove(sequence.id());
+          if (isCalled) {
+            current.put(sequence.id(), value);
+          }
+        });
+  }
+
+  public long current(Sequence sequence) {
+    Long value = current.get(sequence.id());
+    if (value == null) {
+      throw SqlState.UNAVAILABLE.error(
+          "currval of sequence \"%s\" is not yet defined in this session"
+              .formatted(sequence.name()));
+    }
+    return value;
+  }
+
+  public long last() {
+    return current(
+        atHand()
+            .sequences()
+            .find(lastUsed)
+            .orElseThrow(
+                () -> SqlState.UNAVAILABLE.error("lastval is not yet defined in this session")));
+  }
+
+  /** DISCARD ALL. */
+  public void discard() {
+    Locks.holding(lock, cached::clear);
+    current.clear();
+    lastUsed = 0;
+  }
+
+  /** The catalog refuses a definition that is out of date, so the state at hand is tried first. */
+  private void using(Function<CatalogState, Sequence> finder, Consumer<Sequence> action) {
+    lock.lock();
+    try {
+      action.accept(finder.apply(atHand()));
+    } catch (IsochronException e) {
+      if (e.state() == SqlState.UNAVAILABLE) {
+        throw e;
+      }
+      action.accept(finder.apply(session.fresh()));
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private CatalogState atHand() {
+    return session.definitions().over(session.cluster().catalog().state()).state();
+  }
+
+  private long write() {
+    Write own = session.transaction().ownWrite();
+    return own != null ? own.id() : requireNonNullElse(session.settings().write(), 0L);
+  }
+
+  private long run(Command command) {
+    try {
+      return session.cluster().writes().run(command, session.settings().maxWait()).answer();
+    } catch (IsochronException e) {
+      // At worst some numbers go unused. The transaction's own outcome is not in doubt.
+      throw e.state() == SqlState.OUTCOME_UNKNOWN
+          ? SqlState.UNAVAILABLE.error(
+              "the catalog did not answer within max_wait; see sys.nodes", e)
+          : e;
+    }
+  }
+}

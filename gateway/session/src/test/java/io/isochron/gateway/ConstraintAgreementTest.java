@@ -1,0 +1,66 @@
+package io.isochron.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.isochron.testkit.postgres.Answer;
+import io.isochron.testkit.postgres.PostgresServer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.postgresql.util.PSQLException;
+
+/** Defaults, sequences, keys and constraints behave as in a real PostgreSQL. */
+class ConstraintAgreementTest extends GatewayTest {
+  private static PostgresServer server;
+
+  @BeforeAll
+  static void startPostgres() throws IOException, SQLException {
+    server = new PostgresServer();
+  }
+
+  @AfterAll
+  static void stopPostgres() {
+    server.close();
+  }
+
+  @Test
+  void eachStatementOfTheScriptGivesTheSameAnswer() throws IOException, SQLException {
+    SoftAssertions all = new SoftAssertions();
+    try (Connection postgres = inOwnSchema();
+        InputStream script = getClass().getResourceAsStream("constraints.sql")) {
+      for (String line : new String(script.readAllBytes(), UTF_8).lines().toList()) {
+        String sql = line.replace("public.", table + ".");
+        if (!sql.isBlank() && !sql.startsWith("--")) {
+          all.assertThat(answer(two.connection(), sql)).as(sql).isEqualTo(answer(postgres, sql));
+        }
+      }
+    }
+    all.assertAll();
+  }
+
+  /** Connects to PostgreSQL, and has the test work in a new schema in both databases. */
+  private Connection inOwnSchema() throws SQLException {
+    Connection postgres = server.connect();
+    for (Sql sql : List.of(two, new Sql(postgres, table))) {
+      sql.run("CREATE SCHEMA #; SET search_path = #");
+    }
+    return postgres;
+  }
+
+  private static Answer answer(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      return statement.execute(sql)
+          ? Answer.of(List.of(), Answer.of(statement.getResultSet()).rows()).sorted()
+          : Answer.of(List.of(), List.of(Integer.toString(statement.getUpdateCount())));
+    } catch (PSQLException e) {
+      return Answer.failure(e.getSQLState() + " " + e.getServerErrorMessage().getConstraint());
+    }
+  }
+}

@@ -1,0 +1,213 @@
+package io.isochron.sql.bind;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.ComputedDefault;
+import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Schema;
+import io.isochron.core.schema.StoredExpression;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.Exprs;
+import io.isochron.sql.Tables;
+import io.isochron.sql.VolatileFunction;
+import io.isochron.sql.lex.Token;
+import io.isochron.sql.lex.Tokens;
+import io.isochron.sql.statement.Source;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.ToIntFunction;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
+
+/** Binds the expressions in a table's definition: its defaults and its conditions. */
+public final class StoredExpressions {
+  private StoredExpressions() {}
+
+  /**
+   * Checks a default, and gives it as it is kept.
+   *
+   * @param sequences gives the id of the sequence that a literal names
+   */
+  public static StoredExpression defineDefault(
+      Source source, Column column, ZoneId zone, ToIntFunction<String> sequences) {
+    requirePlain(source, "DEFAULT expression");
+    Map<String, Integer> ids = new TreeMap<>();
+    sequenceNames(source.text()).forEach(it -> ids.put(it.text(), sequences.applyAsInt(it.text())));
+    StoredExpression stored = new StoredExpression(source.text(), zone.getId(), Map.of(), ids);
+    try {
+      var _ = value(stored, column);
+    } catch (IsochronException e) {
+      throw e.state() == SqlState.UNDEFINED_COLUMN
+          ? SqlState.NOT_SUPPORTED.error("cannot use column reference in DEFAULT expression", e)
+          : e;
+    }
+    return stored;
+  }
+
+  /** Checks a condition on a table's rows, and gives it as it is kept. */
+  public static StoredExpression defineCondition(
+      Source source, String table, Schema schema, ZoneId zone) {
+    requirePlain(source, "a constraint or an index");
+    String text = unqualified(source.text(), table);
+    Binding binding = alone(zone);
+    FromBinder.From rows = rows(schema.visibleColumns(), binding);
+    binding.uses().watch(new Tables.Stored(0, table, schema), rows.columns());
+    var _ = Exprs.condition(bind(text, rows, "check constraints", binding), "CHECK");
+    Map<String, Integer> ids = new TreeMap<>();
+    binding
+        .uses()
+        .byTable()
+        .getOrDefault(table, List.of())
+        .forEach(id -> ids.put(schema.column(id).name(), id));
+    return new StoredExpression(text, zone.getId(), ids, Map.of());
+  }
+
+  /** A condition over the columns that it reads, in the order in which it lists them. */
+  public static Expr condition(StoredExpression stored, List<DataType> types) {
+    List<Column> columns = new ArrayList<>();
+    stored
+        .columns()
+        .forEach(
+            (name, id) ->
+                columns.add(new Column(id, name, types.get(columns.size()), false, null)));
+    Binding binding = alone(ZoneId.of(stored.zone()));
+    return Exprs.condition(
+        bind(stored.text(), rows(columns, binding), "check constraints", binding), "CHECK");
+  }
+
+  /** A default, as a value of its column. */
+  public static Expr value(StoredExpression stored, Column column) {
+    return value(stored, column, alone(ZoneId.of(stored.zone())));
+  }
+
+  /** What a column takes if a statement leaves it out, or gives it DEFAULT. */
+  static Expr defaultOf(Column column, Schema schema, Binding binding) {
+    ComputedDefault computed = schema.defaults().get(column.id());
+    return computed == null
+        ? Constants.assign(Exprs.untyped(column.defaultValue()), column)
+        : binding.inZone(
+            ZoneId.of(computed.expression().zone()),
+            () -> value(computed.expression(), column, binding));
+  }
+
+  private static Expr value(StoredExpression stored, Column column, Binding binding) {
+    String text =
+        replaced(
+            stored.text(),
+            sequenceNames(stored.text()),
+            it -> "'" + VolatileFunction.BY_ID + stored.sequences().get(it.text()) + "'");
+    return Constants.assign(
+        bind(text, rows(List.of(), binding), "DEFAULT expressions", binding), column);
+  }
+
+  /**
+   * An expression's text under today's names.
+   *
+   * @param columns gives a column's name as SQL, by its id
+   * @param sequences the same for a sequence
+   */
+  public static String shown(
+      StoredExpression stored, IntFunction<String> columns, IntFunction<String> sequences) {
+    List<Token> names = new ArrayList<>(sequenceNames(stored.text()));
+    Tokens tokens = new Source(stored.text(), 0).tokens();
+    for (boolean afterCast = false; !tokens.atEnd(); ) {
+      Token token = tokens.next();
+      if (token.isName()
+          && stored.columns().containsKey(token.text())
+          && !afterCast
+          && !tokens.at("(")
+          && tokens.peek().kind() != Token.Kind.STRING) {
+        names.add(token);
+      }
+      afterCast = token.is("::") || token.is("as");
+    }
+    names.removeIf(
+        it -> it.kind() == Token.Kind.STRING && !stored.sequences().containsKey(it.text()));
+    names.sort(Comparator.comparingInt(Token::start));
+    return replaced(
+        stored.text(),
+        names,
+        token -> {
+          if (token.isName()) {
+            return columns.apply(requireNonNull(stored.columns().get(token.text())));
+          }
+          String name = sequences.apply(requireNonNull(stored.sequences().get(token.text())));
+          return "'"
+              + name.replace("'", "''")
+              + (stored.text().startsWith("::", token.end()) ? "'" : "'::regclass");
+        });
+  }
+
+  private static Binding alone(ZoneId zone) {
+    Tables none =
+        _ -> {
+          throw new IllegalStateException("a stored expression reads no table");
+        };
+    return new Binding(none, new ParameterTypes(List.of(), false), zone);
+  }
+
+  /** In a new binding, the columns are numbered from 0. */
+  private static FromBinder.From rows(List<Column> columns, Binding binding) {
+    return FromBinder.of("", Changes.given("rows", columns, binding));
+  }
+
+  private static Expr bind(String text, FromBinder.From rows, String clause, Binding binding) {
+    QueryBinder queries =
+        new QueryBinder(binding, binding.parse(new Source("select (" + text + ")", 0).tokens()));
+    SqlNode expression = ((SqlSelect) queries.syntax.root()).getSelectList().getFirst();
+    return new ExprBinder(queries, Scope.EMPTY.inner(rows.ranges(), rows.columns()), clause)
+        .bind(expression);
+  }
+
+  private static void requirePlain(Source source, String place) {
+    for (Tokens tokens = source.tokens(); !tokens.atEnd(); tokens.next()) {
+      if (tokens.at("select") || tokens.at("table") || tokens.at("values", "(")) {
+        throw tokens.error(SqlState.NOT_SUPPORTED, "cannot use subquery in " + place);
+      } else if (tokens.peek().kind() == Token.Kind.PARAMETER) {
+        throw tokens.error(
+            SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + tokens.peek().text());
+      }
+    }
+  }
+
+  /** Without the table's name before those of its columns, since that name may change. */
+  private static String unqualified(String text, String table) {
+    List<Token> prefixes = new ArrayList<>();
+    for (Tokens tokens = new Source(text, 0).tokens(); !tokens.atEnd(); ) {
+      Token token = tokens.next();
+      if (token.isName() && token.text().equals(table) && tokens.at(".")) {
+        prefixes.addAll(List.of(token, tokens.next()));
+      }
+    }
+    return replaced(text, prefixes, _ -> "");
+  }
+
+  /** The literals that are the argument of a {@code nextval}. */
+  private static List<Token> sequenceNames(String text) {
+    List<Token> names = new ArrayList<>();
+    for (Tokens tokens = new Source(text, 0).tokens(); !tokens.atEnd(); tokens.next()) {
+      if (tokens.at("nextval", "(")
+          && tokens.peek(2).kind() == Token.Kind.STRING
+          && tokens.peek(3).isAny(Set.of(")", "::"))) {
+        names.add(tokens.peek(2));
+      }
+    }
+    return names;
+  }
+
+  private static String replaced(String text, List<Token> tokens, Function<Token, String> by) {
+    StringBuilder changed = new StringBuilder(text);
+    tokens.reversed().forEach(it -> changed.replace(it.start(), it.end(), by.apply(it)));
+    return changed.toString();
+  }
+}

@@ -1,0 +1,43 @@
+package io.isochron.sql.bind;
+
+import io.isochron.core.schema.DataType;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.Exprs;
+import io.isochron.executor.plan.Types;
+import io.isochron.sql.CatalogFunction;
+import io.isochron.sql.VolatileFunction;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Binds the calls of {@link VolatileFunction}s. */
+final class VolatileCalls {
+  private VolatileCalls() {}
+
+  static Expr bind(VolatileFunction function, List<Expr> given, Binding binding) {
+    List<Expr> arguments = new ArrayList<>(given);
+    if (function == VolatileFunction.SETVAL && arguments.size() == 2) {
+      arguments.add(Expr.Literal.TRUE);
+    }
+    if (!arguments.isEmpty()) {
+      arguments.set(0, nameOf(arguments.getFirst()));
+    }
+    arguments =
+        new ArrayList<>(CallBinder.coerced(function.sqlName(), arguments, function.arguments()));
+    arguments.add(Expr.Literal.of(DataType.INTEGER, binding.countVolatileCall()));
+    return new Expr.SessionCall(function.sqlName(), List.copyOf(arguments), function.type());
+  }
+
+  /** A sequence's name, also where it is given as a {@code regclass}. */
+  private static Expr nameOf(Expr sequence) {
+    if (sequence instanceof Expr.SessionCall call
+        && call.name().equals(CatalogFunction.REGCLASSIN.sqlName())) {
+      return call.arguments().getFirst();
+    }
+    return Types.isInteger(sequence.type().kind())
+        ? new Expr.SessionCall(
+            CatalogFunction.REGCLASSOUT.sqlName(),
+            List.of(Exprs.coerce(sequence, DataType.BIGINT)),
+            DataType.TEXT)
+        : sequence;
+  }
+}
