@@ -83,6 +83,23 @@ class LoadingTest extends OnCluster {
   }
 
   @Test
+  void paddedLooseAndNestedValuesLoadBackAsTheyWereExported(@TempDir Path folder) throws Exception {
+    first.run("CREATE TABLE more " + MoreTypes.COLUMNS, "INSERT INTO more " + MoreTypes.VALUES);
+    for (String ending : List.of("csv", "parquet")) {
+      Path file = folder.resolve("more." + ending);
+      new Export("more", "latest", Export.Format.ofName(file), 2, false)
+          .to(file, cluster.connection());
+      first.run("CREATE TABLE more_" + ending + MoreTypes.COLUMNS);
+      load("more_" + ending, false, file);
+      assertThat(first.rows("TABLE more_" + ending))
+          .containsExactlyInAnyOrderElementsOf(first.rows("TABLE more"));
+      long unchanged = load("more_" + ending, true, file);
+      assertThat(first.number("SELECT row_count FROM sys.deltas WHERE delta = " + unchanged))
+          .isZero();
+    }
+  }
+
+  @Test
   void anExportForASpreadsheetHasNothingThatItWouldRunOrRound(@TempDir Path folder)
       throws Exception {
     first.run(

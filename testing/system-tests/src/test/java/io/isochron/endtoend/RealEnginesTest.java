@@ -139,6 +139,32 @@ class RealEnginesTest extends OnCluster {
   }
 
   @Test
+  void paddedLooseAndNestedValuesSurviveHotAndCold() throws SQLException {
+    first.connection().unwrap(PGConnection.class).setPrepareThreshold(0);
+    String query = "SELECT * FROM more ORDER BY code";
+    List<String> expected;
+    try (Client oracle = new Client(postgres.connect())) {
+      oracle.run("CREATE TABLE more " + MoreTypes.COLUMNS, "INSERT INTO more " + MoreTypes.VALUES);
+      expected = oracle.rows(query);
+    }
+    long filled =
+        first.commit(
+            "CREATE TABLE more " + MoreTypes.COLUMNS + IN_THEM,
+            "INSERT INTO more " + MoreTypes.VALUES);
+    assertThat(rowsOfEach(query)).isEqualTo(expected);
+    assertThat(rowsOfEach("SELECT code, at, count(j) FROM more GROUP BY 1, 2 ORDER BY 1"))
+        .hasSize(4);
+    assertThat(rowsOfEach("SELECT code, count(j), count(n) FROM more GROUP BY 1 ORDER BY 1"))
+        .hasSize(4);
+    new OwnUsers(postgres, clickHouse, tarantool)
+        .awaitRows(first.rows("SELECT free FROM more"), "more", filled, "free");
+    first.run(
+        "ALTER TABLE more ARCHIVE HISTORY BEFORE DELTA " + first.commit("TRUNCATE more"),
+        "SET delta = " + filled);
+    assertThat(rowsOfEach(query)).isEqualTo(expected);
+  }
+
+  @Test
   void eachServersOwnUsersReadATableAtAnyDeltaThatItHolds() throws SQLException {
     OwnUsers users = new OwnUsers(postgres, clickHouse, tarantool);
     first.run(

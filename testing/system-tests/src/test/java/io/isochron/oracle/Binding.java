@@ -10,9 +10,7 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.postgresql.PGConnection;
 import org.postgresql.PGStatement;
-import org.postgresql.jdbc.PreferQueryMode;
 import org.postgresql.util.PGobject;
 
 /** How a query's typed literals reach a database. */
@@ -27,7 +25,7 @@ enum Binding {
 
   private static final Pattern LITERAL =
       Pattern.compile(
-          "'((?:[^']|'')*+)'(::(?:integer|bigint|numeric|double precision|text|boolean|date|timestamptz|timestamp|uuid)\\b(?!\\[))?");
+          "'((?:[^']|'')*+)'(::(?:integer|bigint|numeric|double precision|text|boolean|date|timestamptz|timestamp|uuid|bpchar|real|time|jsonb)\\b(?!\\[))?");
 
   Answer ask(Connection connection, String sql) {
     // A key of a group or an order must be spelt the same everywhere, which two parameters are not.
@@ -60,14 +58,14 @@ enum Binding {
       case "::integer" -> statement.setLong(place, Long.parseLong(value));
       case "::bigint" -> statement.setBigDecimal(place, new BigDecimal(value));
       case "::numeric" -> {
-        if (value.length() < 6 && isExtended(statement)) {
+        if (value.length() < 6) {
           statement.setFloat(place, Float.parseFloat(value));
         } else {
           statement.setBigDecimal(place, new BigDecimal(value));
         }
       }
       case "::double precision" -> {
-        if (value.length() < 4 && isExtended(statement)) {
+        if (value.length() < 4) {
           statement.setFloat(place, Float.parseFloat(value));
         } else {
           statement.setDouble(place, Double.parseDouble(value));
@@ -76,18 +74,12 @@ enum Binding {
       case "::boolean" -> statement.setBoolean(place, Boolean.parseBoolean(value));
       case "::text" -> {
         PGobject padded = new PGobject();
-        padded.setType(isExtended(statement) ? "bpchar" : "varchar");
+        padded.setType("bpchar");
         padded.setValue(value);
         statement.setObject(place, padded);
       }
       case "" -> statement.setObject(place, value, Types.OTHER);
       default -> statement.setString(place, value);
     }
-  }
-
-  /** In the simple protocol the driver writes a cast, and no cast can name REAL or BPCHAR. */
-  private static boolean isExtended(PreparedStatement statement) throws SQLException {
-    return statement.getConnection().unwrap(PGConnection.class).getPreferQueryMode()
-        != PreferQueryMode.SIMPLE;
   }
 }

@@ -87,7 +87,9 @@ record Expressions(Dice dice, List<Term> columns) {
             "[[<;<=;>;>=]] {#}",
             "between {#} and {#}",
             "in ({#}, {#}, {#})",
-            "[[= any;= any;<> all;< any]] (array[{#}, {#}, {#} ])");
+            family == Family.LIST
+                ? "= {#}"
+                : "[[= any;= any;<> all;< any]] (array[{#}, {#}, {#} ])");
     return fill(column.sql() + " " + form.replace("#", other.name()), Family.BOOL, this::literal)
         .sql();
   }

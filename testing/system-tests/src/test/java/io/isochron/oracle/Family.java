@@ -4,9 +4,11 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Types whose values can stand in for each other, with the values on which databases go wrong. */
@@ -19,7 +21,7 @@ enum Family {
       "0;1;2;3;-1;2147483648;3037000500;9007199254740993;9223372036854775807;-9223372036854775808"),
   NUM(
       "numeric(12,2);numeric(4,2);numeric(18,0);numeric(18,9);numeric(19,4);numeric(38,0);"
-          + "numeric(38,10);numeric(38,37)",
+          + "numeric(38,10);numeric(38,37);numeric;numeric",
       "0;0.00;1;1.0;1.00;2;2.5;-2.5;0.005;1.005;-0.5;3;99.99;0.000000001;999999999.999999999;"
           + "9999999999.99;999999999999999999;-999999999999999.9999;9223372036854775808;"
           + "99999999999999999999999999999999999999;-9999999999999999999999999999.9999999999;"
@@ -36,12 +38,12 @@ enum Family {
       "1970-01-01;1969-12-31;2000-02-29;2024-02-29;2026-03-08;2026-12-31;2027-01-03;2027-01-31;"
           + "0100-01-01;1582-10-10;9999-12-31"),
   TS(
-      "timestamp",
+      "timestamp;timestamp;timestamp(3)",
       "1970-01-01 00:00:00;1969-12-31 23:59:59.999999;2024-02-29 12:00:00;2026-03-08 02:30:00;"
           + "2026-11-01 01:30:00;2026-03-29 01:30:00;2026-10-04 02:15:00;2027-01-31 00:00:00;"
           + "2027-01-03 23:59:59.5;0100-06-01 00:00:00;9999-12-31 23:59:59.999999"),
   TZ(
-      "timestamptz",
+      "timestamptz;timestamptz;timestamptz(0)",
       "1970-01-01 00:00:00+00;1969-12-31 23:59:59.999999+00;2026-03-08 07:00:00+00;"
           + "2026-03-07 02:30:00-05;2026-11-01 01:30:00-04;2026-11-01 01:30:00-05;"
           + "2026-04-04 15:00:00+00;2027-01-31 05:45:00+05:45;2038-01-19 03:14:08+00;"
@@ -51,7 +53,17 @@ enum Family {
       "00000000-0000-0000-0000-000000000000;7fffffff-ffff-ffff-ffff-ffffffffffff;"
           + "80000000-0000-0000-0000-000000000000;00000000-0000-0000-8000-000000000000;"
           + "ffffffff-ffff-ffff-ffff-ffffffffffff"),
-  BYTES("bytea", "\\x;\\x00;\\x0000;\\x00ff;\\x61;\\x7f;\\x80;\\xff;\\x5c27");
+  BYTES("bytea", "\\x;\\x00;\\x0000;\\x00ff;\\x61;\\x7f;\\x80;\\xff;\\x5c27"),
+  CHR("character(3);character(6)", ";a;a ;b;A;ab;ab ;abc; a;é;😀;a😀 ;1;a\t;abcdef"),
+  REAL("real", "0;-0;1;2.5;-1.5;0.1;16777217;3.4028235e38;1e-45;NaN;Infinity;-Infinity"),
+  TIME("time;time(0);time(2)", "00:00;00:00:00.000001;04:05:06.789;12:00;23:59:59.999999;24:00"),
+  JSON(
+      "jsonb",
+      """
+      null;1;1.0;-2.50;"a";"é\\n";true;false;[];{};[1];[1.0, "a"];[[1], {"a": 1}];{"a": 1};{"a": 1.00};\
+      {"b": null, "a": [1, 2]};{"ab": {"a": "x"}, "a": "a"}\
+      """),
+  LIST("text[]", "{};{a};{a,b};{b,a};{NULL};{a,NULL};{\"\"};{\"a b\",é};{😀,a,a}");
 
   /** Numbers and text come up most. */
   private static final List<Family> WEIGHTED =
@@ -76,12 +88,17 @@ enum Family {
 
   /** The type that holds every value of the family. */
   String widest() {
-    return this == NUM ? "numeric" : types.getFirst();
+    return this == NUM ? "numeric" : this == CHR ? "bpchar" : types.getFirst();
   }
 
   /** Whether values that are equal can look different, as 1.0 and 1.00 or 0 and -0 do. */
   boolean isLoose() {
-    return this == NUM || this == DBL;
+    return this == NUM || this == CHR || isLoose(widest());
+  }
+
+  /** The same for the values of one column. Such a column cannot be in a key. */
+  static boolean isLoose(String type) {
+    return Set.of("numeric", "double precision", "real", "jsonb").contains(type);
   }
 
   /** A quoted value that a column of this type can hold. */
@@ -94,7 +111,10 @@ enum Family {
     long bits = dice.anyLong();
     long number = bits >> dice.below(Long.SIZE);
     return switch (this) {
-      case BOOL -> dice.any(edges);
+      case BOOL, CHR, LIST -> dice.any(edges);
+      case REAL -> Float.toString(number / 1024f);
+      case TIME -> LocalTime.ofNanoOfDay(Math.floorMod(bits, 86_400_000_000L) * 1000).toString();
+      case JSON -> "{\"b\": %s, \"a\": [%s]}".formatted(dice.any(edges), dice.any(edges));
       case INT -> Integer.toString(dice.oneIn(2) ? dice.below(20) : (int) number);
       case BIG -> Long.toString(dice.oneIn(2) ? dice.below(20) : number);
       case NUM -> BigDecimal.valueOf(number, dice.below(12)).toPlainString();
@@ -112,11 +132,11 @@ enum Family {
       return Integer.parseInt(text) == (short) Integer.parseInt(text);
     }
     String[] sizes = type.split("[(,)]", -1);
-    if (sizes.length == 1) {
+    if (sizes.length == 1 || this != TEXT && this != CHR && this != NUM) {
       return true;
     }
     int size =
-        this == TEXT
+        this != NUM
             ? text.codePointCount(0, text.length())
             : new BigDecimal(text)
                 .setScale(Integer.parseInt(sizes[2]), RoundingMode.HALF_UP)

@@ -20,8 +20,9 @@ record RandomTable(String name, List<Column> columns, int keyWidth, int rows) {
     int keyWidth = 1 + dice.below(rows > 100 ? 3 : 2);
     while (columns.size() < keyWidth) {
       Family family = dice.oneIn(2) ? dice.any(List.of(Family.INT, Family.BIG)) : Family.any(dice);
-      if (family != Family.DBL) {
-        columns.add(new Column("k" + columns.size(), family, dice.any(family.types), "not null"));
+      String type = dice.any(family.types);
+      if (!Family.isLoose(type)) {
+        columns.add(new Column("k" + columns.size(), family, type, "not null"));
       }
     }
     List<Family> families = new ArrayList<>(List.of(Family.values()));
@@ -55,7 +56,7 @@ record RandomTable(String name, List<Column> columns, int keyWidth, int rows) {
   /** The columns, under an alias of the table. */
   List<Term> terms(String alias) {
     return columns.stream()
-        .map(it -> new Term(alias + "." + it.name, it.family, it.family != Family.DBL))
+        .map(it -> new Term(alias + "." + it.name, it.family, !Family.isLoose(it.type)))
         .toList();
   }
 

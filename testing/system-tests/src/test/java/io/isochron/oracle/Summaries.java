@@ -15,7 +15,7 @@ record Summaries(Dice dice, Expressions over) {
     String distinct = mayBeDistinct && dice.oneIn(4) ? "distinct " : "";
     String argument = distinct + (distinct.isEmpty() ? value : value.plainly()).sql();
     Term call;
-    if (dice.oneIn(4) || family == Family.UUID || family == Family.BYTES) {
+    if (dice.oneIn(4) || family == Family.UUID || family == Family.BYTES || family == Family.JSON) {
       call =
           Term.of(dice.oneIn(3) ? "count(*)" : "count(" + distinct + value.sql() + ")", Family.BIG);
     } else if (mayBeDistinct && dice.oneIn(5)) {

@@ -15,10 +15,15 @@ record Term(String sql, Family family, boolean plain) {
 
   /** The term with one look for each value. */
   Term plainly() {
-    return plain
-        ? this
-        : new Term(
-            (family == Family.NUM ? "round(%s, 3)" : "(%s + 0)").formatted(sql), family, true);
+    String form =
+        switch (family) {
+          case NUM -> "round(%s, 3)";
+          case CHR -> "(%s)::character(7)";
+          case REAL -> "(%s + 0::real)";
+          case JSON -> "to_jsonb(%s::text)";
+          default -> "(%s + 0)";
+        };
+    return plain ? this : new Term(form.formatted(sql), family, true);
   }
 
   Term named(String name) {

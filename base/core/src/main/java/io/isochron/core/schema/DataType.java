@@ -104,6 +104,15 @@ public record DataType(
    */
   public static final DataType INT2VECTOR = new DataType(Kind.TEXT, 0, 2);
 
+  /** The views of formats 1 and 2 give an array's kind of element as its scale, by its place. */
+  @SuppressWarnings("EnumOrdinal")
+  public DataType {
+    if (kind == Kind.ARRAY && arrayElement == null) {
+      arrayElement = of(Kind.values()[scale]);
+      scale = 0;
+    }
+  }
+
   public DataType(Kind kind, int precision, int scale) {
     this(kind, precision, scale, null, null);
   }
@@ -168,6 +177,13 @@ public record DataType(
   /** The type of an ARRAY's elements, or else this one. */
   public DataType scalar() {
     return arrayElement == null ? this : arrayElement;
+  }
+
+  /** Whether both are one enum, which may have got another name or more labels between them. */
+  public boolean isSameEnum(DataType other) {
+    return enumeration != null
+        && other.enumeration != null
+        && enumeration.id() == other.enumeration.id();
   }
 
   /** An ENUM's labels, in their order. */

@@ -113,12 +113,13 @@ final class ClickHouseStore implements Store {
       insert(new Rows(head.layout()), Head::undone);
     }
     Layout layout = head.layout();
-    if (layout.lacking(schema.valueIds()).length > 0) {
+    if (!layout.holds(schema)) {
       Layout wider = layout.with(schema);
       if (wider.values().size() > layout.values().size()) {
         table.widen(wider.values().subList(layout.values().size(), wider.values().size()));
       }
-      insert(new Rows(layout), last -> last.with(wider));
+      table.retype(layout, wider);
+      insert(new Rows(wider), last -> last.with(wider));
     }
   }
 

@@ -105,6 +105,21 @@ record Table(Http http, String name, Writers writers, Consumer<@Nullable String>
             .collect(Collectors.joining(",", "ALTER TABLE " + name, "")));
   }
 
+  /** Gives columns their wider types. It does no harm where an earlier try has done so. */
+  void retype(Layout old, Layout wider) {
+    List<Column> before = columns(old);
+    String changes =
+        columns(wider).subList(0, before.size()).stream()
+            .filter(
+                column ->
+                    before.stream().noneMatch(it -> it.definition().equals(column.definition())))
+            .map(column -> " MODIFY COLUMN " + column.definition())
+            .collect(Collectors.joining(","));
+    if (!changes.isEmpty()) {
+      http.execute("ALTER TABLE " + name + changes);
+    }
+  }
+
   /** Whether its parts still have rows that take back changes up to a delta. */
   boolean keepsCancelled(long delta) {
     String sql =

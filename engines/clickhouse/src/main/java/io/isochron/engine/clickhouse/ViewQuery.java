@@ -138,7 +138,14 @@ record ViewQuery(TableView view, Namespace namespace, boolean isCurrent) {
   }
 
   private String value(TableView.Part part, Column column) {
-    String stored = part.field(column.id()).map(it -> Table.key(it).name()).orElse(none(column));
+    String stored =
+        part.field(column.id())
+            .map(
+                it ->
+                    it.type().equals(column.type())
+                        ? Table.key(it).name()
+                        : "CAST(%s AS %s)".formatted(Table.key(it).name(), type(column).name()))
+            .orElse(none(column));
     return view.backfill(column)
         .map(
             it ->

@@ -15,13 +15,16 @@ final class Columns {
     return '"' + name.replace("\"", "\"\"") + '"';
   }
 
-  /** Text is compared by its bytes, whatever the database's locale. */
   static String definition(Layout.Field field) {
-    DataType type = field.type();
+    return quoted(field.name()) + " " + type(field.type());
+  }
+
+  /** Text is compared by its bytes, whatever the database's locale. */
+  static String type(DataType type) {
     boolean isText =
         Set.of(DataType.Kind.TEXT, DataType.Kind.VARCHAR, DataType.Kind.CHAR)
             .contains(type.scalar().kind());
-    return quoted(field.name()) + " " + type + (isText ? " COLLATE \"C\"" : "");
+    return type + (isText ? " COLLATE \"C\"" : "");
   }
 
   /** The columns that a copy's two tables share, as tuples have them. */

@@ -141,7 +141,9 @@ record Functions(Sessions sessions, String schema, Runnable prepare) implements 
 
   private static String value(TableView view, TableView.Part part, Column column) {
     String stored =
-        part.field(column.id()).map(it -> Columns.quoted(it.name())).orElse(nothing(column));
+        part.field(column.id())
+            .map(it -> Columns.quoted(it.name()) + "::" + column.type())
+            .orElse(nothing(column));
     return view.backfill(column)
         .map(
             it ->

@@ -152,8 +152,8 @@ final class PostgresStore implements Store {
 
   /** Runs the transaction that takes both tables from one delta to a later one. */
   private void change(long previous, long delta, Schema schema, Sessions.Work<Done> rows) {
-    if (layout.lacking(schema.valueIds()).length > 0) {
-      layout = sessions.write(session -> widen(session, layout.with(schema), previous));
+    if (!layout.holds(schema)) {
+      layout = sessions.write(session -> widen(session, schema, previous));
     }
     sessions.write(
         session -> {
@@ -186,10 +186,18 @@ final class PostgresStore implements Store {
   }
 
   /** A transaction of its own, since it locks the readers out. */
-  private Layout widen(Session session, Layout wider, long applied) throws SQLException {
+  private Layout widen(Session session, Schema schema, long applied) throws SQLException {
+    Layout wider = layout.with(schema);
+    String retyped =
+        layout.widenedBy(schema).stream()
+            .map(it -> " ALTER " + Columns.quoted(it.name()) + " TYPE " + Columns.type(it.type()))
+            .collect(Collectors.joining(","));
     List<Layout.Field> added =
         wider.values().subList(layout.values().size(), wider.values().size());
     for (String table : tables.both()) {
+      if (!retyped.isEmpty()) {
+        session.execute("ALTER TABLE " + table + retyped);
+      }
       for (Layout.Field field : added) {
         session.execute("ALTER TABLE " + table + " ADD COLUMN " + Columns.definition(field));
       }

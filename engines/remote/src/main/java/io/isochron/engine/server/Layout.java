@@ -13,10 +13,13 @@ import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.KeyCodec;
 import io.isochron.core.schema.Schema;
+import io.isochron.core.schema.Widening;
 import io.isochron.engine.Aggregation;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -48,16 +51,39 @@ public record Layout(List<Field> keys, List<Field> values, int[] restIds) {
     return new Layout(keys, List.of(), new int[0]).with(schema);
   }
 
-  /** This layout, with any columns of a schema that it lacks. */
+  /**
+   * This layout, with any columns of a schema that it lacks, and its types where they are wider.
+   */
   public Layout with(Schema schema) {
     List<Field> all = new ArrayList<>(fields());
+    widenedBy(schema).forEach(wider -> all.replaceAll(it -> it.id == wider.id ? wider : it));
     for (int id : lacking(schema.valueIds())) {
       if (all.size() < MOST_TYPED) {
         all.add(field(schema.column(id), all));
       }
     }
-    return new Layout(keys, all.subList(keys.size(), all.size()), restIds)
+    return new Layout(
+            List.copyOf(all.subList(0, keys.size())), all.subList(keys.size(), all.size()), restIds)
         .withRest(schema.valueIds());
+  }
+
+  /** The typed columns to which a schema gives wider types, with those. */
+  public List<Field> widenedBy(Schema schema) {
+    Map<Integer, DataType> types = new HashMap<>();
+    schema.columns().forEach(column -> types.put(column.id(), column.type().withEnumAsText()));
+    List<Field> widened = new ArrayList<>();
+    for (Field field : fields()) {
+      DataType type = types.getOrDefault(field.id, field.type);
+      if (!type.equals(field.type) && Widening.keepsValues(field.type, type)) {
+        widened.add(new Field(field.id, field.name, type));
+      }
+    }
+    return widened;
+  }
+
+  /** Whether it has room for every value of a schema. */
+  public boolean holds(Schema schema) {
+    return lacking(schema.valueIds()).length == 0 && widenedBy(schema).isEmpty();
   }
 
   /** This layout, with any of these ids that it lacks in {@code sys_rest}. */

@@ -1,6 +1,7 @@
 package io.isochron.engine.server;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
@@ -9,6 +10,8 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.bytes.Bytes;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Schema;
 import io.isochron.engine.Aggregation;
 import io.isochron.engine.Copy;
@@ -18,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A copy in a server. Every read tells the store what it must still hold. */
@@ -29,6 +33,9 @@ final class ServerCopy implements Copy {
   private volatile @Nullable Store store;
 
   private volatile long applied;
+
+  /** Stands for the types that the server's columns have. Null while they are being widened. */
+  private volatile @Nullable Object types = new Object();
 
   // Used by one upkeep call at a time.
   private long purged;
@@ -66,7 +73,7 @@ final class ServerCopy implements Copy {
   public void apply(long delta, Schema schema, BatchCursor changes) {
     Store changed = storeForChanges.apply(schema);
     store = changed;
-    changed.apply(applied, delta, schema, changes);
+    change(changed, schema, () -> changed.apply(applied, delta, schema, changes));
     applied = delta;
   }
 
@@ -74,8 +81,31 @@ final class ServerCopy implements Copy {
   public void applyAll(Schema schema, List<Delta> deltas) {
     Store changed = storeForChanges.apply(schema);
     store = changed;
-    changed.applyAll(applied, schema, deltas);
+    change(changed, schema, () -> changed.applyAll(applied, schema, deltas));
     applied = deltas.getLast().delta();
+  }
+
+  private void change(Store changed, Schema schema, Runnable change) {
+    Layout layout = changed.layout();
+    if (layout != null && !layout.widenedBy(schema).isEmpty()) {
+      types = null;
+    }
+    change.run();
+    types = requireNonNullElseGet(types, Object::new);
+  }
+
+  /**
+   * To a read that began under other types, the server seems damaged. Another copy must answer it.
+   */
+  private <T extends @Nullable Object> T reading(@Nullable Object typesAtStart, Supplier<T> read) {
+    try {
+      return read.get();
+    } catch (IsochronException e) {
+      if (e.state() == SqlState.DAMAGED && (typesAtStart == null || !typesAtStart.equals(types))) {
+        throw SqlState.NODE_UNREACHABLE.error("its server is widening a column; try again", e);
+      }
+      throw e;
+    }
   }
 
   @Override
@@ -85,8 +115,11 @@ final class ServerCopy implements Copy {
       return Collections.nCopies(keys.size(), StoredRow.ABSENT);
     }
     try (Pins.Pin reading = pin.copy()) {
-      return requireNonNull(store)
-          .lookup(new Mark(known, reading.floor()), Math.min(delta, known), keys);
+      return reading(
+          types,
+          () ->
+              requireNonNull(store)
+                  .lookup(new Mark(known, reading.floor()), Math.min(delta, known), keys));
     }
   }
 
@@ -107,8 +140,11 @@ final class ServerCopy implements Copy {
             scan.bounds(),
             scan.ordered());
     Pins.Pin reading = pin.copy();
-    return requireNonNull(store)
-        .scan(new Mark(known, reading.floor()), capped)
+    Object typesAtStart = types;
+    BatchCursor stored = requireNonNull(store).scan(new Mark(known, reading.floor()), capped);
+    BatchCursor guarded = () -> this.<@Nullable Batch>reading(typesAtStart, stored::next);
+    return guarded
+        .onClose(stored::close)
         .map(versions -> exactly(capped, versions))
         .onClose(reading::close);
   }
@@ -126,8 +162,11 @@ final class ServerCopy implements Copy {
     }
     try (Pins.Pin reading = pin.copy()) {
       Aggregation.Totals totals =
-          requireNonNull(store)
-              .aggregate(new Mark(known, reading.floor()), Math.min(delta, known), wanted);
+          this.<Aggregation.@Nullable Totals>reading(
+              types,
+              () ->
+                  requireNonNull(store)
+                      .aggregate(new Mark(known, reading.floor()), Math.min(delta, known), wanted));
       return totals != null && totals.areWithinLimits() ? totals : null;
     }
   }
@@ -190,7 +229,7 @@ final class ServerCopy implements Copy {
     long known = applied;
     if (known > 0) {
       try (Pins.Pin reading = pin.copy()) {
-        requireNonNull(store).mark().require(new Mark(known, reading.floor()));
+        reading(types, requireNonNull(store)::mark).require(new Mark(known, reading.floor()));
       }
     }
   }

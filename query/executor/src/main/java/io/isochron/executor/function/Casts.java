@@ -9,6 +9,7 @@ import io.isochron.core.schema.DataType.Kind;
 import io.isochron.core.schema.Decimals;
 import io.isochron.core.schema.Interval;
 import io.isochron.core.schema.Moments;
+import io.isochron.core.schema.Widening;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Types;
@@ -40,34 +41,16 @@ public final class Casts {
 
   /** Whether every value of one type is stored just as it would be in the other. */
   public static boolean changesNothing(DataType from, DataType to) {
-    if (Types.isText(from.kind()) && Types.isText(to.kind())) {
-      boolean fits =
-          to.precision() == 0 || from.precision() > 0 && from.precision() <= to.precision();
-      return fits && !pads(from, to) && !trims(from, to);
-    }
-    if (from.kind() == to.kind() && from.hasSeconds()) {
-      return from.secondDigits() <= to.secondDigits();
-    }
-    if (from.isArray() && to.isArray()) {
-      return changesNothing(from.element(), to.element());
-    }
-    if (from.kind() == Kind.ENUM) {
-      return to.kind() == Kind.ENUM && to.labels().containsAll(from.labels());
-    }
-    return from.equals(to)
-        || from.equals(DataType.REAL) && to.equals(DataType.DOUBLE)
-        || losesNothing(from, to)
-            && from.scale() == to.scale()
-            && from.holdsBytes() == to.holdsBytes()
-            && !to.equals(DataType.NUMERIC);
+    return Widening.keepsValues(from, to)
+        || to.equals(DataType.BPCHAR) && Types.isText(from.kind()) && !pads(from, to)
+        || Types.isInteger(from.kind())
+            && losesNothing(from, to)
+            && to.scale() == 0
+            && !to.holdsBytes();
   }
 
   private static boolean pads(DataType from, DataType to) {
     return isUnpadded(from) && to.equals(DataType.BPCHAR);
-  }
-
-  private static boolean trims(DataType from, DataType to) {
-    return from.equals(DataType.BPCHAR) ? !to.equals(from) : isUnpadded(to) && !isUnpadded(from);
   }
 
   private static boolean isUnpadded(DataType type) {

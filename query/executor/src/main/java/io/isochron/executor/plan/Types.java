@@ -101,9 +101,7 @@ public final class Types {
   }
 
   private static boolean areOtherEnums(DataType one, DataType other) {
-    return one.enumeration() != null
-        && other.enumeration() != null
-        && one.enumeration().id() != other.enumeration().id();
+    return one.kind() == Kind.ENUM && !one.isSameEnum(other);
   }
 
   /**

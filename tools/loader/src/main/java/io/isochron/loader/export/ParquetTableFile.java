@@ -14,7 +14,9 @@ import io.isochron.client.wire.WireConnection.Field;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Moments;
 import io.isochron.loader.input.LocalCopy;
 import io.isochron.pgvalues.CopyRows;
 import io.isochron.pgvalues.PortableText;
@@ -154,6 +156,12 @@ final class ParquetTableFile implements TableFile {
           : batch -> batch.fixed(index, values, nulls);
     }
     long[] longs = Arrays.copyOf(((LongVector) vector).values(), nulls.length);
+    if (type.kind() == DataType.Kind.TIME
+        && Arrays.stream(longs).anyMatch(it -> it == Moments.DAY)) {
+      throw SqlState.DATETIME_OUT_OF_RANGE.error(
+          "Parquet has no time 24:00:00, which column \"%s\" holds; export as CSV"
+              .formatted(fields.get(index).name()));
+    }
     return switch (physical(type)) {
       case BOOLEAN -> {
         boolean[] values = new boolean[longs.length];

@@ -292,6 +292,7 @@ final class CsvHead {
   private static boolean mayBeValue(String cell, Field field) {
     return switch (field.type().kind()) {
       case TEXT, VARCHAR -> false;
+      case JSON, JSONB, ARRAY -> cell.matches("(?s)[-\\d{\\[\"].*|true|false|null");
       case BOOLEAN -> cell.matches("(?i)[01tfyn]|true|false|yes|no|on|off");
       default -> cell.matches(VALUE);
     };

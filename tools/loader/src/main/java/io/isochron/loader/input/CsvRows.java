@@ -149,7 +149,7 @@ final class CsvRows implements Rows {
     if (value.isEmpty() || value.equals(dialect.nullText())) {
       return null;
     }
-    if (isLikeNull(value)) {
+    if (isLikeNull(value) && !(value.equals("null") && TableColumns.isJson(field))) {
       // The same word in a column of text could not be told from a value.
       throw SqlState.INVALID_TEXT.error(
           "\"%1$s\" is not of type %2$s; if it stands for NULL in every column, use --null '%1$s'"

@@ -107,4 +107,8 @@ public record TableColumns(String table, List<Field> fields) {
         || field.type().kind() == DataType.Kind.VARCHAR
         || field.type().kind() == DataType.Kind.CHAR;
   }
+
+  static boolean isJson(Field field) {
+    return field.type().equals(DataType.JSON) || field.type().equals(DataType.JSONB);
+  }
 }
