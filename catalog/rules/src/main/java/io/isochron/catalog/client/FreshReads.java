@@ -17,27 +17,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets all of a node's reads share checks of freshness. A read is served by the first check to
- * succeed among those that began after it arrived. Checks overlap, so a read never waits for the
- * end of an earlier one. Thread-safe, and loops share no lock.
+ * succeed among those that began after it arrived. A check begins as a read arrives or as another check ends, so a small cluster needs no timer. It is answered on the loop that began it, so only reads that come too fast for a check each are handed between loops. Thread-safe, and loops share no lock.
  */
 final class FreshReads {
-  /** How long after one check the next waits for more reads to share it... */
-  private static final long PATIENCE_NANOS = 250_000;
+  /** The members can answer this many gateways as fast as they ask... */
+  private static final int UNPACED_GATEWAYS = 4;
 
-  /** ...unless this many have come. */
-  private static final int COMPANY = 8;
-
-  /** The least time between the checks of all gateways together, which the leader must answer. */
-  private static final long CLUSTER_GAP_NANOS = 40_000;
+  /** ...and each further one adds this to the least time between a gateway's checks. */
+  private static final long GAP_A_GATEWAY_NANOS = 40_000;
 
   /** How many checks begin in the time that one takes. So a catalog that is busy is asked less. */
-  private static final int OVERLAP = 3;
+  private static final int OVERLAP = 2;
 
   /** How often reads that still wait are checked for again, or timed out. */
   private static final Duration SWEEP = Duration.ofMillis(5);
@@ -46,8 +42,17 @@ final class FreshReads {
   private record Group(
       long firstCheck, Duration limit, long since, CompletableFuture<CatalogState> fresh) {}
 
-  /** A check that has yet to begin, and how many reads have called for it. */
-  private record Check(long number, AtomicInteger callers) {}
+  /** A check that has yet to begin. */
+  private static final class Check {
+    final long number;
+    final AtomicBoolean isDue = new AtomicBoolean();
+    volatile boolean isWanted;
+    volatile boolean lastHasEnded;
+
+    Check(long number) {
+      this.number = number;
+    }
+  }
 
   private record Gateways(Map<String, Node> among, long count) {}
 
@@ -61,7 +66,7 @@ final class FreshReads {
       new MedianLatency(Duration.ofNanos(50_000), SWEEP.multipliedBy(4));
 
   private final AtomicReference<Check> next =
-      new AtomicReference<>(new Check(0, new AtomicInteger()));
+      new AtomicReference<>(new Check(0));
   private volatile long checkedAt;
   private volatile Gateways gateways = new Gateways(Map.of(), 0);
 
@@ -100,12 +105,20 @@ final class FreshReads {
     CompletableFuture<CatalogState> fresh = queue.join(limit, now);
     // Read again, since the check that it has just queued for may be over already.
     Check check = next.get();
-    int callers = check.callers.incrementAndGet();
-    if (callers == 1 || callers == COMPANY) {
-      long gap = Math.max(leastGapNanos(), callers == 1 ? PATIENCE_NANOS : 0);
-      queue.loop.after(Duration.ofNanos(Math.max(0, checkedAt + gap - now)), () -> begin(check));
+    check.isWanted = true;
+    if (check.lastHasEnded || now - checkedAt >= usual.nanos() / OVERLAP) {
+      beginSoon(check, queue.loop, now);
     }
     return fresh;
+  }
+
+  /** On a network thread that is at the end of its turn, so all the reads of a turn share it. */
+  private void beginSoon(Check check, Loop loop, long now) {
+    if (!check.isDue.get() && check.isDue.compareAndSet(false, true)) {
+      long gap = leastGapNanos();
+ long pause = Math.clamp(checkedAt + gap - now, 0, gap);
+      loop.after(Duration.ofNanos(pause), () -> begin(check));
+    }
   }
 
   @SuppressWarnings("ReferenceEquality") // States share the parts that did not change.
@@ -118,25 +131,43 @@ final class FreshReads {
               nodes, nodes.values().stream().filter(it -> it.role().equals(Node.GATEWAY)).count());
       gateways = known;
     }
-    return Math.max(known.count * CLUSTER_GAP_NANOS, usual.nanos() / OVERLAP);
+    return Math.max(0, known.count - UNPACED_GATEWAYS) * GAP_A_GATEWAY_NANOS;
   }
 
   /** Begins a check, unless it has begun. */
   private void begin(Check check) {
-    if (!next.compareAndSet(check, new Check(check.number + 1, new AtomicInteger()))) {
+    Check following = new Check(check.number + 1);
+    if (!next.compareAndSet(check, following)) {
       return;
     }
     long number = check.number;
     long began = clock.nanoTime();
     checkedAt = began;
+    long readIndex = freshness.readIndexNow();
+    if (readIndex != Freshness.UNKNOWN) {
+      forReads.serveOnceAt(readIndex, number);
+      if (!forAll.waitFor(number)) {
+        end(following, began);
+        return;
+      }
+    }
     Futures.when(
         follower.checkWith(freshness),
         proof -> {
-          usual.record(clock.nanoTime() - began);
+          long now = clock.nanoTime();
+          usual.record(now - began);
+ end(following, now);
           forReads.serveOnceAt(proof.readIndex(), number);
           forAll.serveOnceAt(proof.index(), number);
         },
         _ -> {});
+  }
+
+  private void end(Check following, long now) {
+    following.lastHasEnded = true;
+    if (following.isWanted) {
+      beginSoon(following, forReads.own.get().loop, now);
+    }
   }
 
   /** The reads, on all loops, that need the same part of a proof. */
@@ -155,9 +186,13 @@ final class FreshReads {
     void serveOnceAt(long index, long check) {
       if (follower.stateKnowing(index).index() >= index) {
         serve(check);
-      } else if (queues.stream().anyMatch(queue -> queue.oldestCheck <= check)) {
+      } else if (waitFor(check)) {
         Futures.always(follower.reach(index), () -> serve(check));
       }
+    }
+
+    boolean waitFor(long check) {
+      return queues.stream().anyMatch(queue -> queue.oldestCheck <= check);
     }
 
     /** Other loops are woken first, so that they work beside this one. */

@@ -11,6 +11,12 @@ public final class Beacon implements AutoCloseable {
   /** That of a member which can only be probed. */
   public static final Beacon NONE = new Beacon(null);
 
+  /**
+   * Makes every read probe, which is only slower. Set it to time on one machine what a cluster of
+   * many does; see journal/beacons-and-previews.md.
+   */
+  private static final boolean IS_OFF = Boolean.getBoolean("isochron.noBeacons");
+
   private static final int TERM = 0;
   private static final int VOTERS_INDEX = 1;
   private static final int ENTRY = 2;
@@ -44,7 +50,7 @@ public final class Beacon implements AutoCloseable {
 
   /** One that shows nothing where the system cannot share memory. */
   public static Beacon create() {
-    return new Beacon(SharedWords.Writer.create().orElse(null));
+    return IS_OFF ? NONE : new Beacon(SharedWords.Writer.create().orElse(null));
   }
 
   public SharedWords.@Nullable Name name() {

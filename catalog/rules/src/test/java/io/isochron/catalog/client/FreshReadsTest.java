@@ -104,20 +104,48 @@ class FreshReadsTest {
   }
 
   @Test
-  void checksAreCappedAtFourThousandASecondAndEndWithTheReads() {
+  void aCheckBeginsWithItsReadOrAsTheLastOneEnds() {
     run(
         (reads, clock) -> {
-          long began = clock.nanoTime();
-          List<CompletableFuture<CatalogState>> all = new ArrayList<>();
-          for (int i = 0; i < 5000; i++) {
-            all.add(reads.fresh(LIMIT));
-            clock.sleep(Duration.ofNanos(20_000));
-          }
-          clock.sleep(MOMENT);
+          Duration instant = Duration.ofNanos(1);
+          CompletableFuture<CatalogState> first = reads.fresh(LIMIT);
+          clock.sleep(instant);
+          CompletableFuture<CatalogState> second = reads.fresh(LIMIT);
+          clock.sleep(instant);
+          assertThat(checks).hasSize(1);
+
           checks.getLast().complete(new Proof(0, 0));
+          clock.sleep(instant);
+          assertThat(checks).hasSize(2);
+          checks.getLast().complete(new Proof(0, 0));
+          assertThat(List.of(first, second)).allMatch(CompletableFuture::isDone);
+
+          assertThat(reads.fresh(LIMIT)).isNotDone();
+          clock.sleep(instant);
+          assertThat(checks).hasSize(3);
+        });
+  }
+
+  @Test
+  void aSlowCatalogIsAskedLessOftenAndChecksEndWithTheReads() {
+    run(
+        (reads, clock) -> {
+          List<CompletableFuture<CatalogState>> all = new ArrayList<>();
+          long began = clock.nanoTime();
+          for (int answered = 0; all.size() < 10_000 || answered < checks.size(); ) {
+            for (; answered < checks.size(); answered++) {
+              CompletableFuture<Proof> check = checks.get(answered);
+              clock.after(MOMENT, () -> check.complete(new Proof(0, 0)));
+            }
+            if (all.size() < 10_000) {
+              all.add(reads.fresh(LIMIT));
+            }
+            clock.sleep(all.size() < 10_000 ? Duration.ofNanos(20_000) : MOMENT.multipliedBy(2));
+          }
           assertThat(all).allMatch(CompletableFuture::isDone);
           int made = checks.size();
-          assertThat(made).isLessThanOrEqualTo((int) ((clock.nanoTime() - began) / 250_000) + 1);
+          assertThat((long) made).isLessThan(4 * (clock.nanoTime() - began) / MOMENT.toNanos());
+
           clock.sleep(LIMIT);
           assertThat(checks).hasSize(made);
         });
