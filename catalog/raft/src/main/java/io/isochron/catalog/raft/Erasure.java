@@ -17,6 +17,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
  */
 final class Erasure {
   static final Duration PAUSE = Duration.ofSeconds(2);
+  private static final int MOST_PADDING_BYTES = 2 << 20;
 
   private final ReplicatedLog log;
   private final RaftLog files;
@@ -43,7 +44,9 @@ final class Erasure {
   void step() {
     long purge = machine.lastPurge();
     if (padded < purge && log.isLeader()) {
-      append(new Request.Padding(new byte[segmentBytes]));
+      for (int left = segmentBytes; left > 0; left -= MOST_PADDING_BYTES) {
+ append(new Request.Padding(new byte[Math.min(left, MOST_PADDING_BYTES)]));
+}
       append(new Request.Barrier());
       padded = purge;
     } else if (saved < purge || holdsEntry(purge)) {

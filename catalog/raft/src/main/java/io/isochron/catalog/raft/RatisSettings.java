@@ -30,9 +30,22 @@ final class RatisSettings {
   /** Only whole segments are purged, so they are sized to the entries between snapshots. */
   private static final int SEGMENT_BYTES_AN_ENTRY = 128;
 
+  /**
+   * A new segment costs five syncs, and filling one with zeros ahead of its entries costs one. So
+   * from this size up a segment is filled in several steps.
+   */
+  private static final int LEAST_STEP_BYTES = 1 << 20;
+
+  private static final int STEPS_A_SEGMENT = 4;
+
   private RatisSettings() {}
 
   static int segmentBytes(int snapshotEntries) {
+    int step = stepBytes(snapshotEntries);
+    return step < LEAST_STEP_BYTES ? step : STEPS_A_SEGMENT * step;
+  }
+
+  private static int stepBytes(int snapshotEntries) {
     return SEGMENT_BYTES_AN_ENTRY * snapshotEntries;
   }
 
@@ -76,7 +89,8 @@ final class RatisSettings {
     RaftServerConfigKeys.Log.setWriteBufferSize(properties, WRITE_BUFFER);
     SizeInBytes segment = SizeInBytes.valueOf(segmentBytes(snapshotEntries));
     RaftServerConfigKeys.Log.setSegmentSizeMax(properties, segment);
-    RaftServerConfigKeys.Log.setPreallocatedSize(properties, segment);
+    RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf(stepBytes(snapshotEntries)));
+    RaftServerConfigKeys.Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(16 << 20));
 
     RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
     RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(

@@ -72,6 +72,11 @@ public record Backlog(Map<Integer, Long> bytes, Map<String, Long> heaps) {
     return !bytes.isEmpty() && total() + Collections.max(bytes.values()) > room() * 3 / 4;
   }
 
+  /** Whether every table is far from that. */
+  public boolean isRoomy() {
+    return bytes.isEmpty() || total() + Collections.max(bytes.values()) < room() * 2 / 3;
+  }
+
   private long total() {
     long total = 0;
     for (long own : bytes.values()) {

@@ -29,8 +29,7 @@ final class InlineRows {
   private static final int BROADCAST_BYTES = 512 << 10;
 
   /**
-   * Every node keeps a commit's rows in memory until they are released. So the more writes wait for
-   * that, the smaller one must be, by what this many bytes would leave for each.
+   * Every node keeps a commit's rows in memory until they are released. So once their room runs short, the more writes wait for that, the smaller one must be, by what this many bytes would leave for each.
    */
   private static final long SHARED_BYTES = 32 << 20;
 
@@ -90,7 +89,7 @@ final class InlineRows {
     List<StagedChunk> chunks =
         size <= mostBytes / 8
                 && size * state.nodes().size() <= BROADCAST_BYTES
-                && size * state.stages().size() <= SHARED_BYTES
+                && (size * state.stages().size() <= SHARED_BYTES || state.backlog().isRoomy())
                 && LogZones.mayCarryRows(state)
             ? pack(state)
             : null;
