@@ -1,5 +1,6 @@
 package io.isochron.gateway;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
@@ -28,6 +29,7 @@ final class LaggingCatalog implements Catalog {
   private volatile @Nullable Past past;
   private final AtomicReference<@Nullable CatalogState> once = new AtomicReference<>();
   private volatile boolean cutOff;
+  private final AtomicLong proofs = new AtomicLong();
   private volatile UnaryOperator<Command> onSubmit = UnaryOperator.identity();
 
   LaggingCatalog(Catalog real) {
@@ -42,6 +44,11 @@ final class LaggingCatalog implements Catalog {
   void showOnce(CatalogState fresh) {
     once.set(fresh);
   }
+
+  /** How often a fresh state has been asked for. */
+  long proofs() {
+ return proofs.get();
+}
 
   void catchUp() {
     past = null;
@@ -74,6 +81,7 @@ final class LaggingCatalog implements Catalog {
 
   @Override
   public CompletableFuture<CatalogState> fresh(Duration limit) {
+    proofs.incrementAndGet();
     if (cutOff) {
       return CompletableFuture.failedFuture(SqlState.UNAVAILABLE.error("cut off"));
     }

@@ -28,6 +28,18 @@ import org.postgresql.copy.CopyIn;
  */
 class SmallWritesTest extends GatewayTest {
   @Test
+  void anUpsertThatFollowsAnotherNeedsNoProofOfFreshness() throws SQLException {
+    LaggingCatalog catalog = SmallCluster.CATALOGS.getFirst();
+    boolean didWithout = false;
+    for (int tries = 0; tries < 500 && !didWithout; tries++) {
+      long before = catalog.proofs();
+      one.run("UPSERT INTO # VALUES (1, 'a', 1)");
+      didWithout = catalog.proofs() == before;
+    }
+    assertThat(didWithout).isTrue();
+  }
+
+  @Test
   void aSmallStatementRunsAgainIfARowThatItReadInAnotherTableChangesBeforeItsDelta()
       throws SQLException {
     one.run(

@@ -1,5 +1,7 @@
 package io.isochron.gateway.read;
 
+import io.isochron.catalog.state.CatalogState;
+import java.util.function.Supplier;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.coordinator.read.Reads;
@@ -312,12 +314,15 @@ public final class Queries {
   /** Keeps a policy from deleting what a plan reads, until the result is closed. */
   public static HistoryHolds.Held holdHistory(
       SessionState session, Snapshot snapshot, CompiledPlan plan) {
+    // A change that reads no table need not wait for a fresh state.
+    Supplier<CatalogState> state =
+        plan.planned().resolved().keySet().stream().allMatch(Tables.Reference::written) ? session.cluster().catalog()::state : snapshot::state;
     Stream<Table> tables =
         plan.planned().resolved().values().stream()
             .flatMap(
                 relation ->
                     relation instanceof Tables.Stored stored
-                        ? Stream.ofNullable(snapshot.state().tables().get(stored.id()))
+                        ? Stream.ofNullable(state.get().tables().get(stored.id()))
                         : Stream.empty());
     return session.cluster().reads().holdHistory(tables);
   }
