@@ -1,6 +1,5 @@
 package io.isochron.gateway;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
@@ -17,6 +16,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +47,8 @@ final class LaggingCatalog implements Catalog {
 
   /** How often a fresh state has been asked for. */
   long proofs() {
- return proofs.get();
-}
+    return proofs.get();
+  }
 
   void catchUp() {
     past = null;

@@ -45,8 +45,8 @@ final class Erasure {
     long purge = machine.lastPurge();
     if (padded < purge && log.isLeader()) {
       for (int left = segmentBytes; left > 0; left -= MOST_PADDING_BYTES) {
- append(new Request.Padding(new byte[Math.min(left, MOST_PADDING_BYTES)]));
-}
+        append(new Request.Padding(new byte[Math.min(left, MOST_PADDING_BYTES)]));
+      }
       append(new Request.Barrier());
       padded = purge;
     } else if (saved < purge || holdsEntry(purge)) {

@@ -89,7 +89,8 @@ final class RatisSettings {
     RaftServerConfigKeys.Log.setWriteBufferSize(properties, WRITE_BUFFER);
     SizeInBytes segment = SizeInBytes.valueOf(segmentBytes(snapshotEntries));
     RaftServerConfigKeys.Log.setSegmentSizeMax(properties, segment);
-    RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf(stepBytes(snapshotEntries)));
+    RaftServerConfigKeys.Log.setPreallocatedSize(
+        properties, SizeInBytes.valueOf(stepBytes(snapshotEntries)));
     RaftServerConfigKeys.Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(16 << 20));
 
     RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);

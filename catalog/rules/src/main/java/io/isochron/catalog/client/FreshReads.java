@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets all of a node's reads share checks of freshness. A read is served by the first check to
- * succeed among those that began after it arrived. A check begins as a read arrives or as another check ends, so a small cluster needs no timer. It is answered on the loop that began it, so only reads that come too fast for a check each are handed between loops. Thread-safe, and loops share no lock.
+ * succeed among those that began after it arrived. A check begins as a read arrives or as another
+ * check ends, so a small cluster needs no timer. It is answered on the loop that began it, so only
+ * reads that come too fast for a check each are handed between loops. Thread-safe, and loops share
+ * no lock.
  */
 final class FreshReads {
   /** The members can answer this many gateways as fast as they ask... */
@@ -65,8 +68,7 @@ final class FreshReads {
   private final MedianLatency usual =
       new MedianLatency(Duration.ofNanos(50_000), SWEEP.multipliedBy(4));
 
-  private final AtomicReference<Check> next =
-      new AtomicReference<>(new Check(0));
+  private final AtomicReference<Check> next = new AtomicReference<>(new Check(0));
   private volatile long checkedAt;
   private volatile Gateways gateways = new Gateways(Map.of(), 0);
 
@@ -116,7 +118,7 @@ final class FreshReads {
   private void beginSoon(Check check, Loop loop, long now) {
     if (!check.isDue.get() && check.isDue.compareAndSet(false, true)) {
       long gap = leastGapNanos();
- long pause = Math.clamp(checkedAt + gap - now, 0, gap);
+      long pause = Math.clamp(checkedAt + gap - now, 0, gap);
       loop.after(Duration.ofNanos(pause), () -> begin(check));
     }
   }
@@ -156,7 +158,7 @@ final class FreshReads {
         proof -> {
           long now = clock.nanoTime();
           usual.record(now - began);
- end(following, now);
+          end(following, now);
           forReads.serveOnceAt(proof.readIndex(), number);
           forAll.serveOnceAt(proof.index(), number);
         },

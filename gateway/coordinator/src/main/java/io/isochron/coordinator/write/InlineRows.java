@@ -29,7 +29,9 @@ final class InlineRows {
   private static final int BROADCAST_BYTES = 512 << 10;
 
   /**
-   * Every node keeps a commit's rows in memory until they are released. So once their room runs short, the more writes wait for that, the smaller one must be, by what this many bytes would leave for each.
+   * Every node keeps a commit's rows in memory until they are released. So once their room runs
+   * short, the more writes wait for that, the smaller one must be, by what this many bytes would
+   * leave for each.
    */
   private static final long SHARED_BYTES = 32 << 20;
 

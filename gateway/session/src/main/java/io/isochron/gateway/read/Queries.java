@@ -1,7 +1,6 @@
 package io.isochron.gateway.read;
 
 import io.isochron.catalog.state.CatalogState;
-import java.util.function.Supplier;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.coordinator.read.Reads;
@@ -40,6 +39,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -316,7 +316,9 @@ public final class Queries {
       SessionState session, Snapshot snapshot, CompiledPlan plan) {
     // A change that reads no table need not wait for a fresh state.
     Supplier<CatalogState> state =
-        plan.planned().resolved().keySet().stream().allMatch(Tables.Reference::written) ? session.cluster().catalog()::state : snapshot::state;
+        plan.planned().resolved().keySet().stream().allMatch(Tables.Reference::written)
+            ? session.cluster().catalog()::state
+            : snapshot::state;
     Stream<Table> tables =
         plan.planned().resolved().values().stream()
             .flatMap(
