@@ -54,7 +54,10 @@ public final class PgTypes {
               ? new Entry(700, "float4", 4, 1021)
               : new Entry(701, "float8", 8, 1022);
       case VARCHAR -> new Entry(1043, "varchar", VARIABLE_SIZE, 1015);
-      case TEXT -> new Entry(25, "text", VARIABLE_SIZE, 1009);
+      case TEXT ->
+          type.equals(DataType.INT2VECTOR)
+              ? new Entry(22, "int2vector", VARIABLE_SIZE, 1009)
+              : new Entry(25, "text", VARIABLE_SIZE, 1009);
       case DATE -> new Entry(1082, "date", 4, 1182);
       case TIMESTAMP -> new Entry(1114, "timestamp", 8, 1115);
       case TIMESTAMPTZ -> new Entry(1184, "timestamptz", 8, 1185);

@@ -1,10 +1,12 @@
 package io.isochron.catalog;
 
+import io.isochron.catalog.state.AdvisoryLock;
 import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.Branch;
 import io.isochron.catalog.state.ColdListing;
 import io.isochron.catalog.state.ColdRange;
+import io.isochron.catalog.state.Comment;
 import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Patch;
@@ -364,6 +366,26 @@ public sealed interface Command {
       boolean setsPassword,
       User.@Nullable Verifier verifier)
       implements Definition {}
+
+  record ChangeProfile(String user, ProfileChange change) implements Definition {}
+
+  /**
+   * Sets a comment, or removes it if its text is empty.
+   *
+   * @param name what the thing was called, as in a {@link Grant}
+   */
+  record SetComment(Securable thing, String name, Comment comment) implements Definition {}
+
+  /**
+   * Asks for an advisory lock for one of the sender's sessions. Its id is this entry's index.
+   *
+   * @param queues whether to wait in turn for a lock that is held, in place of {@code TABLE_BUSY}
+   */
+  record TakeAdvisoryLock(AdvisoryLock.Key key, boolean shared, int pid, boolean queues)
+      implements Command {}
+
+  /** Gives up those of some advisory locks, or places in their queues, that still exist. */
+  record ReleaseAdvisoryLocks(List<Long> ids) implements Command {}
 
   /** Drops users with their rights, and rolls back their writes. */
   record DropUsers(List<String> names, boolean ifExists) implements Definition {}

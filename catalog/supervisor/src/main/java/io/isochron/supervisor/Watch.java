@@ -120,6 +120,7 @@ final class Watch {
           node, node.role().equals(Node.GATEWAY) ? GATEWAY_DOWN_AFTER : DOWN_AFTER)) {
         // A gateway may have opened a write after it was marked down, and only then died.
         if (node.up()
+            || state.sessions().hasLocksOf(boot)
             || state.writes().values().stream()
                 .anyMatch(it -> it.gateway().equals(boot) || it.streams().containsValue(boot))) {
           marks.add(new Command.Mark(boot, false));

@@ -10,6 +10,7 @@ import io.isochron.catalog.state.Audit;
 import io.isochron.catalog.state.Backlog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Change;
+import io.isochron.catalog.state.ClientSessions;
 import io.isochron.catalog.state.ClockDoubts;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Manifest;
@@ -168,6 +169,8 @@ class ReleasesTest {
         Backlog.NONE,
         Audit.NONE,
         Lineage.NONE,
+        Map.of(),
+        ClientSessions.NONE,
         ClockDoubts.NONE,
         Sequences.NONE);
   }

@@ -16,4 +16,9 @@ public interface Backend {
    * @param met the verifier that it met, which may have been replaced since
    */
   Session open(Startup startup, ScramVerifier met, Client client);
+
+  /** The number by which the next client is to know its session. */
+  default int nextProcessId() {
+    return 1;
+  }
 }

@@ -3,11 +3,18 @@ package io.isochron.pgwire;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.MemoryBudget;
 import io.isochron.core.run.MemoryBudget.Account;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
 
 /** A session's hold on its connection. */
 public interface Client {
   /** The number by which the client knows its session. */
   int processId();
+
+  /** Where it connects from, if that is known. */
+  default @Nullable InetSocketAddress address() {
+    return null;
+  }
 
   /** What the connection holds of the memory that all the server's clients share. */
   default Account memory() {

@@ -16,6 +16,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.util.ReferenceCountUtil;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -190,6 +191,11 @@ final class Conversation extends ChannelInboundHandlerAdapter implements Client 
   @Override
   public int processId() {
     return processId;
+  }
+
+  @Override
+  public @Nullable InetSocketAddress address() {
+    return channel.remoteAddress() instanceof InetSocketAddress it ? it : null;
   }
 
   @Override

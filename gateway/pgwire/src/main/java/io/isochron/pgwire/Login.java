@@ -212,7 +212,7 @@ final class Login extends SimpleChannelInboundHandler<Message> {
     Conversation conversation =
         new Conversation(
             context.channel(),
-            roster.nextProcessId(),
+            backend.nextProcessId(),
             seats,
             scheduler,
             replies,

@@ -6,14 +6,13 @@ import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** The sessions of one server: how many there may be, and the secret keys that cancel them. */
 final class Roster {
   private final int maxSessions;
   private final Semaphore seats;
   private final Map<Long, Session> sessions = new ConcurrentHashMap<>();
-  private final AtomicInteger lastProcessId = new AtomicInteger();
+
   private final SecureRandom random = new SecureRandom();
 
   Roster(int maxSessions) {
@@ -32,10 +31,6 @@ final class Roster {
           "sorry, too many clients already; this server takes " + maxSessions);
     }
     channel.closeFuture().addListener(_ -> seats.release());
-  }
-
-  int nextProcessId() {
-    return lastProcessId.incrementAndGet() & Integer.MAX_VALUE;
   }
 
   /** Returns the key that cancels a session: its process id, and then its secret. */

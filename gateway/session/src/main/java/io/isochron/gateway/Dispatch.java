@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.isochron.gateway.change.Alterations;
 import io.isochron.gateway.change.Changes;
+import io.isochron.gateway.change.CommentDefinitions;
 import io.isochron.gateway.change.CopyLoad;
 import io.isochron.gateway.change.Definitions;
 import io.isochron.gateway.change.Granting;
@@ -11,6 +12,7 @@ import io.isochron.gateway.change.IndexDefinitions;
 import io.isochron.gateway.change.LoneChange;
 import io.isochron.gateway.change.SchemaDefinitions;
 import io.isochron.gateway.change.SequenceDefinitions;
+import io.isochron.gateway.change.TablesFromQueries;
 import io.isochron.gateway.change.Tags;
 import io.isochron.gateway.change.Truncation;
 import io.isochron.gateway.change.Undo;
@@ -19,16 +21,20 @@ import io.isochron.gateway.change.ViewDefinitions;
 import io.isochron.gateway.constraint.Checks;
 import io.isochron.gateway.read.CompiledPlan;
 import io.isochron.gateway.read.Parameters;
+import io.isochron.gateway.read.PlanCache;
 import io.isochron.gateway.read.Queries;
 import io.isochron.gateway.read.Snapshot;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgvalues.CopyOptions;
 import io.isochron.pgwire.Result;
+import io.isochron.pgwire.ResultColumn;
 import io.isochron.pgwire.Session;
 import io.isochron.sql.Tables;
 import io.isochron.sql.statement.Statement;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Sends each statement to the code that runs it, on a virtual thread if it may wait. */
 final class Dispatch {
@@ -40,10 +46,20 @@ final class Dispatch {
 
   private final SessionState session;
   private final SessionControl control;
+  private final NamedStatements named;
+  private final PlanCache plans;
 
-  Dispatch(SessionState session) {
+  Dispatch(SessionState session, PlanCache plans) {
+    this.plans = plans;
+    named = new NamedStatements(session, plans);
     this.session = session;
     control = new SessionControl(session);
+  }
+
+  /** Null if it gives no rows. */
+  @Nullable List<ResultColumn> columns(Statement.Execute execute) {
+    List<ResultColumn> columns = named.get(execute.name()).columns();
+    return columns.isEmpty() ? null : columns;
   }
 
   /** Refuses a statement that a failed transaction cannot run. */
@@ -71,7 +87,17 @@ final class Dispatch {
     requireUsable(statement);
     session.startStatement();
     boolean inBlock = amongOthers || session.transaction().isExplicit();
-    boolean last = !inBlock && session.syncsNext();
+    return run(
+        statement, inBlock, !inBlock && session.syncsNext(), endsQuery, parameters, planning);
+  }
+
+  private CompletableFuture<Result> run(
+      Statement statement,
+      boolean inBlock,
+      boolean last,
+      boolean endsQuery,
+      Parameters parameters,
+      Planning planning) {
     Snapshot snapshot = new Snapshot(session, parameters);
     Queries queries = new Queries(session, snapshot, parameters);
     return switch (statement) {
@@ -113,6 +139,11 @@ final class Dispatch {
                       it -> planning.plan(locking.query(), it)));
       case Statement.Unlisten _ -> done(new Result.Completed("UNLISTEN"));
       case Statement.CreateTable create -> define(last, () -> Definitions.create(session, create));
+      case Statement.CreateTableAs create ->
+          writing(
+              () ->
+                  TablesFromQueries.create(
+                      session, create, planning.plan(create.query(), snapshot), parameters, plans));
       case Statement.DropTable drop -> define(last, () -> Definitions.drop(session, drop));
       case Statement.AlterTable alter -> writing(() -> Alterations.run(session, alter, last));
       case Statement.CreateView create ->
@@ -151,12 +182,42 @@ final class Dispatch {
       case Statement.SetTransaction set -> done(control.setTransaction(set, inBlock));
       case Statement.SetSetting set when SessionControl.namesTag(set) ->
           blocking(() -> control.setToTag(set, inBlock));
+      case Statement.SetSetting set when SessionControl.namesRole(set) ->
+          blocking(() -> control.setRole(set, inBlock));
       case Statement.SetSetting set -> done(control.set(set, inBlock));
       case Statement.Reset reset -> done(control.reset(reset));
       case Statement.Show show -> done(control.show(show));
-      case Statement.Discard discard -> done(control.discard(discard));
-      case Statement.Deallocate(String name) ->
-          done(new Result.Deallocate(name, name == null ? "DEALLOCATE ALL" : "DEALLOCATE"));
+      case Statement.Discard discard -> blocking(() -> control.discard(discard, named));
+      case Statement.Deallocate(String name) -> done(named.deallocate(name));
+      case Statement.Prepare prepare -> blocking(() -> named.prepare(prepare, snapshot));
+      case Statement.Execute execute -> {
+        NamedStatements.Named it = named.get(execute.name());
+        // Only the event loop may ask whether a Sync comes next.
+        yield session
+            .cluster()
+            .scheduler()
+            .spawn(() -> named.arguments(execute))
+            .thenCompose(
+                values ->
+                    run(
+                        it.statement(),
+                        inBlock,
+                        last,
+                        endsQuery,
+                        values,
+                        (_, tables) -> named.plan(it, tables)));
+      }
+      case Statement.Vacuum vacuum ->
+          blocking(() -> new UtilityControl(session, snapshot).vacuum(vacuum));
+      case Statement.ShareTables share ->
+          blocking(() -> new UtilityControl(session, snapshot).share(share, inBlock));
+      case Statement.SetComment set -> define(last, () -> CommentDefinitions.set(session, set));
+      case Statement.SetUserDefault set ->
+          define(last, () -> UserDefinitions.setDefault(session, set));
+      case Statement.GrantRoles grant ->
+          define(last, () -> UserDefinitions.grantRoles(session, grant));
+      case Statement.GrantByDefault grant ->
+          define(last, () -> UserDefinitions.grantByDefault(session, grant));
 
       case Statement.CreateUser create ->
           define(last, () -> UserDefinitions.create(session, create));

@@ -11,6 +11,7 @@ import io.isochron.core.disk.Disk;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Scheduler;
 import io.isochron.executor.exchange.ReportPool;
+import io.isochron.gateway.activity.Connections;
 import io.isochron.gateway.change.ChangeLayout;
 import io.isochron.gateway.constraint.Checks;
 import io.isochron.gateway.read.PlanCache;
@@ -68,10 +69,12 @@ public final class Gateway implements AutoCloseable {
             new Progress(catalog, network, scheduler),
             new Archiver(catalog, network, scheduler),
             new Traffic(catalog, network, scheduler),
+            new Connections(catalog, network, scheduler),
             new ScanTurns(scheduler, settings.queryMemoryBytes() / 2),
             ReportPool.of(scheduler, disk, settings.queryMemoryBytes()),
             settings.queryMemoryBytes());
     cluster.traffic().start();
+    cluster.connections().start();
     scheduler.start(Planner::warmUp);
     PgServer.Settings listening =
         new PgServer.Settings(
@@ -124,8 +127,17 @@ public final class Gateway implements AutoCloseable {
     }
 
     @Override
+    public int nextProcessId() {
+      return cluster.connections().nextProcessId();
+    }
+
+    @Override
     public Session open(Startup startup, ScramVerifier met, Client client) {
       User user = logins.holder(startup.user(), met).orElseThrow(startup::refusal);
+      if (user.profile().noLogin()) {
+        throw SqlState.INVALID_AUTHORIZATION.error(
+            "role \"%s\" is not permitted to log in".formatted(user.name()));
+      }
       if (!startup.database().equals(settings.database())) {
         throw SqlState.UNKNOWN_DATABASE.error(
             "database \"%s\" does not exist; this cluster's is \"%s\""
@@ -134,7 +146,8 @@ public final class Gateway implements AutoCloseable {
       SessionState session =
           new SessionState(
               cluster, startup, user, client, ChangeLayout::rulesOf, Checks::beforeCommit);
-      evictions.watch(client, session.identity());
+      evictions.watch(client, session.login());
+      cluster.connections().add(session, client);
       return new SqlSession(session, plans);
     }
   }

@@ -39,6 +39,7 @@ final class PreparedSql implements Prepared {
   private final PlanCache plans;
   private final Dispatch dispatch;
   private final @Nullable Statement statement;
+  private final String text;
   private final List<DataType> parameterTypes;
   private final @Nullable List<ResultColumn> columns;
   private final List<@Nullable DataType> declared;
@@ -63,6 +64,10 @@ final class PreparedSql implements Prepared {
     this.plans = plans;
     this.dispatch = dispatch;
     this.statement = statement;
+    text =
+        statement instanceof Statement.Plannable it
+            ? it.source().text()
+            : session.activity().query();
     this.plan = plan;
     this.declared = declared;
     deciding = plan == null ? Set.of() : deciding(plan);
@@ -79,7 +84,8 @@ final class PreparedSql implements Prepared {
           case Statement.Explain _ -> Queries.EXPLAIN_COLUMNS;
           case Statement.CheckTable _ -> Queries.CHECK_COLUMNS;
           case Statement.Fetch fetch when fetch.gives() ->
-              session.transaction().cursors().columns(fetch.cursor());
+              session.cursorsWith(fetch.cursor()).columns(fetch.cursor());
+          case Statement.Execute execute -> dispatch.columns(execute);
           case Statement.Revert _ -> Undo.SKIPPED_COLUMNS;
           case Statement.Show show -> SessionControl.columns(show);
           case null, default -> null;
@@ -103,6 +109,7 @@ final class PreparedSql implements Prepared {
       case Statement.Plannable itself -> itself;
       case Statement.LockingQuery locking -> locking.query();
       case Statement.Explain explain -> explain.statement();
+      case Statement.CreateTableAs create -> create.query();
       case Statement.CopyOut copy -> copy.query();
       case Statement.Declare declare -> declare.query();
       case null, default -> null;
@@ -249,6 +256,7 @@ final class PreparedSql implements Prepared {
     if (statement == null) {
       return completedFuture(new Result.Empty());
     }
+    session.activity().begins(text);
     Statement toRun = statement;
     Parameters parameters = new Parameters(parameterTypes, values);
     // Nobody is told of the columns of the query within a DECLARE, a COPY or an EXPLAIN.

@@ -10,6 +10,7 @@ import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.Snapshot;
 import io.isochron.gateway.session.Cursors;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.session.SpooledRows;
 import io.isochron.gateway.session.Transaction;
 import io.isochron.gateway.settings.Setting;
 import io.isochron.gateway.settings.Settings;
@@ -70,20 +71,26 @@ record SessionControl(SessionState session) {
 
   Result rollBackTo(Statement.RollbackTo back) {
     session.transaction().savepoints().rollBackTo(back.name());
+    session.advisoryLocks().releaseSince(session.latestSavepoint());
     return new Result.WentBack(new Result.Completed("ROLLBACK"));
   }
 
   Result declare(Statement.Declare declare, boolean inBlock, Supplier<Result.Rows> query) {
-    if (!inBlock) {
+    if (!inBlock && !declare.held()) {
       throw SqlState.NO_ACTIVE_TRANSACTION.error(
           "DECLARE CURSOR can only be used in transaction blocks");
     }
-    session.transaction().cursors().declare(declare.cursor(), query);
+    session.cursorsWith(declare.cursor()).requireFree(declare.cursor());
+    if (declare.held()) {
+      session.heldCursors().declare(declare.cursor(), () -> SpooledRows.of(query.get(), session));
+    } else {
+      session.transaction().cursors().declare(declare.cursor(), query);
+    }
     return new Result.Completed("DECLARE CURSOR");
   }
 
   Result fetch(Statement.Fetch fetch) {
-    Cursors cursors = session.transaction().cursors();
+    Cursors cursors = session.cursorsWith(fetch.cursor());
     return fetch.gives()
         ? cursors.fetch(fetch.cursor(), fetch.rows())
         : new Result.Completed("MOVE " + cursors.move(fetch.cursor(), fetch.rows()));
@@ -92,9 +99,10 @@ record SessionControl(SessionState session) {
   Result close(Statement.Close close) {
     if (close.cursor() == null) {
       session.transaction().cursors().closeAll();
+      session.heldCursors().closeAll();
       return new Result.Completed("CLOSE CURSOR ALL");
     }
-    session.transaction().cursors().close(close.cursor());
+    session.cursorsWith(close.cursor()).close(close.cursor());
     return new Result.Completed("CLOSE CURSOR");
   }
 
@@ -141,6 +149,16 @@ record SessionControl(SessionState session) {
     return set(set, inBlock);
   }
 
+  static boolean namesRole(Statement.SetSetting set) {
+    return set.name().equals(Setting.ROLE.sqlName()) && set.value() != null;
+  }
+
+  Result setRole(Statement.SetSetting set, boolean inBlock) {
+    // The role may have just been granted through another gateway.
+    var _ = session.cancellation().await(session.cluster().fresh(session.settings()));
+    return set(set, inBlock);
+  }
+
   private static Result setDone(String what, boolean lasts) {
     return new Result.Completed(
         "SET",
@@ -178,15 +196,19 @@ record SessionControl(SessionState session) {
             : List.of(Cells.row(settings.get(Setting.named(show.name())))));
   }
 
-  Result discard(Statement.Discard discard) {
+  Result discard(Statement.Discard discard, NamedStatements named) {
     if (!discard.all()) {
       return new Result.Completed("DISCARD");
     }
     if (session.transaction().isExplicit()) {
       throw SqlState.ACTIVE_TRANSACTION.error("DISCARD ALL cannot run inside a transaction block");
     }
-    session.sequences().discard();
     session.settingScopes().resetAll();
+    session.settingScopes().set(Setting.ROLE, null, false);
+    session.advisoryLocks().unlockAll();
+    session.heldCursors().closeAll();
+    named.clear();
+    session.sequences().discard();
     return new Result.Ended(new Result.Deallocate(null, "DISCARD ALL"));
   }
 }

@@ -42,7 +42,7 @@ public final class SqlSession implements Session {
   public SqlSession(SessionState session, PlanCache plans) {
     this.session = session;
     this.plans = plans;
-    dispatch = new Dispatch(session);
+    dispatch = new Dispatch(session, plans);
     session.cluster().traffic().sessions().increment();
   }
 
@@ -53,6 +53,7 @@ public final class SqlSession implements Session {
 
   @Override
   public CompletableFuture<List<Step>> script(String sql) {
+    session.activity().begins(sql);
     session.startStatement();
     Template template = Template.of(sql);
     if (template != null) {
@@ -101,6 +102,7 @@ public final class SqlSession implements Session {
 
   @Override
   public CompletableFuture<Prepared> prepare(String sql, List<@Nullable DataType> declared) {
+    session.activity().begins(sql);
     session.startStatement();
     return parse(sql, Statements::parse)
         .thenCompose(
@@ -122,7 +124,7 @@ public final class SqlSession implements Session {
 
   @Override
   public @Nullable List<ResultColumn> cursorColumns(String name) {
-    return name.isEmpty() ? null : session.transaction().cursors().columns(name);
+    return name.isEmpty() ? null : session.cursorsWith(name).columns(name);
   }
 
   @Override
@@ -142,6 +144,7 @@ public final class SqlSession implements Session {
 
   @Override
   public CompletableFuture<Done> sync() {
+    session.activity().rests();
     session.watchdog().stop();
     Transaction transaction = session.transaction();
     if (!transaction.isExplicit()) {
@@ -191,6 +194,6 @@ public final class SqlSession implements Session {
   public void close() {
     session.cluster().traffic().sessions().decrement();
     session.watchdog().stop();
-    Futures.bestEffort(session.endTransaction(false), "rolling back after a disconnect");
+    Futures.bestEffort(session.end(), "rolling back after a disconnect");
   }
 }

@@ -307,8 +307,9 @@ final class RightsTest extends WithUsers {
     assertThat(ann.run("SELECT * FROM sys.deltas WHERE label = '#'")).isEmpty();
     assertThat(ann.run("TABLE sys.writes")).isEmpty();
     assertThat(ann.run("SELECT count(address) FROM sys.nodes")).isEqualTo("0");
-    assertThat(ann.run("SELECT user_name FROM sys.users UNION SELECT rolname FROM pg_roles"))
-        .isEqualTo(table + "_ann");
+    assertThat(ann.run("SELECT rolname FROM pg_roles ORDER BY 1"))
+        .isEqualTo("isochron;pg_database_owner;" + table + "_ann");
+    assertThat(ann.run("SELECT user_name FROM sys.users")).isEqualTo(table + "_ann");
     String grants = "SELECT replace(user_name, '#_', ''), privilege FROM sys.grants ORDER BY 1";
     assertThat(ann.run(grants)).isEqualTo("ann,SELECT;isochron,OWNER");
     assertThat(bob.run(grants)).isEqualTo("ann,SELECT;bob,OWNER;isochron,OWNER");
@@ -325,7 +326,7 @@ final class RightsTest extends WithUsers {
     ann.refuses(NOT_PERMITTED, "TABLE #");
     one.refuses(NOT_SUPPORTED, "GRANT SELECT (name) ON # TO #_ann");
     one.refuses(NOT_SUPPORTED, "GRANT SELECT ON # TO #_ann WITH GRANT OPTION");
-    one.refuses(NOT_SUPPORTED, "GRANT #_bob TO #_ann");
+    one.refuses(NOT_SUPPORTED, "GRANT #_bob TO #_ann WITH ADMIN OPTION");
     one.refuses(NOT_SUPPORTED, "GRANT CREATE ON DATABASE db TO #_ann");
     one.refuses(NOT_SUPPORTED, "REVOKE USAGE ON SCHEMA public FROM #_ann");
     one.refuses(INVALID_GRANT, "GRANT CREATE ON # TO #_ann");

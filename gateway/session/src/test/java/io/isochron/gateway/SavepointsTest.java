@@ -168,7 +168,7 @@ class SavepointsTest extends GatewayTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"SELECT * FROM #", "SELECT to_tsvector('s')", "SHOW work_mem", "TABLE pg_locks"})
+      strings = {"SELECT * FROM #", "SELECT to_tsvector('s')", "SHOW work_mem", "TABLE pg_cursors"})
   void aCommitFailsIfWhatRolledItsChangesBackWouldHaveRunInPostgres(String ignored)
       throws SQLException {
     one.run("BEGIN; DELETE FROM # WHERE id = 1");

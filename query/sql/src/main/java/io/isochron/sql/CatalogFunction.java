@@ -21,10 +21,12 @@ public enum CatalogFunction {
   REGCLASSIN(BIGINT, 1, TEXT),
   REGTYPEIN(BIGINT, 1, TEXT),
   REGNAMESPACEIN(BIGINT, 1, TEXT),
+  REGROLEIN(BIGINT, 1, TEXT),
   /** And from an oid to a name. */
   REGCLASSOUT(TEXT, 1, BIGINT),
   REGTYPEOUT(TEXT, 1, BIGINT),
   REGNAMESPACEOUT(TEXT, 1, BIGINT),
+  REGROLEOUT(TEXT, 1, BIGINT),
   TO_REGCLASS(BIGINT, 1, TEXT),
   TO_REGTYPE(BIGINT, 1, TEXT),
   QUOTE_IDENT(TEXT, 1, TEXT),
@@ -38,12 +40,36 @@ public enum CatalogFunction {
   PG_GET_VIEWDEF(TEXT, 1, BIGINT, BOOLEAN),
   PG_ENCODING_TO_CHAR(TEXT, 1, INTEGER),
   PG_RELATION_IS_PUBLISHABLE(BOOLEAN, 1, BIGINT),
-  /** These ask about things that Isochron does not have or does not count, and give NULL. */
-  PG_GET_RULEDEF(TEXT, 1, BIGINT, BOOLEAN),
-  PG_GET_STATISTICSOBJDEF_COLUMNS(TEXT, 1, BIGINT),
   PG_GET_SERIAL_SEQUENCE(TEXT, 2, TEXT, TEXT),
   OBJ_DESCRIPTION(TEXT, 1, BIGINT, TEXT),
   COL_DESCRIPTION(TEXT, 2, BIGINT, INTEGER),
+  ACLDEFAULT(DataType.arrayOf(TEXT), 2, TEXT, BIGINT),
+
+  /** These take a user first, or else mean the current one. */
+  HAS_TABLE_PRIVILEGE(BOOLEAN, 2, TEXT, TEXT, TEXT),
+  HAS_SEQUENCE_PRIVILEGE(BOOLEAN, 2, TEXT, TEXT, TEXT),
+  HAS_ANY_COLUMN_PRIVILEGE(BOOLEAN, 2, TEXT, TEXT, TEXT),
+  HAS_COLUMN_PRIVILEGE(BOOLEAN, 3, TEXT, TEXT, TEXT, TEXT),
+  HAS_SCHEMA_PRIVILEGE(BOOLEAN, 2, TEXT, TEXT, TEXT),
+  HAS_DATABASE_PRIVILEGE(BOOLEAN, 2, TEXT, TEXT, TEXT),
+  PG_HAS_ROLE(BOOLEAN, 2, TEXT, TEXT, TEXT),
+  /** These ask about things that Isochron does not have or does not count, and give NULL. */
+  PG_GET_RULEDEF(TEXT, 1, BIGINT, BOOLEAN),
+  PG_GET_STATISTICSOBJDEF_COLUMNS(TEXT, 1, BIGINT),
+  PG_PARTITION_ANCESTORS(BIGINT, 1, BIGINT),
+  PG_GET_TRIGGERDEF(TEXT, 1, BIGINT, BOOLEAN),
+  PG_GET_PARTKEYDEF(TEXT, 1, BIGINT),
+  PG_GET_FUNCTIONDEF(TEXT, 1, BIGINT),
+  PG_GET_FUNCTION_RESULT(TEXT, 1, BIGINT),
+  PG_GET_FUNCTION_ARGUMENTS(TEXT, 1, BIGINT),
+  PG_GET_FUNCTION_IDENTITY_ARGUMENTS(TEXT, 1, BIGINT),
+  PG_FUNCTION_IS_VISIBLE(BOOLEAN, 1, BIGINT),
+  PG_COLLATION_IS_VISIBLE(BOOLEAN, 1, BIGINT),
+  SHOBJ_DESCRIPTION(TEXT, 2, BIGINT, TEXT),
+  PG_DATABASE_SIZE(BIGINT, 1, TEXT),
+  PG_RELATION_SIZE(BIGINT, 1, BIGINT),
+  PG_TOTAL_RELATION_SIZE(BIGINT, 1, BIGINT),
+  PG_INDEXES_SIZE(BIGINT, 1, BIGINT),
   PG_TABLE_SIZE(BIGINT, 1, BIGINT),
   PG_SIZE_PRETTY(TEXT, 1, BIGINT);
 
@@ -72,5 +98,15 @@ public enum CatalogFunction {
   /** The types that it takes when it is given so many arguments, as far as it can take so many. */
   public List<DataType> arguments(int count) {
     return arguments.subList(0, Math.clamp(count, required, arguments.size()));
+  }
+
+  /** Whether each argument may be a name or an oid, and arrives as text. */
+  public boolean asksForPrivilege() {
+    return this == PG_HAS_ROLE || name().endsWith("_PRIVILEGE");
+  }
+
+  /** Whether its first argument may be a relation's name. */
+  public boolean takesRelation() {
+    return this == PG_GET_VIEWDEF || name().endsWith("_SIZE") && this != PG_DATABASE_SIZE;
   }
 }

@@ -39,7 +39,12 @@ public enum SessionFunction {
   /** The text of an array. */
   CURRENT_SCHEMAS(TEXT, BOOLEAN),
   PG_BACKEND_PID(INTEGER),
-  /** Pools call it to reset a connection, which can hold no such locks. */
+  SESSION_USER(TEXT),
+  PG_CANCEL_BACKEND(BOOLEAN, INTEGER),
+  PG_TERMINATE_BACKEND(BOOLEAN, INTEGER),
+  PG_BLOCKING_PIDS(DataType.arrayOf(INTEGER), INTEGER),
+  PG_IS_IN_RECOVERY(BOOLEAN),
+  PG_SLEEP(TEXT, DataType.DOUBLE),
   PG_ADVISORY_UNLOCK_ALL(TEXT);
 
   private final DataType type;

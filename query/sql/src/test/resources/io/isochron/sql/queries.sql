@@ -27,6 +27,9 @@ select current_date = now()::date, current_timestamp = now(), label collate "C" 
 -- Keys
 select * from t where id = 4
 select label, id, id from public.t where 4 = id limit 1
+select generate_series(1, 2), generate_series(9, 1, -4), generate_series(3, 2) order by 2
+select * from unnest(array[5, null, 3]) with ordinality u (x, n) order by n
+select quote_literal(E'a''b\\c')
 select id from t where id in (1, 3, 3, 99, null)
 select id from t where id = '2' or id = 5.0 or id = 6.5
 select * from u where id = 4294967297

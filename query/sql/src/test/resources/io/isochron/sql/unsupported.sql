@@ -17,7 +17,6 @@ select sum(a) over (order by a groups 1 preceding) from t
 select sum(a) over (rows 1 preceding exclude current row) from t
 select id from t order by a fetch first 1 row with ties
 select id from t order by id using <
-select generate_series(1, 2)
 select from t
 select * from (t join u using (id)) x
 select 1 from t join u join v on u.a = v.a on t.a = u.a

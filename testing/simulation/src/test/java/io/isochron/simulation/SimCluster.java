@@ -11,6 +11,7 @@ import io.isochron.catalog.member.Replica;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.catalog.wire.Followed;
+import io.isochron.gateway.activity.Connections;
 import io.isochron.coordinator.history.Archiver;
 import io.isochron.coordinator.read.Progress;
 import io.isochron.coordinator.read.Reads;
@@ -217,7 +218,8 @@ final class SimCluster {
             new Reads(catalog, endpoint, process),
             new Progress(catalog, endpoint, process),
             new Archiver(catalog, endpoint, process),
-            new Traffic(catalog, endpoint, process));
+            new Traffic(catalog, endpoint, process),
+            new Connections(catalog, endpoint, process));
   }
 
   private void startHost(SimNode node, SimProcess process, Network endpoint) {

@@ -2,6 +2,7 @@ package io.isochron.simulation;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.Node;
+import io.isochron.gateway.activity.Connections;
 import io.isochron.coordinator.history.Archiver;
 import io.isochron.coordinator.read.Progress;
 import io.isochron.coordinator.read.Reads;
@@ -37,7 +38,8 @@ final class SimNode {
       Reads reads,
       Progress progress,
       Archiver archiver,
-      Traffic traffic) {}
+      Traffic traffic,
+      Connections connections) {}
 
   SimNode(String role, int number, long seed) {
     this(role, number, "", seed);

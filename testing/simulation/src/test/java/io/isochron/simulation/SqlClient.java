@@ -67,6 +67,7 @@ final class SqlClient implements Client {
             gateway.progress(),
             gateway.archiver(),
             gateway.traffic(),
+            gateway.connections(),
             new ScanTurns(gateway.process(), 0),
             ReportPool.of(gateway.process(), new SimDisk(0).mount(), 64 << 20),
             64 << 20);

@@ -56,6 +56,14 @@ class AccessTest extends OnCluster {
       anyone DISCARD TEMP
       anyone UNLISTEN *
       anyone BEGIN; SAVEPOINT s; ROLLBACK TO s; RELEASE s; COMMIT
+      anyone VACUUM ANALYZE t
+      anyone ALTER USER CURRENT_USER SET max_wait = '60s'
+      reader PREPARE p AS TABLE t; EXECUTE p
+      reader BEGIN; LOCK TABLE t IN ACCESS SHARE MODE; COMMIT
+      keeper COMMENT ON COLUMN t.n IS 'a number'
+      chief  GRANT anyone TO chief
+      chief  SET ROLE chief
+      chief  ALTER DEFAULT PRIVILEGES FOR ROLE chief GRANT SELECT ON TABLES TO reader
       reader SELECT * FROM t
       reader SELECT n FROM t WHERE id = 1
       reader SELECT (SELECT max(n) FROM t)
@@ -90,6 +98,7 @@ class AccessTest extends OnCluster {
       keeper CREATE SCHEMA own
       keeper ALTER SCHEMA own OWNER TO keeper
       keeper DROP SCHEMA own
+      keeper CREATE TABLE copied AS TABLE t
       keeper CREATE INDEX by_n ON t (n)
       keeper DROP INDEX by_n
       keeper CREATE UNIQUE INDEX by_both ON t (n, id)

@@ -350,7 +350,8 @@ public final class Branches {
     User old = draft.before.access().users().get(user.name());
     if (old == null || !old.createdAt().equals(user.createdAt())) {
       Access access = draft.access;
-      User dated = new User(user.name(), draft.stamp, user.superuser(), user.verifier());
+      User dated =
+          new User(user.name(), draft.stamp, user.superuser(), user.verifier(), user.profile());
       draft.access = access.withUsers(Draft.persistent(access.users()).plus(user.name(), dated));
     }
   }

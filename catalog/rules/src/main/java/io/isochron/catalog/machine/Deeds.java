@@ -7,6 +7,7 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.EngineList;
 import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Comment;
 import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Right;
@@ -96,6 +97,10 @@ final class Deeds {
                   "alter_user",
                   it.name(),
                   account(it.superuser(), it.setsPassword(), it.verifier()));
+          case Command.ChangeProfile it ->
+              one("alter_user", it.user(), Profiles.words(it.change()));
+          case Command.SetComment(_, String name, Comment it) ->
+              one("comment", name, (it.name().isEmpty() ? "" : it.name() + ": ") + it.text());
           case Command.DropUsers it ->
               it.names().stream()
                   .distinct()

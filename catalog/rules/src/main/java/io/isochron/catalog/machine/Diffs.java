@@ -59,6 +59,8 @@ final class Diffs {
         removed(committed.tags(), wanted.tags()),
         changed(committed.access().users(), wanted.access().users()),
         removed(committed.access().users(), wanted.access().users()),
+        changed(committed.comments(), wanted.comments()),
+        removed(committed.comments(), wanted.comments()),
         grants,
         removed(committed.access().grants(), wanted.access().grants()),
         changed(committed.access().schemas(), wanted.access().schemas()));
@@ -123,6 +125,7 @@ final class Diffs {
             Draft.persistent(draft.sequences.byName())
                 .minusAll(edits.droppedSequences())
                 .plusAll(edits.sequences()));
+    draft.comments = draft.comments.minusAll(edits.droppedComments()).plusAll(edits.comments());
     draft.tags = draft.tags.minusAll(edits.droppedTags());
     for (Tag tag : edits.tags().values()) {
       boolean ofOwnDelta = edits.makeDelta() && tag.delta() == edits.delta();

@@ -7,12 +7,15 @@ import io.isochron.catalog.LogZones;
 import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.Backlog;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.ClientSessions;
 import io.isochron.catalog.state.ColdClaims;
+import io.isochron.catalog.state.Comment;
 import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Sequences;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.Tag;
@@ -73,6 +76,8 @@ final class Draft {
   PSortedMap<String, Tag> tags;
   PSortedMap<String, View> views;
   Access access;
+  PSortedMap<Securable, List<Comment>> comments;
+  ClientSessions sessions;
   @Nullable ColdClaims coldClaims;
   Backlog backlog;
   Sequences sequences;
@@ -129,6 +134,8 @@ final class Draft {
     views = persistent(state.views());
     sequences = state.sequences();
     access = state.access();
+    comments = persistent(state.comments());
+    sessions = state.sessions();
     backlog = state.backlog();
     decidedAt = state.decidedAt();
     coldClaims = state.coldClaims();
@@ -340,6 +347,8 @@ final class Draft {
         backlog,
         audited ? recorder.audit(writes, tables) : before.audit(),
         lineage,
+        comments,
+        sessions,
         before.clocks(),
         sequences);
   }

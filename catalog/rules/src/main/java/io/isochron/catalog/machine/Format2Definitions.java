@@ -351,6 +351,7 @@ final class Format2Definitions {
       case Command.DropViews it -> it.names().stream().map(RELATION::of);
       case Command.CreateTag it -> Stream.of(TAG.of(it.name()));
       case Command.DropTag it -> Stream.of(TAG.of(it.name()));
+      case Command.ChangeProfile _, Command.SetComment _ -> Stream.empty();
       case Command.CreateSchema _, Command.DropSchema _ -> Stream.empty();
       case Command.CreateUser it -> Stream.of(USER.of(it.name()));
       case Command.AlterUser it -> Stream.of(USER.of(it.name()));

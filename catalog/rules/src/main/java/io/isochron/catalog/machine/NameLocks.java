@@ -74,6 +74,11 @@ public final class NameLocks {
         it.things().forEach(needed::alter);
         it.users().forEach(user -> needed.add(USER, user, USE));
       }
+      case Command.SetComment it -> needed.alter(it.thing());
+      case Command.ChangeProfile it -> {
+        needed.add(USER, it.user(), ALTER);
+        Profiles.otherUser(it.change()).ifPresent(other -> needed.add(USER, other, ALTER));
+      }
       case Command.AlterUser it -> needed.add(USER, it.name(), ALTER);
       default -> {}
     }

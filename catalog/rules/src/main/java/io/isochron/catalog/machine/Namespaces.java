@@ -87,6 +87,7 @@ final class Namespaces {
               .formatted(name, held.get()));
     }
     put(draft, name, new Namespace(schema.id(), true));
+    Profiles.forgetSchema(draft, name);
     draft.access = draft.access.withGrants(Draft.persistent(draft.access.grants()).minus(schema));
   }
 

@@ -35,6 +35,9 @@ final class Nodes {
     }
     draft.formatVersion = Format.CURRENT;
     beginRun(draft, node, true);
+    if (draft.entryFormat >= 3 && node.role().equals(Node.GATEWAY)) {
+      AdvisoryLocks.number(draft, node.name());
+    }
     if (start.heapBytes() > 0) {
       draft.backlog = draft.backlog.withHeap(node, start.heapBytes());
     }

@@ -27,13 +27,17 @@ final class Ownership {
   static void adopt(Draft draft, Command.As as) {
     if (as.command() instanceof Command.CreateTable create) {
       int id = requireNonNull(draft.tableIds.get(create.name())).getLast();
-      put(draft, Securable.table(id), Grants.ownedBy(as.user()));
+      put(
+          draft,
+          Securable.table(id),
+          Profiles.ofNew(draft, as.user(), Securable.table(id), create.name()));
     } else if (as.command() instanceof Command.CreateSequence create) {
       String owner =
           create.ownedBy() == null
               ? as.user()
               : draft.access.on(Securable.table(create.ownedBy().table())).owner();
-      put(draft, SequenceRules.named(draft, create.name()).securable(), Grants.ownedBy(owner));
+      Securable sequence = SequenceRules.named(draft, create.name()).securable();
+      put(draft, sequence, Profiles.ofNew(draft, owner, sequence, create.name()));
     } else if (as.command() instanceof Command.CreateView create) {
       // A view reads as its owner, so nobody but a superuser may write a query for another.
       if (draft.before.views().containsKey(create.view().name())
@@ -41,7 +45,12 @@ final class Ownership {
         return;
       }
       Securable view = Securable.view(requireNonNull(draft.views.get(create.view().name())).id());
-      put(draft, view, new Grants(as.user(), draft.access.on(view).given()));
+      put(
+          draft,
+          view,
+          draft.before.views().containsKey(create.view().name())
+              ? new Grants(as.user(), draft.access.on(view).given())
+              : Profiles.ofNew(draft, as.user(), view, create.view().name()));
     }
   }
 
@@ -90,7 +99,8 @@ final class Ownership {
       Grants old = draft.access.on(thing);
       PSortedMap<String, List<Right>> given = Draft.persistent(old.given());
       for (String user : grant.users()) {
-        List<Right> rights = changed(given.getOrDefault(user, List.of()), grant, thing);
+        List<Right> rights =
+            changed(given.getOrDefault(user, List.of()), grant.revoke(), grant.rights(), thing);
         given = rights.isEmpty() ? given.minus(user) : given.plus(user, rights);
       }
       put(draft, thing, new Grants(old.owner(), given));
@@ -100,7 +110,7 @@ final class Ownership {
     }
   }
 
-  private static void requireSame(Draft draft, Securable thing, Map<Securable, String> names) {
+  static void requireSame(Draft draft, Securable thing, Map<Securable, String> names) {
     String name = draft.before.nameOf(thing);
     String meant = names.getOrDefault(thing, name);
     if (!meant.equals(name)) {
@@ -109,11 +119,11 @@ final class Ownership {
     }
   }
 
-  private static List<Right> changed(List<Right> held, Command.Grant grant, Securable thing) {
+  static List<Right> changed(List<Right> held, boolean revoke, List<Right> named, Securable thing) {
     Set<Right> rights = EnumSet.noneOf(Right.class);
     held.forEach(right -> rights.addAll(right.parts()));
-    for (Right right : grant.rights()) {
-      if (grant.revoke()) {
+    for (Right right : named) {
+      if (revoke) {
         rights.removeAll(right.parts());
       } else {
         rights.addAll(right.parts());

@@ -74,6 +74,8 @@ final class Permits {
       }
       case Command.DropViews drop ->
           views(draft, drop.names()).forEach(view -> requireDroppable(draft, rights, view));
+      case Command.ChangeProfile change -> Profiles.requirePermit(rights, change);
+      case Command.SetComment set -> rights.require(Right.OWNER, set.thing());
       case Command.CreateUser _ -> rights.requireSuperuser("create users");
       case Command.DropUsers drop -> {
         rights.requireSuperuser("drop users");

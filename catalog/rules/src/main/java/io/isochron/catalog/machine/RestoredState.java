@@ -3,6 +3,7 @@ package io.isochron.catalog.machine;
 import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.state.Backlog;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.ClientSessions;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
@@ -47,6 +48,7 @@ public final class RestoredState {
     draft.writes = TreePMap.empty();
     draft.stages = TreePMap.empty();
     draft.backlog = Backlog.NONE;
+    draft.sessions = ClientSessions.NONE;
     draft.recoveries = List.of();
     draft.lineage = old.lineage().withoutStretches();
     nodes.forEach(node -> Nodes.admit(draft, node));

@@ -73,6 +73,7 @@ public final class Rules {
         run(draft, sender, as.command());
         Dependents.follow(draft, as.command());
         Ownership.adopt(draft, as);
+        Comments.follow(draft, as.command());
         Deeds.of(as, draft).forEach(deed -> draft.recorder.add(as.user(), deed));
       }
       case Command.Decided decided -> {
@@ -129,6 +130,10 @@ public final class Rules {
       case Command.DropSchema drop -> Namespaces.drop(draft, drop);
       case Command.CreateUser create -> Users.create(draft, create);
       case Command.AlterUser alter -> Users.alter(draft, alter);
+      case Command.ChangeProfile change -> Profiles.change(draft, change);
+      case Command.SetComment set -> Comments.set(draft, set);
+      case Command.TakeAdvisoryLock take -> AdvisoryLocks.take(draft, sender, take);
+      case Command.ReleaseAdvisoryLocks release -> AdvisoryLocks.release(draft, release.ids());
       case Command.DropUsers drop -> Users.drop(draft, drop);
       case Command.Grant grant -> Ownership.grant(draft, grant);
       case Command.SetOwner set -> Ownership.setOwner(draft, set);

@@ -2,6 +2,7 @@ package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Grants;
+import io.isochron.catalog.state.Profile;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Tag;
 import io.isochron.catalog.state.User;
@@ -25,7 +26,7 @@ final class Users {
     if (draft.access.users().size() >= MOST_USERS) {
       throw SqlState.LIMIT_EXCEEDED.error("there are " + MOST_USERS + " users; drop some first");
     }
-    put(draft, new User(name, draft.stamp, create.superuser(), create.verifier()));
+    put(draft, new User(name, draft.stamp, create.superuser(), create.verifier(), Profile.PLAIN));
   }
 
   static void alter(Draft draft, Command.AlterUser alter) {
@@ -36,7 +37,8 @@ final class Users {
             old.name(),
             old.createdAt(),
             alter.superuser() == null ? old.superuser() : alter.superuser(),
-            alter.setsPassword() ? alter.verifier() : old.verifier()));
+            alter.setsPassword() ? alter.verifier() : old.verifier(),
+            old.profile()));
     Writes.endUnpermitted(draft);
   }
 
@@ -54,6 +56,12 @@ final class Users {
     for (Tag tag : draft.tags.values()) {
       if (tag.user().equals(name)) {
         throw stillOwns(name, "tag", tag.name(), "drop it");
+      }
+    }
+    for (User other : draft.access.users().values()) {
+      Profile rest = other.profile().without(name);
+      if (!rest.equals(other.profile())) {
+        put(draft, other.withProfile(rest));
       }
     }
     for (Map.Entry<Securable, Grants> entry : draft.access.grants().entrySet()) {
@@ -88,7 +96,7 @@ final class Users {
             .formatted(user, kind, name, cure));
   }
 
-  private static User changeable(Draft draft, String name) {
+  static User changeable(Draft draft, String name) {
     if (name.equals(User.ADMIN)) {
       throw SqlState.NOT_PERMITTED.error(
           "user \"%s\" cannot be altered or dropped; its password is among the cluster's secrets"
@@ -97,7 +105,7 @@ final class Users {
     return draft.access.user(name);
   }
 
-  private static void put(Draft draft, User user) {
+  static void put(Draft draft, User user) {
     draft.access =
         draft.access.withUsers(Draft.persistent(draft.access.users()).plus(user.name(), user));
   }

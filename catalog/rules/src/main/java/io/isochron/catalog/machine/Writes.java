@@ -376,6 +376,7 @@ final class Writes {
    * their reservation lasts until a supervisor aborts it.
    */
   static void endThoseOf(Draft draft, Boot boot) {
+    AdvisoryLocks.releaseThoseOf(draft, boot);
     for (OpenWrite write : draft.writes.values()) {
       if (write.gateway().equals(boot) && !write.undo().inverses().isEmpty()) {
         Reservation reservation = requireNonNull(write.reservation());

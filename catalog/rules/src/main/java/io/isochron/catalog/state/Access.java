@@ -3,8 +3,13 @@ package io.isochron.catalog.state;
 import io.isochron.core.bytes.Since;
 import io.isochron.core.error.SqlState;
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -24,7 +29,7 @@ public record Access(
   public static final Access INITIAL =
       new Access(
           false,
-          Map.of(User.ADMIN, new User(User.ADMIN, Instant.EPOCH, true, null)),
+          Map.of(User.ADMIN, new User(User.ADMIN, Instant.EPOCH, true, null, Profile.PLAIN)),
           Map.of(),
           Map.of());
 
@@ -90,5 +95,17 @@ public record Access(
           "role \"%s\" does not exist; see sys.users".formatted(name));
     }
     return user;
+  }
+
+  /** A user, and every group that they are in, directly or through other groups. */
+  public Set<String> rolesOf(String name) {
+    Set<String> roles = new LinkedHashSet<>(List.of(name));
+    for (Deque<String> next = new ArrayDeque<>(roles); !next.isEmpty(); ) {
+      User user = users.get(next.remove());
+      if (user != null) {
+        user.profile().groups().stream().filter(roles::add).forEach(next::add);
+      }
+    }
+    return roles;
   }
 }

@@ -44,6 +44,8 @@ public record CatalogState(
     @Since(2) Backlog backlog,
     @Since(2) Audit audit,
     @Since(2) Lineage lineage,
+    @Since(3) Map<Securable, List<Comment>> comments,
+    @Since(3) ClientSessions sessions,
     @Since(3) ClockDoubts clocks,
     @Since(3) Sequences sequences) {
 
@@ -78,6 +80,8 @@ public record CatalogState(
           Backlog.NONE,
           Audit.NONE,
           Lineage.NONE,
+          Map.of(),
+          ClientSessions.NONE,
           ClockDoubts.NONE,
           Sequences.NONE);
 
@@ -109,7 +113,10 @@ public record CatalogState(
     return 1 + Stream.concat(used.stream(), setAside).max(Integer::compare).orElse(0);
   }
 
-  /** This state with other definitions, and the names of tables and the rights of another. */
+  /**
+   * This state with other definitions, and the names of tables, the rights and the comments of
+   * another.
+   */
   public CatalogState withDefinitions(
       long newLastDelta,
       Map<Integer, Table> newTables,
@@ -136,6 +143,8 @@ public record CatalogState(
         backlog,
         audit,
         lineage,
+        other.comments,
+        sessions,
         clocks,
         other.sequences);
   }
@@ -161,6 +170,8 @@ public record CatalogState(
         backlog,
         audit,
         lineage,
+        comments,
+        sessions,
         doubts,
         sequences);
   }

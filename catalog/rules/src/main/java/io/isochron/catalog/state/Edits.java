@@ -22,13 +22,15 @@ public record Edits(
     List<String> droppedTags,
     Map<String, User> users,
     List<String> droppedUsers,
+    Map<Securable, List<Comment>> comments,
+    List<Securable> droppedComments,
     Map<Securable, Grants> grants,
     List<Securable> droppedGrants,
     Map<String, Namespace> schemas) {
   public static final Edits NONE =
       new Edits(
           0, Map.of(), Map.of(), List.of(), Map.of(), List.of(), Map.of(), List.of(), Map.of(),
-          List.of(), Map.of(), List.of(), Map.of());
+          List.of(), Map.of(), List.of(), Map.of(), List.of(), Map.of());
 
   /** Whether a table outlives the commit. */
   public enum Fate {

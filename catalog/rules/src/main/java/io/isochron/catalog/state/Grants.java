@@ -2,6 +2,7 @@ package io.isochron.catalog.state;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The rights on one thing.
@@ -14,13 +15,17 @@ public record Grants(String owner, Map<String, List<Right>> given) {
     return new Grants(owner, Map.of());
   }
 
-  boolean allow(String user, Right right) {
-    return owner.equals(user)
-        || right.parts().stream().allMatch(it -> gives(user, it) || gives(User.PUBLIC, it));
+  boolean allow(Set<String> roles, Right right) {
+    return roles.contains(owner)
+        || right.parts().stream()
+            .allMatch(
+                it -> gives(User.PUBLIC, it) || roles.stream().anyMatch(role -> gives(role, it)));
   }
 
-  boolean allowAnything(String user) {
-    return owner.equals(user) || given.containsKey(user) || given.containsKey(User.PUBLIC);
+  boolean allowAnything(Set<String> roles) {
+    return roles.contains(owner)
+        || roles.stream().anyMatch(given::containsKey)
+        || given.containsKey(User.PUBLIC);
   }
 
   private boolean gives(String grantee, Right right) {

@@ -4,6 +4,7 @@ import io.isochron.core.error.SqlState;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What one user may do and see in one state of the catalog. An unknown user may do nothing. */
@@ -28,8 +29,19 @@ public final class Rights {
     return superuser;
   }
 
+  /** Whether this is a superuser, the user of that name, or a member of that group. */
+  public boolean actsFor(String role) {
+    return superuser || user != null && roles().contains(role);
+  }
+
+  private Set<String> roles() {
+    return user == null || user.profile().groups().isEmpty()
+        ? Set.of(name)
+        : state.access().rolesOf(name);
+  }
+
   public boolean has(Right right, Securable thing) {
-    return superuser || user != null && state.access().on(thing).allow(name, right);
+    return superuser || user != null && state.access().on(thing).allow(roles(), right);
   }
 
   /** Refuses, naming the statement that would give the right, unless the user has it. */
@@ -78,7 +90,7 @@ public final class Rights {
 
   /** Whether the user has any right on a thing, and so may know its name, columns and state. */
   public boolean sees(Securable thing) {
-    return superuser || user != null && state.access().on(thing).allowAnything(name);
+    return superuser || user != null && state.access().on(thing).allowAnything(roles());
   }
 
   public boolean sees(Table table) {
@@ -91,7 +103,7 @@ public final class Rights {
   }
 
   public boolean sees(User other) {
-    return superuser || other.equals(user);
+    return actsFor(other.name());
   }
 
   public boolean sees(Tag tag) {

@@ -31,11 +31,10 @@ public final class Granting {
 
   public static Result grant(SessionState session, Statement.Grant statement) {
     String tag = statement.revoke() ? "REVOKE" : "GRANT";
-    List<Right> rights =
-        statement.privileges().stream().flatMap(it -> rights(it, statement)).distinct().toList();
+    List<Right> rights = rights(statement);
     CatalogState state = session.fresh();
     List<Securable> things = things(statement, state, session).distinct().toList();
-    List<String> users = statement.users().stream().distinct().toList();
+    List<String> users = statement.users().stream().map(session::userNamed).distinct().toList();
     Definitions.submit(
         session,
         new Command.Grant(statement.revoke(), rights, things, users, names(state, things)));
@@ -54,13 +53,19 @@ public final class Granting {
   }
 
   static void setOwner(SessionState session, CatalogState state, Securable thing, String owner) {
-    Definitions.submit(session, new Command.SetOwner(thing, owner, names(state, List.of(thing))));
+    Definitions.submit(
+        session,
+        new Command.SetOwner(thing, session.userNamed(owner), names(state, List.of(thing))));
   }
 
   private static Map<Securable, String> names(CatalogState state, List<Securable> things) {
     Map<Securable, String> names = new TreeMap<>();
     things.forEach(thing -> names.put(thing, state.nameOf(thing)));
     return names;
+  }
+
+  static List<Right> rights(Statement.Grant statement) {
+    return statement.privileges().stream().flatMap(it -> rights(it, statement)).distinct().toList();
   }
 
   private static Stream<Right> rights(Privilege privilege, Statement.Grant statement) {

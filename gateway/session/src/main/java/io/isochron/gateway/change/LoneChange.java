@@ -155,7 +155,11 @@ public final class LoneChange {
    * that is taken from it, and whatever else the statement reads waits for a fresh state after all.
    */
   private boolean mayGuess() {
-    return mayOnlyAddKeys() && session.cluster().writes().isInTouch() && !mayDrawNumbers();
+    // The commit does not check that the user may still take their role.
+    return mayOnlyAddKeys()
+        && session.settings().role() == null
+        && session.cluster().writes().isInTouch()
+        && !mayDrawNumbers();
   }
 
   /** A guess that fails runs again, which would use up a sequence's numbers twice. */

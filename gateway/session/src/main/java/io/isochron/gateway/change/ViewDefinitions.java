@@ -108,9 +108,9 @@ public final class ViewDefinitions {
     return new Result.Completed(what);
   }
 
-  private static List<Column> columns(List<String> given, Planned.Select query) {
+  static List<Column> columns(List<String> given, Planned.Select query) {
     if (given.size() > query.names().size()) {
-      throw SqlState.SYNTAX_ERROR.error("CREATE VIEW specifies more column names than columns");
+      throw SqlState.SYNTAX_ERROR.error("the statement specifies more column names than columns");
     }
     List<String> names =
         Stream.concat(given.stream(), query.names().stream().skip(given.size())).toList();

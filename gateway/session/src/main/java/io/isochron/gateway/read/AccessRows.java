@@ -42,10 +42,10 @@ record AccessRows(CatalogState state, Rights rights) {
     record Held(String user, Right right) {}
     Grants grants = state.access().on(thing);
     boolean owns = rights.has(Right.OWNER, thing);
-    List<String> own = List.of(rights.user(), User.PUBLIC);
+
     Stream<Held> given =
         grants.given().entrySet().stream()
-            .filter(it -> owns || own.contains(it.getKey()))
+            .filter(it -> owns || it.getKey().equals(User.PUBLIC) || rights.actsFor(it.getKey()))
             .flatMap(it -> it.getValue().stream().map(right -> new Held(it.getKey(), right)));
     return Stream.concat(Stream.of(new Held(grants.owner(), Right.OWNER)), given)
         .filter(_ -> rights.sees(thing))

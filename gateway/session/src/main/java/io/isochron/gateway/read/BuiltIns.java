@@ -3,7 +3,7 @@ package io.isochron.gateway.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.isochron.core.schema.Column;
+import io.isochron.catalog.state.Sequence;
 import io.isochron.sql.Planned;
 import io.isochron.sql.Planner;
 import io.isochron.sql.Tables;
@@ -15,9 +15,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,16 +55,47 @@ final class BuiltIns {
             Stream.of(SysView.values()).map(SysView::relation),
             Stream.of(CatalogTable.values()).map(CatalogTable::relation))
         .forEach(it -> all.put(it.name(), it));
-    try (InputStream file = requireNonNull(BuiltIns.class.getResourceAsStream("catalogs.sql"))) {
-      for (Statement statement : Statements.parse(new String(file.readAllBytes(), UTF_8))) {
-        Statement.CreateView view = (Statement.CreateView) statement;
-        String name = view.view().toString();
-        all.put(name, new Tables.View(name, view.query().source().text(), List.of()));
-      }
+    for (Statement statement :
+        Statements.parse(resource("catalogs.sql") + resource("information_schema.sql"))) {
+      Statement.CreateView view = (Statement.CreateView) statement;
+      String name = view.view().toString();
+      all.put(name, new Tables.View(name, view.query().source().text(), List.of()));
+    }
+    resource("empty-catalogs.txt")
+        .lines()
+        .filter(line -> !line.startsWith("#"))
+        .map(BuiltIns::empty)
+        .forEach(it -> all.put(it.name(), it));
+    return all;
+  }
+
+  private static String resource(String name) {
+    try (InputStream file = requireNonNull(BuiltIns.class.getResourceAsStream(name))) {
+      return new String(file.readAllBytes(), UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return all;
+  }
+
+  private static Tables.View empty(String line) {
+    List<List<String>> groups =
+        Stream.of(line.split(", ", -1)).map(it -> List.of(it.split(" ", -1))).toList();
+    String name = groups.getFirst().getFirst();
+    String oid = groups.getFirst().getLast();
+    String query =
+        groups.stream()
+            .skip(1)
+            .flatMap(
+                words ->
+                    words.stream()
+                        .skip(1)
+                        .map(column -> "null::" + words.getFirst() + " as " + column))
+            .collect(
+                Collectors.joining(
+                    ", ",
+                    oid.equals("0") ? "select " : "select " + oid + "::oid as tableoid, ",
+                    " where false"));
+    return new Tables.View(name.contains(".") ? name : "pg_catalog." + name, query, List.of());
   }
 
   /** A name without a schema may be one of {@code pg_catalog}, since no user's begins so. */
@@ -71,23 +106,49 @@ final class BuiltIns {
     return BY_NAME.get(name.toString());
   }
 
-  /** The columns of each, by its name with its schema. The first call plans the views. */
-  static Map<String, List<Column>> columns() {
-    return Planning.COLUMNS;
+  /** A sequence as a query reads it. */
+  static Tables.View ofSequence(Sequence sequence) {
+    return new Tables.View(
+        sequence.name(),
+        "select last_value, 0::int8 as log_cnt, is_called from pg_catalog.isochron_sequences where oid = "
+            + CatalogObjects.sequenceOid(sequence.id()),
+        List.of());
+  }
+
+  /** The first call plans the views. */
+  static List<CatalogRelation> relations() {
+    return Planning.RELATIONS;
   }
 
   private static final class Planning {
-    static final Map<String, List<Column>> COLUMNS = plan();
+    /** Those that have no oid in PostgreSQL are numbered from here. */
+    private static final long FIRST_OID = 12_000;
 
-    private static Map<String, List<Column>> plan() {
-      Map<String, List<Column>> columns = new TreeMap<>();
-      for (String name : BY_NAME.keySet()) {
-        Statement.Query query = new Statement.Query(new Source("TABLE " + name, 0));
-        Planned plan =
-            Planner.plan(query, List.of(), ZoneOffset.UTC, it -> requireNonNull(find(it.name())));
-        columns.put(name, ((Planned.Select) plan).columns());
-      }
-      return columns;
+    private static final Pattern TABLE_OID = Pattern.compile("select (\\d+)::oid as tableoid");
+    static final List<CatalogRelation> RELATIONS = plan();
+
+    private static List<CatalogRelation> plan() {
+      List<CatalogRelation> relations = new ArrayList<>();
+      BY_NAME.forEach(
+          (name, relation) -> {
+            Statement.Query query = new Statement.Query(new Source("TABLE " + name, 0));
+            Planned plan =
+                Planner.plan(
+                    query, List.of(), ZoneOffset.UTC, it -> requireNonNull(find(it.name())));
+            Matcher given =
+                TABLE_OID.matcher(relation instanceof Tables.View view ? view.query() : "");
+            long oid =
+                given.lookingAt() ? Long.parseLong(given.group(1)) : FIRST_OID + relations.size();
+            String[] parts = name.split("\\.", -1);
+            relations.add(
+                new CatalogRelation(
+                    oid,
+                    parts[0],
+                    parts[1],
+                    ((Planned.Select) plan).columns(),
+                    new CatalogRelation.BuiltIn()));
+          });
+      return relations;
     }
   }
 }

@@ -2,14 +2,12 @@ package io.isochron.gateway.read;
 
 import static io.isochron.sql.statement.Statement.identifier;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.rows.Rows;
-import io.isochron.gateway.read.CatalogObjects.Entry;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgvalues.PgTypes;
 import io.isochron.sql.CatalogFunction;
@@ -17,13 +15,13 @@ import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.lex.TypeNames;
 import io.isochron.sql.statement.Source;
+import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.Statements;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions of {@code pg_catalog}, for one statement. */
@@ -56,32 +54,78 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
           Optional.ofNullable(objects.get().schemas().get(parse(text, Tokens::name)))
               .orElseThrow(
                   () -> SqlState.UNDEFINED_OBJECT.error("schema \"" + text + "\" does not exist"));
+      case REGROLEIN ->
+          objects
+              .get()
+              .roleOid(objects.get().state().access().user(parse(text, Tokens::name)).name());
+      case REGROLEOUT -> objects.get().roles().getOrDefault(oid, Long.toString(oid));
       case REGCLASSOUT ->
-          objects.get().find(oid).map(objects.get()::sqlName).orElse(Long.toString(oid));
-      case REGTYPEOUT -> typeName(oid, -1).orElse(Long.toString(oid));
+          objects
+              .get()
+              .find(oid)
+              .map(it -> objects.get().sqlName(it.schema(), it.name()))
+              .orElse(oid == 0 ? "-" : Long.toString(oid));
+      case REGTYPEOUT -> typeName(oid).orElse(Long.toString(oid));
       case REGNAMESPACEOUT ->
-          objects.get().schemas().entrySet().stream()
-              .filter(it -> it.getValue() == oid)
-              .map(Map.Entry::getKey)
-              .findAny()
-              .orElse(Long.toString(oid));
+          objects.get().schemaName(oid).map(Statement::identifier).orElse(Long.toString(oid));
       case QUOTE_IDENT -> identifier(text);
       case FORMAT_TYPE ->
-          typeName(oid, in.column(1).isNull(row) ? -1 : number(in, 1, row)).orElse("???");
+          (in.column(1).isNull(row) ? typeName(oid) : typeName(oid, number(in, 1, row)))
+              .orElse("???");
       case PG_TABLE_IS_VISIBLE ->
-          objects.get().find(oid).map(objects.get()::isVisible).orElse(null);
+          objects
+              .get()
+              .find(oid)
+              .map(it -> objects.get().isVisible(it.schema(), it.name()))
+              .orElse(null);
       case PG_TYPE_IS_VISIBLE -> true;
-      case PG_GET_USERBYID -> objects.get().roleName(oid).orElse("unknown (OID=" + oid + ")");
+      case PG_GET_USERBYID -> objects.get().roles().getOrDefault(oid, "unknown (OID=" + oid + ")");
       case PG_GET_EXPR -> text;
       case PG_GET_INDEXDEF ->
-          ofKind("i", oid).map(it -> index(it, number(in, 1, row))).orElse(null);
+          objects
+              .get()
+              .find(oid)
+              .map(
+                  it ->
+                      it.source() instanceof CatalogRelation.OfIndex index
+                          ? texts().index(it, index, number(in, 1, row))
+                          : null)
+              .orElse(null);
       case PG_GET_CONSTRAINTDEF ->
-          ofKind("i", oid)
-              .filter(Entry::isPrimaryKey)
-              .map(it -> "PRIMARY KEY " + columnList(it))
+          objects
+              .get()
+              .constraint(oid)
+              .map(it -> texts().constraint(it.table(), it.rule()))
               .orElse(null);
       case PG_GET_VIEWDEF ->
-          ofKind("v", oid).map(Entry::definition).map(it -> " " + it + ";").orElse(null);
+          objects
+              .get()
+              .find(oid)
+              .map(
+                  it ->
+                      it.source() instanceof CatalogRelation.OfView source
+                          ? texts().view(source.view())
+                          : null)
+              .orElse(null);
+      case OBJ_DESCRIPTION -> new Descriptions(objects.get()).of(oid);
+      case COL_DESCRIPTION ->
+          objects
+              .get()
+              .find(oid)
+              .map(it -> new Descriptions(objects.get()).ofColumn(it, number(in, 1, row)))
+              .orElse(null);
+      case ACLDEFAULT ->
+          Privileges.defaultList(text, objects.get().roles().getOrDefault(number(in, 1, row), ""));
+      case HAS_TABLE_PRIVILEGE,
+          HAS_SEQUENCE_PRIVILEGE,
+          HAS_ANY_COLUMN_PRIVILEGE,
+          HAS_COLUMN_PRIVILEGE,
+          HAS_SCHEMA_PRIVILEGE,
+          HAS_DATABASE_PRIVILEGE,
+          PG_HAS_ROLE ->
+          strings(in, row)
+              .map(it -> new Privileges(objects.get(), session).has(function, it))
+              .orElse(null);
       case PG_SIZE_PRETTY -> size(oid);
       case PG_GET_SERIAL_SEQUENCE ->
           VolatileCalls.serialSequence(
@@ -90,8 +134,20 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
       case PG_RELATION_IS_PUBLISHABLE -> false;
       case PG_GET_RULEDEF,
           PG_GET_STATISTICSOBJDEF_COLUMNS,
-          OBJ_DESCRIPTION,
-          COL_DESCRIPTION,
+          PG_PARTITION_ANCESTORS,
+          PG_GET_TRIGGERDEF,
+          PG_GET_PARTKEYDEF,
+          PG_GET_FUNCTIONDEF,
+          PG_GET_FUNCTION_RESULT,
+          PG_GET_FUNCTION_ARGUMENTS,
+          PG_GET_FUNCTION_IDENTITY_ARGUMENTS,
+          PG_FUNCTION_IS_VISIBLE,
+          PG_COLLATION_IS_VISIBLE,
+          SHOBJ_DESCRIPTION,
+          PG_DATABASE_SIZE,
+          PG_RELATION_SIZE,
+          PG_TOTAL_RELATION_SIZE,
+          PG_INDEXES_SIZE,
           PG_TABLE_SIZE ->
           null;
     };
@@ -117,14 +173,24 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
   }
 
   private Optional<Long> relation(String name) {
-    return objects.get().find(parse(name, Statements::tableName)).map(Entry::oid);
+    return objects.get().find(parse(name, Statements::tableName)).map(CatalogRelation::oid);
   }
 
-  private Optional<Entry> ofKind(String kind, long oid) {
-    return objects.get().find(oid).filter(it -> it.kind().equals(kind));
+  private DefinitionTexts texts() {
+    return new DefinitionTexts(objects.get());
   }
 
-  private static <T> T parse(String text, Function<Tokens, T> reader) {
+  /** Arguments that are all text, unless one is NULL. */
+  private static Optional<List<String>> strings(Rows in, int row) {
+    return Stream.of(in.columns()).anyMatch(it -> it.isNull(row))
+        ? Optional.empty()
+        : Optional.of(
+            Stream.of(in.columns())
+                .map(it -> new String(((BytesVector) it).get(row), UTF_8))
+                .toList());
+  }
+
+  static <T> T parse(String text, Function<Tokens, T> reader) {
     Tokens tokens = new Source(text, 0).tokens();
     T read = reader.apply(tokens);
     tokens.expect(Token.Kind.END);
@@ -135,25 +201,7 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
     return Optional.ofNullable(PgTypes.fromOid((int) oid, (int) modifier)).map(DataType::toString);
   }
 
-  /** One column's name, or for column 0 the whole statement. */
-  private static String index(Entry index, long column) {
-    if (column == 0) {
-      return "CREATE %sINDEX %s ON %s.%s USING btree %s"
-          .formatted(
-              index.isPrimaryKey() ? "UNIQUE " : "",
-              identifier(index.name()),
-              identifier(index.schema()),
-              identifier(requireNonNull(index.definition())),
-              columnList(index));
-    }
-    return column < 0 || column > index.columns().size()
-        ? ""
-        : identifier(index.columns().get((int) column - 1).name());
-  }
-
-  private static String columnList(Entry index) {
-    return index.columns().stream()
-        .map(it -> identifier(it.name()))
-        .collect(Collectors.joining(", ", "(", ")"));
+  private static Optional<String> typeName(long oid) {
+    return typeName(oid, -1).map(it -> it.replaceFirst("^bpchar", "character"));
   }
 }

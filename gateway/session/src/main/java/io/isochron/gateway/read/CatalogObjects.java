@@ -1,86 +1,78 @@
 package io.isochron.gateway.read;
 
-import static java.util.Objects.requireNonNull;
-
 import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Index;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
 import io.isochron.core.schema.Column;
+import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.Schema;
 import io.isochron.sql.statement.IndexNames;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The schemas, relations and users that one user sees in a state of the catalog, with the oids that
- * clients know them by.
+ * The schemas, relations, constraints and users that one user sees in a state of the catalog, with
+ * the oids that clients know them by.
  */
-final class CatalogObjects {
+public final class CatalogObjects {
   static final Map<String, Long> BUILT_IN_SCHEMAS =
       Map.of("pg_catalog", 11L, "information_schema", 2201L, "sys", 2202L);
 
+  /** Owns {@code public} unless that was given away, so that a dump leaves the schema alone. */
+  static final String DATABASE_OWNER = "pg_database_owner";
+
+  private static final long ADMIN = 10;
+  private static final long DATABASE_OWNER_OID = 6171;
   private static final long PUBLIC = 2200;
+
+  /** From here on come, for each id, a table, its key's index, a view and a sequence. */
+  private static final long FIRST_OWN = 16_384;
+
+  /** From here on come the things that have no ids, by a hash of their names. */
+  private static final long FIRST_HASHED = 1_000_000_000;
+
+  private static final int HASHES = 900_000_000;
 
   /** The other schemas are numbered from here, by their ids. */
   private static final long FIRST_SCHEMA = 2_100_000_000;
 
-  private static final long ADMIN = 10;
+  /** A row of {@code pg_constraint}. */
+  record TableConstraint(long oid, Table table, Constraint rule) {}
 
-  /** The other users are numbered from here, afresh for each state. */
-  private static final long FIRST_ROLE = 2_000_000_000;
-
-  private static final long FIRST_BUILT_IN = 12_000;
-
-  /** From here on come, for each id, a table, its key's index and a view. */
-  private static final long FIRST_OWN = 16_384;
-
-  /** The other indexes are numbered from here, by their places in their tables. */
-  private static final long FIRST_INDEX = 1_000_000_000;
-
-  /**
-   * A table, an index or a view.
-   *
-   * @param kind as in {@code pg_class}: r, i or v
-   * @param owner a user's name
-   * @param key the places in their table, from 1, of a table's key columns or of an index's columns
-   * @param definition an index's table, or a view's query
-   */
-  record Entry(
-      long oid,
-      String schema,
-      String name,
-      String kind,
-      String owner,
-      List<Column> columns,
-      List<Integer> key,
-      @Nullable String definition) {
-    boolean isPrimaryKey() {
-      return kind.equals("i") && oid < FIRST_INDEX;
-    }
-  }
-
+  private final CatalogState state;
   private final Access access;
   private final Rights rights;
-  private final Map<String, Long> roles = new HashMap<>();
-  private final Map<Long, Entry> byOid = new TreeMap<>();
-  private final Map<TableName, Entry> byName = new HashMap<>();
-
-  private final Map<String, Long> schemas = new TreeMap<>(BUILT_IN_SCHEMAS);
   private final List<String> path;
+  private final Set<Long> hashed = new HashSet<>();
+  private final Map<String, Long> schemas = new TreeMap<>(BUILT_IN_SCHEMAS);
+  private final Map<String, Long> roles =
+      new HashMap<>(Map.of(User.ADMIN, ADMIN, DATABASE_OWNER, DATABASE_OWNER_OID));
+  private final Map<Long, String> seenRoles = new TreeMap<>();
+  private final Map<Long, CatalogRelation> byOid = new TreeMap<>();
+  private final Map<TableName, CatalogRelation> byName = new HashMap<>();
+  private final Map<Integer, List<CatalogRelation>> indexes = new HashMap<>();
+  private final Map<Long, TableConstraint> constraints = new LinkedHashMap<>();
 
-  CatalogObjects(CatalogState state, Rights rights, SearchPath searchPath) {
+  public CatalogObjects(CatalogState state, Rights rights, SearchPath searchPath) {
+    this.state = state;
     this.rights = rights;
     access = state.access();
     path = searchPath.schemas(state);
@@ -88,135 +80,158 @@ final class CatalogObjects {
       int id = access.schema(name).id();
       schemas.put(name, id == 0 ? PUBLIC : FIRST_SCHEMA + id);
     }
-    access
-        .users()
-        .keySet()
-        .forEach(
-            user -> roles.put(user, user.equals(User.ADMIN) ? ADMIN : FIRST_ROLE + roles.size()));
-    BuiltIns.columns()
-        .forEach(
-            (name, columns) -> {
-              String[] parts = name.split("\\.", -1);
-              add(
-                  new Entry(
-                      FIRST_BUILT_IN + byOid.size(),
-                      parts[0],
-                      parts[1],
-                      "v",
-                      User.ADMIN,
-                      columns,
-                      List.of(),
-                      null));
-            });
+    access.users().keySet().forEach(user -> roles.computeIfAbsent(user, this::oidFor));
+    BuiltIns.relations().forEach(this::add);
     state.tables().values().stream()
         .filter(it -> it.droppedAt() == 0 && rights.sees(it))
         .forEach(this::add);
     for (View view : state.views().values()) {
-      Securable thing = Securable.view(view.id());
-      if (rights.sees(thing)) {
-        add(
-            new Entry(
-                oid(view.id()) + 2,
-                access.schemaOf(view.name()),
-                access.bareName(view.name()),
-                "v",
-                access.on(thing).owner(),
-                view.columns(),
-                List.of(),
-                view.query()));
+      if (rights.sees(Securable.view(view.id()))) {
+        add(viewOid(view.id()), view.name(), view.columns(), new CatalogRelation.OfView(view));
       }
     }
+    for (Sequence sequence : state.sequences().byName().values()) {
+      if (rights.sees(sequence.securable())
+          || sequence.ownedBy() != null
+              && rights.sees(Securable.table(sequence.ownedBy().table()))) {
+        add(
+            sequenceOid(sequence.id()),
+            sequence.name(),
+            List.of(),
+            new CatalogRelation.OfSequence(sequence));
+      }
+    }
+    Stream.of(
+            access.users().values().stream().filter(rights::sees).map(User::name),
+            schemas.keySet().stream().map(this::ownerOfSchema),
+            all().map(this::owner))
+        .flatMap(names -> names)
+        .forEach(name -> seenRoles.put(roleOid(name), name));
   }
 
   private void add(Table table) {
-    long oid = oid(table.id());
-    String owner = access.on(Securable.table(table.id())).owner();
-    List<Column> columns = table.schema().columns();
+    Schema schema = table.schema();
     add(
-        new Entry(
-            oid,
-            access.schemaOf(table.name()),
-            access.bareName(table.name()),
-            "r",
-            owner,
-            columns,
-            places(table, table.schema().keyIds()),
-            null));
-    addIndex(
-        oid + 1,
-        IndexNames.ofKey(access.bareName(table.name())),
-        table,
-        table.schema().keyIds(),
-        owner);
-    for (int nth = 0; nth < table.indexes().size(); nth++) {
-      Index index = table.indexes().get(nth);
-      long own = FIRST_INDEX + (long) Index.MOST_A_TABLE * table.id() + nth;
-      addIndex(own, access.bareName(index.name()), table, index.columns(), owner);
+        tableOid(table.id()),
+        table.name(),
+        schema.visibleColumns(),
+        new CatalogRelation.OfTable(table));
+    Map<String, Constraint> unique = new HashMap<>();
+    List<Constraint> rules = new ArrayList<>(schema.constraints());
+    if (!schema.hasHiddenKey() && schema.constraints(Constraint.PrimaryKey.class).isEmpty()) {
+      rules.add(
+          new Constraint.PrimaryKey(
+              IndexNames.ofKey(access.bareName(table.name())), schema.keyIds()));
+    }
+    for (Constraint rule : rules) {
+      if (rule instanceof Constraint.PrimaryKey) {
+        addIndex(tableOid(table.id()) + 1, rule.name(), table, rule.columns(), rule);
+      } else if (rule instanceof Constraint.Unique) {
+        unique.put(rule.name(), rule);
+      }
+      if (!(rule instanceof Constraint.Unique it && it.isIndex())) {
+        long oid = oidFor(table.id() + " constraint " + rule.name());
+        constraints.put(oid, new TableConstraint(oid, table, rule));
+      }
+    }
+    for (Index index : table.indexes()) {
+      String name = access.bareName(index.name());
+      addIndex(
+          oidFor(table.id() + " index " + name), name, table, index.columns(), unique.get(name));
     }
   }
 
-  private void addIndex(long oid, String name, Table table, List<Integer> ids, String owner) {
-    List<Column> columns = ids.stream().map(table.schema()::column).toList();
-    add(
-        new Entry(
+  private void addIndex(
+      long oid, String name, Table table, List<Integer> ids, @Nullable Constraint unique) {
+    CatalogRelation index =
+        new CatalogRelation(
             oid,
             access.schemaOf(table.name()),
             name,
-            "i",
-            owner,
-            columns,
-            places(table, ids),
-            access.bareName(table.name())));
+            ids.stream().map(table.schema()::column).toList(),
+            new CatalogRelation.OfIndex(table, unique));
+    indexes.computeIfAbsent(table.id(), _ -> new ArrayList<>()).add(index);
+    add(index);
   }
 
-  private static List<Integer> places(Table table, List<Integer> ids) {
-    Schema schema = table.schema();
-    return ids.stream().map(id -> schema.columns().indexOf(schema.column(id)) + 1).toList();
+  private void add(long oid, String stored, List<Column> columns, CatalogRelation.Source source) {
+    add(
+        new CatalogRelation(
+            oid, access.schemaOf(stored), access.bareName(stored), columns, source));
   }
 
-  /** The table of an index. */
-  Optional<Entry> indexed(Entry entry) {
-    return entry.kind.equals("i")
-        ? find(new TableName(entry.schema, requireNonNull(entry.definition)))
-        : Optional.empty();
-  }
-
-  private static long oid(int id) {
-    return FIRST_OWN + 3L * id;
-  }
-
-  private void add(Entry entry) {
-    byOid.put(entry.oid, entry);
+  private void add(CatalogRelation relation) {
+    byOid.put(relation.oid(), relation);
     byName.merge(
-        new TableName(entry.schema, entry.name),
-        entry,
-        (one, other) -> other.kind.equals("i") ? one : other);
+        new TableName(relation.schema(), relation.name()),
+        relation,
+        (one, other) -> other.kind().equals("i") ? one : other);
   }
 
-  Stream<Entry> all() {
+  /** The same in every state, unless two names collide. */
+  private long oidFor(String name) {
+    long oid = FIRST_HASHED + Math.floorMod(name.hashCode() * 0x9E3779B9, HASHES);
+    while (!hashed.add(oid)) {
+      oid++;
+    }
+    return oid;
+  }
+
+  static long tableOid(int id) {
+    return FIRST_OWN + 4L * id;
+  }
+
+  static long viewOid(int id) {
+    return tableOid(id) + 2;
+  }
+
+  static long sequenceOid(int id) {
+    return tableOid(id) + 3;
+  }
+
+  CatalogState state() {
+    return state;
+  }
+
+  Rights rights() {
+    return rights;
+  }
+
+  Stream<CatalogRelation> all() {
     return byOid.values().stream();
   }
 
-  Stream<User> users() {
-    return access.users().values().stream().filter(rights::sees);
+  Stream<TableConstraint> constraints() {
+    return constraints.values().stream();
+  }
+
+  Optional<TableConstraint> constraint(long oid) {
+    return Optional.ofNullable(constraints.get(oid));
+  }
+
+  List<CatalogRelation> indexesOf(int table) {
+    return indexes.getOrDefault(table, List.of());
+  }
+
+  /** The names of the users who are seen, or who own something that is, by oid. */
+  Map<Long, String> roles() {
+    return seenRoles;
   }
 
   long roleOid(String user) {
     return roles.getOrDefault(user, ADMIN);
   }
 
-  /** The name of a user who is seen, or who owns something that is. */
-  Optional<String> roleName(long oid) {
-    return Stream.concat(users().map(User::name), all().map(Entry::owner))
-        .filter(it -> roleOid(it) == oid)
-        .findFirst();
+  String owner(CatalogRelation relation) {
+    Securable thing = relation.thing();
+    return thing == null ? User.ADMIN : access.on(thing).owner();
   }
 
-  Optional<Entry> find(long oid) {
+  Optional<CatalogRelation> find(long oid) {
     return Optional.ofNullable(byOid.get(oid));
   }
 
-  Optional<Entry> find(TableName name) {
+  public Optional<CatalogRelation> find(TableName name) {
     List<String> searched =
         name.schema() != null
             ? List.of(name.schema())
@@ -226,17 +241,26 @@ final class CatalogObjects {
         .findFirst();
   }
 
-  /** Whether an entry's name needs no schema. */
-  boolean isVisible(Entry entry) {
-    return find(new TableName(null, entry.name))
-        .filter(it -> it.schema.equals(entry.schema))
-        .isPresent();
+  /** Whether a relation's name needs no schema. */
+  boolean isVisible(String schema, String name) {
+    return find(new TableName(null, name)).filter(it -> it.schema().equals(schema)).isPresent();
   }
 
-  /** An entry's name as SQL text, with its schema if it needs that. */
-  String sqlName(Entry entry) {
-    return (isVisible(entry) ? "" : Statement.identifier(entry.schema) + ".")
-        + Statement.identifier(entry.name);
+  /** A relation's name as SQL text, with its schema if it needs that. */
+  String sqlName(String schema, String name) {
+    return (isVisible(schema, name) ? "" : Statement.identifier(schema) + ".")
+        + Statement.identifier(name);
+  }
+
+  String sqlName(String stored) {
+    return sqlName(access.schemaOf(stored), access.bareName(stored));
+  }
+
+  /** The same, always with its schema. */
+  String qualifiedName(String stored) {
+    return Statement.identifier(access.schemaOf(stored))
+        + "."
+        + Statement.identifier(access.bareName(stored));
   }
 
   /** Their oids, by name. */
@@ -244,7 +268,15 @@ final class CatalogObjects {
     return schemas;
   }
 
-  long ownerOfSchema(String name) {
-    return access.findSchema(name).map(it -> roleOid(access.on(it).owner())).orElse(ADMIN);
+  Optional<String> schemaName(long oid) {
+    return schemas.entrySet().stream()
+        .filter(it -> it.getValue() == oid)
+        .map(Map.Entry::getKey)
+        .findAny();
+  }
+
+  String ownerOfSchema(String name) {
+    String owner = access.findSchema(name).map(it -> access.on(it).owner()).orElse(User.ADMIN);
+    return name.equals(Namespace.PUBLIC) && owner.equals(User.ADMIN) ? DATABASE_OWNER : owner;
   }
 }

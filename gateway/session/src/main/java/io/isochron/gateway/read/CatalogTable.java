@@ -4,15 +4,13 @@ import static io.isochron.core.schema.DataType.BIGINT;
 import static io.isochron.core.schema.DataType.BOOLEAN;
 import static io.isochron.core.schema.DataType.INTEGER;
 import static io.isochron.core.schema.DataType.TEXT;
+import static io.isochron.core.schema.DataType.TIMESTAMPTZ;
 
 import io.isochron.core.batch.Batch;
-import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
-import io.isochron.executor.plan.Types;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.gateway.settings.Setting;
 import io.isochron.gateway.settings.Settings;
-import io.isochron.pgvalues.PgTypes;
 import io.isochron.pgwire.ResultColumn;
 import io.isochron.sql.Tables;
 import io.isochron.sql.lex.Keywords;
@@ -21,29 +19,29 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The facts from which {@code catalogs.sql} makes PostgreSQL's catalogs. They show the present. */
 @SuppressWarnings("ImmutableEnumChecker") // The lists of columns are immutable.
 enum CatalogTable {
-  SCHEMAS("oid name owner", BIGINT, TEXT, BIGINT),
+  SCHEMAS("oid name owner acl", BIGINT, TEXT, BIGINT, TEXT),
   RELATIONS(
-      "oid schema name kind width key owner indexed",
+      "oid schema schema_name name kind width owner owner_name acl has_index checks",
       BIGINT,
       BIGINT,
+      TEXT,
       TEXT,
       TEXT,
       INTEGER,
-      TEXT,
       BIGINT,
-      BIGINT),
-  ROLES("oid name superuser", BIGINT, TEXT, BOOLEAN),
+      TEXT,
+      TEXT,
+      BOOLEAN,
+      INTEGER),
   COLUMNS(
-      "relation place name type modifier size not_null default_value",
+      "relation place name type modifier size not_null default_value default_oid identity",
       BIGINT,
       INTEGER,
       TEXT,
@@ -51,13 +49,93 @@ enum CatalogTable {
       INTEGER,
       INTEGER,
       BOOLEAN,
+      TEXT,
+      BIGINT,
       TEXT),
+  INDEXES(
+      "oid relation width key is_unique is_primary nulls_equal immediate predicate",
+      BIGINT,
+      BIGINT,
+      INTEGER,
+      TEXT,
+      BOOLEAN,
+      BOOLEAN,
+      BOOLEAN,
+      BOOLEAN,
+      TEXT),
+  CONSTRAINTS(
+      "oid name schema kind is_deferrable is_deferred validated relation index key condition parent parent_key on_update on_delete match",
+      BIGINT,
+      TEXT,
+      BIGINT,
+      TEXT,
+      BOOLEAN,
+      BOOLEAN,
+      BOOLEAN,
+      BIGINT,
+      BIGINT,
+      TEXT,
+      TEXT,
+      BIGINT,
+      TEXT,
+      TEXT,
+      TEXT,
+      TEXT),
+  SEQUENCES(
+      "oid type start increment max min cache cycles last_value is_called",
+      BIGINT,
+      BIGINT,
+      BIGINT,
+      BIGINT,
+      BIGINT,
+      BIGINT,
+      BIGINT,
+      BOOLEAN,
+      BIGINT,
+      BOOLEAN),
+  DEPENDENCIES(
+      "classid objid objsubid refclassid refobjid refobjsubid deptype",
+      BIGINT,
+      BIGINT,
+      INTEGER,
+      BIGINT,
+      BIGINT,
+      INTEGER,
+      TEXT),
+  DESCRIPTIONS("objoid classoid objsubid description", BIGINT, BIGINT, INTEGER, TEXT),
   TYPES("oid name size element array_type", BIGINT, TEXT, INTEGER, BIGINT, BIGINT),
+  ROLES("oid name superuser login settings", BIGINT, TEXT, BOOLEAN, BOOLEAN, TEXT),
+  MEMBERS("roleid member", BIGINT, BIGINT),
+  GRANTS("relation grantee privilege grantable", BIGINT, TEXT, TEXT, BOOLEAN),
+  DEFAULT_GRANTS("oid creator schema kind acl", BIGINT, BIGINT, BIGINT, TEXT, TEXT),
+  SESSIONS(
+      "pid usename application_name client_addr client_port backend_start xact_start query_start state_change wait_event state query gateway write_id",
+      INTEGER,
+      TEXT,
+      TEXT,
+      TEXT,
+      INTEGER,
+      TIMESTAMPTZ,
+      TIMESTAMPTZ,
+      TIMESTAMPTZ,
+      TIMESTAMPTZ,
+      TEXT,
+      TEXT,
+      TEXT,
+      TEXT,
+      BIGINT),
+  LOCKS(
+      "locktype relation classid objid objsubid pid mode granted",
+      TEXT,
+      BIGINT,
+      BIGINT,
+      BIGINT,
+      INTEGER,
+      INTEGER,
+      TEXT,
+      BOOLEAN),
   SETTINGS("name setting", TEXT, TEXT),
   KEYWORDS("word", TEXT);
-
-  /** The type of a name, whose size less 1 tells drivers how long one can be. */
-  private static final List<@Nullable Object> NAME_TYPE = Cells.row(19, "name", 64, 0, 0);
 
   private final Tables.SystemView relation;
 
@@ -75,31 +153,25 @@ enum CatalogTable {
     return relation;
   }
 
-  RowCursor rows(Supplier<CatalogObjects> objects, Settings settings) {
+  RowCursor rows(SessionCalls calls, Settings settings) {
+    Supplier<CatalogRows> defined = () -> new CatalogRows(calls.objects());
     Stream<List<@Nullable Object>> rows =
         switch (this) {
-          case SCHEMAS ->
-              objects.get().schemas().entrySet().stream()
-                  .map(
-                      it ->
-                          Cells.row(
-                              it.getValue(),
-                              it.getKey(),
-                              objects.get().ownerOfSchema(it.getKey())));
-          case RELATIONS -> objects.get().all().map(it -> row(it, objects.get()));
-          case ROLES ->
-              objects
-                  .get()
-                  .users()
-                  .map(
-                      it -> Cells.row(objects.get().roleOid(it.name()), it.name(), it.superuser()));
-          case COLUMNS ->
-              objects
-                  .get()
-                  .all()
-                  .flatMap(it -> IntStream.range(0, it.columns().size()).mapToObj(i -> row(it, i)));
-          case TYPES ->
-              Stream.concat(PgTypes.ALL.stream().map(CatalogTable::row), Stream.of(NAME_TYPE));
+          case SCHEMAS -> defined.get().schemas();
+          case RELATIONS -> defined.get().relations();
+          case COLUMNS -> defined.get().columns();
+          case INDEXES -> defined.get().indexes();
+          case CONSTRAINTS -> defined.get().constraints();
+          case SEQUENCES -> defined.get().sequences();
+          case TYPES -> defined.get().types();
+          case ROLES -> defined.get().roles();
+          case MEMBERS -> defined.get().members();
+          case GRANTS -> defined.get().grants();
+          case DEFAULT_GRANTS -> defined.get().defaultGrants();
+          case DEPENDENCIES -> Dependencies.rows(calls.objects());
+          case DESCRIPTIONS -> new Descriptions(calls.objects()).rows();
+          case SESSIONS -> calls.activity().sessions();
+          case LOCKS -> calls.activity().locks();
           case SETTINGS ->
               Stream.of(Setting.values()).map(it -> Cells.row(it.sqlName(), settings.get(it)));
           case KEYWORDS -> Keywords.RESERVED.stream().sorted().map(word -> Cells.row(word));
@@ -108,57 +180,5 @@ enum CatalogTable {
     Iterator<List<List<@Nullable Object>>> batches =
         rows.gather(Gatherers.windowFixed(Batch.ROWS)).iterator();
     return () -> batches.hasNext() ? Cells.rows(columns, batches.next()) : null;
-  }
-
-  private static List<@Nullable Object> row(CatalogObjects.Entry it, CatalogObjects objects) {
-    String key = it.key().stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
-    return Cells.row(
-        it.oid(),
-        objects.schemas().get(it.schema()),
-        it.name(),
-        it.kind(),
-        it.columns().size(),
-        key,
-        objects.roleOid(it.owner()),
-        objects.indexed(it).map(CatalogObjects.Entry::oid).orElse(null));
-  }
-
-  private static List<@Nullable Object> row(CatalogObjects.Entry relation, int index) {
-    Column column = relation.columns().get(index);
-    DataType type = column.type();
-    return Cells.row(
-        relation.oid(),
-        index + 1,
-        column.name(),
-        PgTypes.oid(type),
-        PgTypes.typmod(type),
-        PgTypes.size(type),
-        column.notNull(),
-        defaultOf(column));
-  }
-
-  /** As an expression, in the form in which PostgreSQL shows one. */
-  private static @Nullable String defaultOf(Column column) {
-    String value = column.defaultValue();
-    DataType type = column.type();
-    if (value == null) {
-      return null;
-    }
-    if (type.equals(BOOLEAN)) {
-      return Boolean.toString(value.equals("t"));
-    }
-    boolean isNumber = Types.convertsImplicitly(type.kind(), DataType.Kind.DOUBLE);
-    return isNumber && value.matches("[\\d.]+")
-        ? value
-        : "'" + value.replace("'", "''") + "'::" + type.unlimited();
-  }
-
-  private static List<@Nullable Object> row(DataType type) {
-    return Cells.row(
-        PgTypes.oid(type),
-        PgTypes.name(type),
-        PgTypes.size(type),
-        type.isArray() ? PgTypes.oid(type.element()) : 0,
-        type.isArray() ? 0 : PgTypes.oid(DataType.arrayOf(type)));
   }
 }

@@ -15,6 +15,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts plain Java values into vectors, for the few rows that the gateway makes itself. */
@@ -55,5 +57,12 @@ public final class Cells {
       case Instant time -> append(vector, ChronoUnit.MICROS.between(Instant.EPOCH, time));
       default -> ((LongVector) vector).append(((Number) value).longValue());
     }
+  }
+
+  /** The text of an array. */
+  static String array(Stream<?> elements) {
+    return elements
+        .map(it -> '"' + it.toString().replace("\\", "\\\\").replace("\"", "\\\"") + '"')
+        .collect(Collectors.joining(",", "{", "}"));
   }
 }

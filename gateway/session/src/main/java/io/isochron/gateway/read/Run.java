@@ -80,7 +80,7 @@ public class Run implements QueryContext {
   @Override
   public RowCursor systemView(String name, Map<Integer, Vector> wanted) {
     return CatalogTable.find(name)
-        .map(table -> table.rows(calls::objects, settings))
+        .map(table -> table.rows(calls, settings))
         .orElseGet(() -> SysView.find(name).orElseThrow().rows(session, snapshot, wanted));
   }
 

@@ -8,19 +8,24 @@ import io.isochron.catalog.state.OpenWrite;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.rows.Rows;
+import io.isochron.gateway.locks.LockCalls;
 import io.isochron.gateway.session.Cancellation;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Setting;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.sql.CatalogFunction;
+import io.isochron.sql.LockFunction;
 import io.isochron.sql.SessionFunction;
 import io.isochron.sql.VolatileFunction;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +35,7 @@ final class SessionCalls {
   private final Snapshot snapshot;
   private final @Nullable Long previousReadDelta;
   private @Nullable CatalogObjects objects;
+  private @Nullable ActivityRows activity;
 
   SessionCalls(SessionState session, Snapshot snapshot) {
     this.session = session;
@@ -45,16 +51,27 @@ final class SessionCalls {
     return objects;
   }
 
+  /** Likewise. */
+  ActivityRows activity() {
+    if (activity == null) {
+      activity = new ActivityRows(session, snapshot.committed(), snapshot.rights());
+    }
+    return activity;
+  }
+
   Vector answer(Expr.SessionCall call, Rows arguments) {
     VolatileFunction changing = VolatileFunction.named(call.name()).orElse(null);
     if (changing != null) {
       return new VolatileCalls(session).answer(changing, arguments);
     }
+    LockFunction ofLocks = LockFunction.named(call.name()).orElse(null);
     CatalogFunction ofCatalog = CatalogFunction.named(call.name()).orElse(null);
     IntFunction<@Nullable Object> function =
-        ofCatalog == null
-            ? row -> answer(SessionFunction.of(call), arguments, row)
-            : row -> new CatalogCalls(session, this::objects).answer(ofCatalog, arguments, row);
+        ofLocks != null
+            ? row -> LockCalls.answer(session, ofLocks, arguments, row)
+            : ofCatalog == null
+                ? row -> answer(SessionFunction.of(call), arguments, row)
+                : row -> new CatalogCalls(session, this::objects).answer(ofCatalog, arguments, row);
     Vector values = call.type().newVector(arguments.count());
     for (int row = 0; row < arguments.count(); row++) {
       boolean nullIn = arguments.width() > 0 && arguments.column(0).isNull(row);
@@ -99,12 +116,18 @@ final class SessionCalls {
       case CURRENT_USER -> session.user();
       case CURRENT_DATABASE -> session.database();
       case CURRENT_SCHEMA -> schemas(false).findFirst().orElse(null);
-      case CURRENT_SCHEMAS ->
-          schemas(number(in, 0, row) == 1)
-              .map(it -> '"' + it.replaceAll("[\"\\\\]", "\\\\$0") + '"')
-              .collect(Collectors.joining(",", "{", "}"));
+      case CURRENT_SCHEMAS -> Cells.array(schemas(number(in, 0, row) == 1));
       case PG_BACKEND_PID -> session.processId();
-      case PG_ADVISORY_UNLOCK_ALL -> "";
+      case SESSION_USER -> session.login().name();
+      case PG_CANCEL_BACKEND -> interrupt((int) number(in, 0, row), false);
+      case PG_TERMINATE_BACKEND -> interrupt((int) number(in, 0, row), true);
+      case PG_BLOCKING_PIDS -> Cells.array(activity().blockers((int) number(in, 0, row)).stream());
+      case PG_IS_IN_RECOVERY -> false;
+      case PG_SLEEP -> sleep(Double.longBitsToDouble(number(in, 0, row)));
+      case PG_ADVISORY_UNLOCK_ALL -> {
+        session.advisoryLocks().unlockAll();
+        yield "";
+      }
     };
   }
 
@@ -113,6 +136,34 @@ final class SessionCalls {
     boolean withCatalog = withImplicit || path.listed().indexOf("pg_catalog") == 0;
     return Stream.concat(
         Stream.of("pg_catalog").filter(_ -> withCatalog), path.schemas(snapshot.state()).stream());
+  }
+
+  private boolean interrupt(int pid, boolean terminates) {
+    boolean found =
+        session
+            .cluster()
+            .connections()
+            .interrupt(snapshot.committed(), snapshot.rights(), pid, terminates);
+    if (!found) {
+      session.warn(SqlState.WARNING.error("PID " + pid + " is not a PostgreSQL backend process"));
+    }
+    return found;
+  }
+
+  private String sleep(double seconds) {
+    CompletableFuture<String> woken = new CompletableFuture<>();
+    Scheduler.Timer timer =
+        session
+            .cluster()
+            .scheduler()
+            .after(
+                Duration.ofMillis((int) Math.ceil(Math.max(0, 1000 * seconds))),
+                () -> woken.complete(""));
+    try {
+      return session.cancellation().await(woken);
+    } finally {
+      timer.cancel();
+    }
   }
 
   private boolean cancelWrite(long id, Settings settings) {

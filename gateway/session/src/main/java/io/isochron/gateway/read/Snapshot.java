@@ -11,6 +11,7 @@ import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
 import io.isochron.coordinator.write.Write;
@@ -201,7 +202,7 @@ public final class Snapshot implements Tables {
   }
 
   /** A statement reads at its delta. */
-  void noteRead() {
+  public void noteRead() {
     if (delta != null || !lacksLatest) {
       session.noteRead(delta(), settings);
     }
@@ -282,6 +283,11 @@ public final class Snapshot implements Tables {
       var _ = Write.requireOpen(committed(), joined); // The table may have gone with it.
     }
     String name = storedName(reference);
+    Sequence sequence = state().sequences().byName().get(name);
+    if (sequence != null && reference.isLatest() && !reference.written()) {
+      require(reference, sequence.securable());
+      return BuiltIns.ofSequence(sequence);
+    }
     var view = state().views().get(name);
     if (view != null && meansView(reference, name)) {
       require(reference, Securable.view(view.id()));

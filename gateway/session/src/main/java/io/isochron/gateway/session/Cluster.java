@@ -12,6 +12,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Scheduler;
 import io.isochron.executor.exchange.ReportPool;
+import io.isochron.gateway.activity.Connections;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.gateway.traffic.Traffic;
 import java.time.Duration;
@@ -35,6 +36,7 @@ public record Cluster(
     Progress progress,
     Archiver archiver,
     Traffic traffic,
+    Connections connections,
     ScanTurns scanTurns,
     ReportPool reports,
     long queryMemoryBytes) {

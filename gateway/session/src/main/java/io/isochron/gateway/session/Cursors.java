@@ -14,7 +14,10 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A transaction's cursors. One thread at a time. Reading or closing one may block. */
+/**
+ * A transaction's cursors, or a session's held ones. One thread at a time. Reading or closing one
+ * may block.
+ */
 public final class Cursors {
   private static final int MOST = 1000;
 
@@ -29,11 +32,14 @@ public final class Cursors {
     this.memory = memory;
   }
 
-  /** Opens a cursor over the rows that {@code query} starts. */
-  public void declare(String name, Supplier<Result.Rows> query) {
+  public void requireFree(String name) {
     if (open.containsKey(name)) {
       throw SqlState.DUPLICATE_PORTAL.error("cursor \"" + name + "\" already exists");
     }
+  }
+
+  /** Opens a cursor over the rows that {@code query} starts, under a name that is free. */
+  public void declare(String name, Supplier<Result.Rows> query) {
     if (open.size() == MOST) {
       throw SqlState.LIMIT_EXCEEDED.error(
           "a transaction may have at most " + MOST + " cursors; close some first");

@@ -16,14 +16,31 @@ public final class Identity {
   private record Allowed(Access access, int table) {}
 
   private final User user;
+  private final String role;
   private @Nullable Allowed last;
 
   public Identity(User user) {
-    this.user = user;
+    this(user, user.name());
   }
 
+  private Identity(User user, String role) {
+    this.user = user;
+    this.role = role;
+  }
+
+  /** The same user after SET ROLE. */
+  Identity as(String otherRole) {
+    return new Identity(user, otherRole);
+  }
+
+  /** That of the role whose rights count. */
   public String name() {
-    return user.name();
+    return role;
+  }
+
+  boolean mayTakeRole(CatalogState state) {
+    return role.equals(user.name())
+        || state.access().users().containsKey(role) && state.rights(user.name()).actsFor(role);
   }
 
   public boolean existsIn(Access access) {
@@ -37,12 +54,17 @@ public final class Identity {
         "terminating connection because user \"%s\" has been dropped".formatted(user.name()));
   }
 
-  /** The user's rights, or an error if they have been dropped. */
+  /** The user's rights, or an error if they have been dropped or have lost their role. */
   public Rights rights(CatalogState state) {
     if (!existsIn(state.access())) {
       throw dropped();
     }
-    return state.rights(user.name());
+    if (!mayTakeRole(state)) {
+      throw SqlState.NOT_PERMITTED.error(
+          "permission denied to set role \"%s\", since \"%s\" is no member of it; SET ROLE NONE leaves it"
+              .formatted(role, user.name()));
+    }
+    return state.rights(role);
   }
 
   /** For point reads, to which it costs two comparisons for as long as no right changes. */
@@ -53,7 +75,9 @@ public final class Identity {
       return true;
     }
     boolean may =
-        existsIn(state.access()) && rights(state).has(Right.SELECT, Securable.table(table));
+        existsIn(state.access())
+            && mayTakeRole(state)
+            && rights(state).has(Right.SELECT, Securable.table(table));
     last = may ? new Allowed(state.access(), table) : null;
     return may;
   }

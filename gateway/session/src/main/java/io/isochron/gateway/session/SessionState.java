@@ -10,15 +10,21 @@ import io.isochron.coordinator.write.StagedRows;
 import io.isochron.coordinator.write.TableQueues;
 import io.isochron.coordinator.write.WholeRows;
 import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.MemoryBudget.Account;
+import io.isochron.gateway.activity.Activity;
+import io.isochron.gateway.locks.SessionLocks;
 import io.isochron.gateway.read.SearchPath;
 import io.isochron.gateway.settings.SessionSettings;
+import io.isochron.gateway.settings.Setting;
 import io.isochron.gateway.settings.Settings;
 import io.isochron.pgwire.Client;
 import io.isochron.pgwire.Session;
 import io.isochron.pgwire.Startup;
+import io.isochron.sql.statement.Statement;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,7 +34,15 @@ import org.jspecify.annotations.Nullable;
 public final class SessionState {
   private final Cluster cluster;
   private final Startup startup;
-  private final Identity identity;
+  private final Identity login;
+  private Identity identity;
+  private final SessionLocks advisoryLocks;
+  private final Activity activity;
+  private final Cursors heldCursors;
+
+  /** How many held cursors had been declared when the last transaction ended. */
+  private long committedCursors;
+
   private final Client client;
   private final Function<Table, WholeRows> rowRules;
   private final SessionSettings settings;
@@ -48,25 +62,51 @@ public final class SessionState {
   public SessionState(
       Cluster cluster,
       Startup startup,
-      User login,
+      User user,
       Client client,
       Function<Table, WholeRows> rowRules,
       Consumer<SessionState> lastChecks) {
     this.lastChecks = lastChecks;
     this.rowRules = rowRules;
-    identity = new Identity(login);
+    login = new Identity(user);
+    identity = login;
+    advisoryLocks = new SessionLocks(this, client);
+    activity = new Activity(cluster.scheduler());
+    heldCursors = new Cursors(client.memory());
     this.cluster = cluster;
     this.startup = startup;
     this.client = client;
     settings =
         new SessionSettings(
-            Settings.initial(login.superuser()),
+            defaultsOf(user, cluster.catalog().state()),
             startup.settings(),
             cluster::requireEngine,
+            this::requireRole,
             tag -> definitions().over(cluster.catalog().state()).taggedDelta(tag),
             this::hasFixedMode);
     watchdog = new Watchdog(cluster, client);
     definitions = new OwnDefinitions(this);
+  }
+
+  /** A role is left out if the user may not take it. */
+  private static Settings defaultsOf(User user, CatalogState state) {
+    Settings defaults = Settings.initial(user.superuser());
+    for (Map.Entry<String, String> setting : user.profile().settings().entrySet()) {
+      defaults = defaults.with(Setting.named(setting.getKey()), setting.getValue());
+    }
+    String role = defaults.role();
+    return role == null || new Identity(user).as(role).mayTakeRole(state)
+        ? defaults
+        : defaults.with(Setting.ROLE, "none");
+  }
+
+  private void requireRole(String role) {
+    CatalogState known = cluster.catalog().state();
+    CatalogState state = transaction == null ? known : definitions().over(known).state();
+    if (!state.access().users().containsKey(role)) {
+      throw SqlState.INVALID_PARAMETER.error("role \"%s\" does not exist".formatted(role));
+    }
+    var _ = login.as(role).rights(state);
   }
 
   public Cluster cluster() {
@@ -74,16 +114,56 @@ public final class SessionState {
   }
 
   public String user() {
-    return identity.name();
+    return identity().name();
+  }
+
+  /** The user who logged in, whatever role they have taken. */
+  public Identity login() {
+    return login;
   }
 
   public Identity identity() {
+    String role = settings().role();
+    if (role == null) {
+      return login;
+    }
+    if (!identity.name().equals(role)) {
+      identity = login.as(role);
+    }
     return identity;
+  }
+
+  /** The user that a statement's name means, which may be {@link Statement#CURRENT_USER}. */
+  public String userNamed(String name) {
+    return name.equals(Statement.CURRENT_USER) ? user() : name;
+  }
+
+  public SessionLocks advisoryLocks() {
+    return advisoryLocks;
+  }
+
+  public Activity activity() {
+    return activity;
+  }
+
+  /** Any thread may call it. */
+  public Activity.Report report() {
+    return activity.report(this, transaction, client);
+  }
+
+  /** Those declared WITH HOLD. */
+  public Cursors heldCursors() {
+    return heldCursors;
+  }
+
+  /** The held cursors if one has this name, and otherwise the transaction's. */
+  public Cursors cursorsWith(String name) {
+    return heldCursors.columns(name) != null ? heldCursors : transaction().cursors();
   }
 
   /** What the user may do in a state, which must be fresh if a revoke is to count at once. */
   public Rights rights(CatalogState state) {
-    return identity.rights(state);
+    return identity().rights(state);
   }
 
   public Account memory() {
@@ -126,7 +206,7 @@ public final class SessionState {
 
   public Cancellation startStatement() {
     if (transaction != null) {
-      transaction.beginsStatement();
+      transaction.beginsStatement(user());
     }
     return watchdog.start(settings().statementTimeout());
   }
@@ -153,6 +233,7 @@ public final class SessionState {
   CatalogState freshFromCatalog() {
     CatalogState state = cancellation().await(cluster.fresh(settings()));
     var _ = rights(state);
+    advisoryLocks.requireHeld(state);
     return state;
   }
 
@@ -247,12 +328,18 @@ public final class SessionState {
     failing.fail(error);
     repeats.noteTold(error);
     boolean mayBeRepeat = repeats.mayHide(error);
-    if (!mayBeRepeat && !failing.holdsWrite()) {
+    if (!mayBeRepeat && !failing.holdsWrite() && !advisoryLocks.endWithTransaction()) {
       return completedFuture(error);
     }
     return cluster
         .scheduler()
-        .spawn(() -> failing.undoAfter(mayBeRepeat ? repeats.explain(error) : error));
+        .spawn(
+            () -> {
+              IsochronException told =
+                  failing.undoAfter(mayBeRepeat ? repeats.explain(error) : error);
+              advisoryLocks.releaseSince(failing.latestSavepoint());
+              return told;
+            });
   }
 
   private boolean hasFixedMode() {
@@ -275,7 +362,10 @@ public final class SessionState {
                     end.run();
                   }));
     }
-    if (ending.holdsWrite() || definitions.hasActions()) {
+    if (ending.holdsWrite()
+        || definitions.hasActions()
+        || advisoryLocks.endWithTransaction()
+        || heldCursors.declared() != committedCursors) {
       return cluster.scheduler().spawn(Futures.asSupplier(end));
     }
     end.run();
@@ -308,6 +398,15 @@ public final class SessionState {
     if (ending.mayHaveUnchecked()) {
       runLastChecks(ending);
     }
+    if (advisoryLocks.holdsAny()) {
+      // The entry that takes the locks away also ends the write, provided that it is open by then.
+      try {
+        ending.takeLock();
+        advisoryLocks.requireHeld(cluster.catalog().state());
+      } catch (IsochronException e) {
+        throw ending.releaseAfter(e, settings());
+      }
+    }
     Long delta = ending.commit(settings(), rowRules, client::requireConnected);
     if (delta != null) {
       noteCommit(delta);
@@ -329,7 +428,10 @@ public final class SessionState {
     } catch (IsochronException e) {
       definitions.rolledBack();
       settings.rollBack();
+      heldCursors.closeSince(committedCursors);
       throw e;
+    } finally {
+      ended();
     }
   }
 
@@ -339,7 +441,33 @@ public final class SessionState {
     } finally {
       definitions.rolledBack();
       settings.rollBack();
+      heldCursors.closeSince(committedCursors);
+      ended();
     }
+  }
+
+  private void ended() {
+    committedCursors = heldCursors.declared();
+    advisoryLocks.releaseSince(0);
+  }
+
+  /** Rolls back, and then gives up what outlasts transactions. Does not block. */
+  public CompletableFuture<Done> end() {
+    CompletableFuture<Done> rolledBack = endTransaction(false);
+    Futures.always(
+        rolledBack,
+        () -> {
+          if (advisoryLocks.holdsAny() || !heldCursors.isEmpty()) {
+            cluster
+                .scheduler()
+                .start(
+                    () -> {
+                      advisoryLocks.unlockAll();
+                      heldCursors.closeAll();
+                    });
+          }
+        });
+    return rolledBack;
   }
 
   /** It is the client's turn. If it holds a transaction or a write open, it must not take long. */

@@ -51,7 +51,14 @@ public final class Transaction {
   private final Cluster cluster;
   private final SessionSettings scopes;
   private final Account memory;
-  private final String user;
+
+  /** The role under which it writes. */
+  private String user;
+
+  /** The session's role, which differs if SET ROLE has come after its first change. */
+  private String role;
+
+  private volatile List<Integer> awaited = List.of();
   private final Supplier<TableQueues.Patience> patience;
   private final Instant startedAt;
   private boolean explicit;
@@ -84,7 +91,7 @@ public final class Transaction {
   private @Nullable Cursors cursors;
   private @Nullable Savepoints savepoints;
 
-  private final JoinedWrite joined;
+  private JoinedWrite joined;
 
   Transaction(
       Cluster cluster,
@@ -97,6 +104,7 @@ public final class Transaction {
     this.cluster = cluster;
     this.memory = memory;
     this.user = user;
+    role = user;
     joined = new JoinedWrite(cluster, user);
     startedAt = cluster.scheduler().now();
   }
@@ -116,6 +124,7 @@ public final class Transaction {
 
   /** A statement begins that changes or defines something. */
   public void beginsWriting() {
+    requireSameRole();
     meansToWrite = true;
     opensWrite = !holdsWrite();
   }
@@ -476,8 +485,32 @@ public final class Transaction {
   }
 
   /** A statement begins, so an earlier one was not alone. */
-  void beginsStatement() {
+  void beginsStatement(String currentRole) {
     readSet = null;
+    role = currentRole;
+    if (!role.equals(user) && !holdsWrite()) {
+      user = role;
+      joined = new JoinedWrite(cluster, user);
+    }
+  }
+
+  private void requireSameRole() {
+    if (!role.equals(user)) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "a transaction writes under one role, and this one has begun as \"%s\"; commit first"
+              .formatted(user));
+    }
+  }
+
+  /** The id of the write that it has opened, or 0. Another thread may get an earlier answer. */
+  public long writeId() {
+    Write own = write;
+    return own == null ? 0 : own.id();
+  }
+
+  /** The tables that it is asking for. Any thread may call it. */
+  public List<Integer> awaited() {
+    return awaited;
   }
 
   @Nullable ReadSet readSet() {
@@ -527,7 +560,12 @@ public final class Transaction {
     TableQueues.Patience wait =
         new TableQueues.Patience(
             settings.lockTimeout(), settings.maxWait(), patience.get().cancellation());
-    return cluster.writes().queues().inTurn(tables, wait, attempt);
+    awaited = tables;
+    try {
+      return cluster.writes().queues().inTurn(tables, wait, attempt);
+    } finally {
+      awaited = List.of();
+    }
   }
 
   /** Has the commit of its write, which it opens if need be, recorded as an event. */

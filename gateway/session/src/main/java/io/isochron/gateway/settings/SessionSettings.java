@@ -1,7 +1,9 @@
 package io.isochron.gateway.settings;
 
 import io.isochron.core.error.SqlState;
+import java.util.EnumSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** One session's settings. A rollback undoes SET, and either end of a transaction SET LOCAL. */
 public final class SessionSettings {
   private final Consumer<String> checkEngine;
+  private final Consumer<String> checkRole;
   private final ToLongFunction<String> taggedDelta;
   private final BooleanSupplier hasFixedMode;
   private Settings atConnect;
@@ -21,6 +24,7 @@ public final class SessionSettings {
    * Begins with the settings that the client connected with, to which RESET returns.
    *
    * @param checkEngine throws unless the cluster has an engine of that name
+   * @param checkRole throws unless the user may take a role
    * @param taggedDelta gives a tag's delta, or throws
    * @param hasFixedMode whether it is too late for the transaction to change its isolation, or to
    *     stop being read-only
@@ -29,11 +33,13 @@ public final class SessionSettings {
       Settings initial,
       Map<String, String> startup,
       Consumer<String> checkEngine,
+      Consumer<String> checkRole,
       ToLongFunction<String> taggedDelta,
       BooleanSupplier hasFixedMode) {
     this.hasFixedMode = hasFixedMode;
     this.taggedDelta = taggedDelta;
     this.checkEngine = checkEngine;
+    this.checkRole = checkRole;
     atConnect = initial;
     afterRollback = initial;
     afterCommit = initial;
@@ -51,6 +57,18 @@ public final class SessionSettings {
         });
     commit();
     atConnect = current;
+  }
+
+  /** A value as it is kept for a user's default, or an error if no session could begin with it. */
+  public static String checkedDefault(Setting setting, String value, Consumer<String> checkEngine) {
+    if (EnumSet.of(Setting.WRITE, Setting.READ_ONLY, Setting.ISOLATION).contains(setting)) {
+      throw SqlState.INVALID_PARAMETER.error(
+          "parameter \"%s\" is for one transaction, and cannot be a user's default"
+              .formatted(setting.sqlName()));
+    }
+    Settings tried = Settings.initial(false).with(setting, value);
+    Optional.ofNullable(tried.readOptions().engine()).ifPresent(checkEngine);
+    return tried.get(setting);
   }
 
   public Settings current() {
@@ -87,15 +105,20 @@ public final class SessionSettings {
     if (setting == Setting.ENGINE && engine != null) {
       checkEngine.accept(engine);
     }
+    String role = next.role();
+    if (setting == Setting.ROLE && role != null && value != null) {
+      checkRole.accept(role);
+    }
     current = next;
     if (!local && setting != Setting.READ_ONLY && setting != Setting.ISOLATION) {
       afterCommit = afterCommit.with(setting, given);
     }
   }
 
+  /** As in PostgreSQL, the role stays. */
   public void resetAll() {
-    afterCommit = atConnect;
-    current = keepingMode(atConnect);
+    afterCommit = atConnect.with(Setting.ROLE, afterCommit.get(Setting.ROLE));
+    current = keepingMode(atConnect.with(Setting.ROLE, current.get(Setting.ROLE)));
   }
 
   private Settings keepingMode(Settings others) {

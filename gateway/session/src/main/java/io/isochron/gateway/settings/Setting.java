@@ -20,6 +20,7 @@ public enum Setting {
   WRITE("write", "", SettingValues.numberOr("")),
   WRITE_PART("write_part", "", SettingValues.numberOr("")),
   OWN_CHANGES("own_changes", "refused", SettingValues::refusedOrVisible),
+  ROLE("role", "none", SettingValues::shortText),
   MAX_WAIT("max_wait", "30s", SettingValues::span),
   IDLE_IN_TRANSACTION("idle_in_transaction_session_timeout", "5min", SettingValues::span),
   STATEMENT_TIMEOUT("statement_timeout", "0", SettingValues::span),
@@ -41,6 +42,16 @@ public enum Setting {
   STANDARD_STRINGS("standard_conforming_strings", "on", SettingValues.only("on|true", "on")),
   BYTEA_OUTPUT("bytea_output", "hex", SettingValues.only("hex", "hex")),
   SYNCHRONOUS_COMMIT("synchronous_commit", "on", _ -> "on"),
+  ROW_SECURITY("row_security", "on", SettingValues::onOrOff),
+  CHECK_FUNCTION_BODIES("check_function_bodies", "on", SettingValues::onOrOff),
+  SYNCHRONIZE_SEQSCANS("synchronize_seqscans", "off", _ -> "off"),
+  XML_OPTION("xmloption", "content", SettingValues.only("content", "content")),
+  TRANSACTION_TIMEOUT("transaction_timeout", "0", SettingValues.only("0", "0")),
+  ESCAPE_STRING_WARNING("escape_string_warning", "off", _ -> "off"),
+  DEFAULT_TABLESPACE("default_tablespace", "", SettingValues.only("|pg_default", "")),
+  DEFAULT_TABLE_ACCESS_METHOD(
+      "default_table_access_method", "heap", SettingValues.only("heap", "heap")),
+  DEFAULT_WITH_OIDS("default_with_oids", "off", SettingValues.only("off|false", "off")),
   JIT("jit", "off", _ -> "off"),
   CLIENT_MIN_MESSAGES("client_min_messages", "notice", SettingValues::shortText),
   PASSWORD_ENCRYPTION(
@@ -52,6 +63,10 @@ public enum Setting {
   INTEGER_DATETIMES("integer_datetimes", "on"),
   IN_HOT_STANDBY("in_hot_standby", "off"),
   IS_SUPERUSER("is_superuser", "on"),
+  MAX_INDEX_KEYS("max_index_keys", "32"),
+  BLOCK_SIZE("block_size", "8192"),
+  LC_COLLATE("lc_collate", "C"),
+  LC_CTYPE("lc_ctype", "C"),
   MAX_IDENTIFIER_LENGTH("max_identifier_length", "63");
 
   /** Those that PostgreSQL sends to the client whenever they change. */

@@ -21,6 +21,7 @@ public final class Settings {
   private final Duration idleTimeout;
   private final Duration lockTimeout;
   private final ZoneId zone;
+  private final @Nullable String role;
   private final List<String> searchPath;
 
   private Settings(Map<Setting, String> changed) {
@@ -28,6 +29,7 @@ public final class Settings {
     Setting.REPORTED.forEach(setting -> reported.put(setting.sqlName(), get(setting)));
     delta = number(Setting.DELTA);
     write = number(Setting.WRITE);
+    role = ifSet(Setting.ROLE);
     readOptions = new ReadOptions(ifSet(Setting.ENGINE), span(Setting.MAX_WAIT));
     statementTimeout = span(Setting.STATEMENT_TIMEOUT);
     idleTimeout = span(Setting.IDLE_IN_TRANSACTION);
@@ -87,6 +89,11 @@ public final class Settings {
   /** The write that this connection has joined, or null. */
   public @Nullable Long write() {
     return write;
+  }
+
+  /** The role that SET ROLE has taken, or null. */
+  public @Nullable String role() {
+    return role;
   }
 
   public ReadOptions readOptions() {

@@ -1,7 +1,5 @@
 package io.isochron.gateway.users;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.User;
@@ -14,6 +12,9 @@ import java.util.concurrent.CompletableFuture;
 /** Tells who a client is. Thread-safe. */
 public final class Logins {
   private static final Duration CATALOG_WAIT = Duration.ofSeconds(30);
+
+  /** How long the administrator waits to learn of new default settings. */
+  private static final Duration DEFAULTS_WAIT = Duration.ofMillis(200);
 
   private final Catalog catalog;
   private final ScramVerifier admin;
@@ -31,7 +32,7 @@ public final class Logins {
   /** A user's latest verifier, or a decoy. Only the administrator's needs no catalog. */
   public CompletableFuture<ScramVerifier> verifier(String user) {
     return user.equals(User.ADMIN)
-        ? completedFuture(admin)
+        ? catalog.freshIfQuick(DEFAULTS_WAIT).handle((_, _) -> admin)
         : catalog.provenForPast(CATALOG_WAIT).thenApply(it -> verifier(it.state(), user));
   }
 

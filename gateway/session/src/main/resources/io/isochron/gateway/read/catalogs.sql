@@ -1,189 +1,189 @@
 -- PostgreSQL's catalogs, as far as its clients read them, over the relations of CatalogTable.
--- An oid is a bigint, and a name or a "char" is text. 10 is the oid of the administrator.
+-- An oid is a bigint, and a name, a "char" or an aclitem is text. 10 is the oid of the administrator.
+-- A first column named tableoid gives the view PostgreSQL's oid, and * leaves it out.
 
 create view pg_catalog.pg_namespace as
-  select oid, name as nspname, 10::oid as nspowner, null::text[] as nspacl
+  select 2615::oid as tableoid, oid, name as nspname, owner as nspowner, acl::text[] as nspacl
   from pg_catalog.isochron_schemas;
 
+-- Clients look for foreign keys only where relhastriggers is set, and it may be set in vain.
 create view pg_catalog.pg_class as
-  select oid, name as relname, schema as relnamespace, 0::oid as reltype, 0::oid as reloftype,
-    owner as relowner, (case kind when 'r' then 2 when 'i' then 403 else 0 end)::oid as relam,
-    0::oid as reltablespace, 0 as relpages, -1::float8 as reltuples, 0::oid as reltoastrelid,
-    kind = 'r' as relhasindex, false as relisshared, 'p' as relpersistence, kind as relkind,
-    width::int2 as relnatts, 0::int2 as relchecks, false as relhasrules, false as relhastriggers,
-    false as relhassubclass, false as relrowsecurity, false as relforcerowsecurity,
-    true as relispopulated, case kind when 'r' then 'd' else 'n' end as relreplident,
-    false as relispartition, null::text[] as relacl, null::text[] as reloptions,
-    null::text as relpartbound
+  select 1259::oid as tableoid, oid, name as relname, schema as relnamespace, 0::oid as reltype,
+    0::oid as reloftype, owner as relowner,
+    (case kind when 'r' then 2 when 'i' then 403 else 0 end)::oid as relam, 0::oid as relfilenode,
+    0::oid as reltablespace, 0 as relpages, -1::float8 as reltuples, 0 as relallvisible,
+    0::oid as reltoastrelid, has_index as relhasindex, false as relisshared, 'p' as relpersistence,
+    kind as relkind, width::int2 as relnatts, checks::int2 as relchecks, kind = 'v' as relhasrules,
+    kind = 'r' as relhastriggers, false as relhassubclass, false as relrowsecurity,
+    false as relforcerowsecurity, true as relispopulated,
+    case kind when 'r' then 'd' else 'n' end as relreplident, false as relispartition,
+    0::oid as relrewrite, 0::oid as relfrozenxid, 0::oid as relminmxid, acl::text[] as relacl,
+    null::text[] as reloptions, null::text as relpartbound
   from pg_catalog.isochron_relations;
 
 create view pg_catalog.pg_attribute as
-  select relation as attrelid, name as attname, type as atttypid, -1 as attstattarget,
-    size::int2 as attlen, place::int2 as attnum, 0 as attndims, modifier as atttypmod,
+  select 1249::oid as tableoid, relation as attrelid, name as attname, type as atttypid,
+    -1 as attstattarget, size::int2 as attlen, place::int2 as attnum, 0 as attndims,
+    modifier as atttypmod, size between 1 and 8 as attbyval, 'i' as attalign,
     case when size < 0 then 'x' else 'p' end as attstorage, '' as attcompression,
-    not_null as attnotnull, default_value is not null as atthasdef, '' as attidentity,
-    '' as attgenerated, false as attisdropped, true as attislocal, 0 as attinhcount,
-    0::oid as attcollation, null::text[] as attacl, null::text[] as attoptions,
-    null::text[] as attfdwoptions
+    not_null as attnotnull, default_value is not null as atthasdef, false as atthasmissing,
+    identity as attidentity, '' as attgenerated, false as attisdropped, true as attislocal,
+    0 as attinhcount, 0::oid as attcollation, null::text[] as attacl, null::text[] as attoptions,
+    null::text[] as attfdwoptions, null::text as attmissingval
   from pg_catalog.isochron_columns;
 
 create view pg_catalog.pg_attrdef as
-  select relation as adrelid, place::int2 as adnum, default_value as adbin
+  select 2604::oid as tableoid, default_oid as oid, relation as adrelid, place::int2 as adnum,
+    default_value as adbin
   from pg_catalog.isochron_columns where default_value is not null;
 
--- A key's index and its constraint have one oid, which follows the table's.
 create view pg_catalog.pg_index as
-  select oid as indexrelid, indexed as indrelid, width::int2 as indnatts, width::int2 as indnkeyatts,
-    oid = indexed + 1 as indisunique, false as indnullsnotdistinct, oid = indexed + 1 as indisprimary,
-    false as indisexclusion, true as indimmediate, false as indisclustered, true as indisvalid,
-    true as indisready, false as indisreplident, key::int2[] as indkey,
-    rtrim(repeat('0 ', width))::int2vector as indoption, null::text as indexprs, null::text as indpred,
-    '{}'::oid[] as indclass
-  from pg_catalog.isochron_relations where kind = 'i';
+  select 2610::oid as tableoid, oid as indexrelid, relation as indrelid, width::int2 as indnatts,
+    width::int2 as indnkeyatts, is_unique as indisunique, nulls_equal as indnullsnotdistinct,
+    is_primary as indisprimary, false as indisexclusion, immediate as indimmediate,
+    false as indisclustered, true as indisvalid, false as indcheckxmin, true as indisready,
+    true as indislive, false as indisreplident, key::int2vector as indkey,
+    rtrim(repeat('0 ', width))::int2vector as indcollation,
+    rtrim(repeat('0 ', width))::int2vector as indclass,
+    rtrim(repeat('0 ', width))::int2vector as indoption, null::text as indexprs,
+    predicate as indpred
+  from pg_catalog.isochron_indexes;
 
 create view pg_catalog.pg_constraint as
-  select oid + 1 as oid, name || '_pkey' as conname, schema as connamespace, 'p' as contype,
-    false as condeferrable, false as condeferred, true as convalidated, oid as conrelid,
-    0::oid as contypid, oid + 1 as conindid, 0::oid as conparentid, 0::oid as confrelid,
-    ' ' as confupdtype, ' ' as confdeltype, ' ' as confmatchtype, true as conislocal,
-    key::int2[] as conkey, null::int2[] as confkey
-  from pg_catalog.isochron_relations where kind = 'r';
+  select 2606::oid as tableoid, oid, name as conname, schema as connamespace, kind as contype,
+    is_deferrable as condeferrable, is_deferred as condeferred, validated as convalidated,
+    relation as conrelid, 0::oid as contypid, index as conindid, 0::oid as conparentid,
+    parent as confrelid, on_update as confupdtype, on_delete as confdeltype,
+    match as confmatchtype, true as conislocal, 0 as coninhcount, kind <> 'c' as connoinherit,
+    key::int2[] as conkey, parent_key::int2[] as confkey, null::int2[] as confdelsetcols,
+    condition as conbin
+  from pg_catalog.isochron_constraints;
+
+create view pg_catalog.pg_sequence as
+  select 2224::oid as tableoid, oid as seqrelid, type as seqtypid, start as seqstart,
+    increment as seqincrement, max as seqmax, min as seqmin, cache as seqcache, cycles as seqcycle
+  from pg_catalog.isochron_sequences;
+
+create view pg_catalog.pg_rewrite as
+  select 2618::oid as tableoid, oid, '_RETURN' as rulename, oid as ev_class, '1' as ev_type,
+    'O' as ev_enabled, true as is_instead
+  from pg_catalog.isochron_relations where kind = 'v' and oid >= 16384;
+
+create view pg_catalog.pg_depend as
+  select 2608::oid as tableoid, * from pg_catalog.isochron_dependencies;
+
+create view pg_catalog.pg_description as
+  select 2609::oid as tableoid, * from pg_catalog.isochron_descriptions;
 
 create view pg_catalog.pg_type as
-  select oid, name as typname, 11::oid as typnamespace, 10::oid as typowner, size::int2 as typlen,
-    'b' as typtype, ',' as typdelim, 0::oid as typrelid, element as typelem, array_type as typarray,
-    case when element = 0 then name || 'in' else 'array_in' end as typinput, false as typnotnull,
+  select 1247::oid as tableoid, oid, name as typname, 11::oid as typnamespace, 10::oid as typowner,
+    size::int2 as typlen, size between 1 and 8 as typbyval, 'b' as typtype,
+    case when element <> 0 then 'A' when name = 'bool' then 'B' when name = 'interval' then 'T'
+      when name ~ '^(int|float|numeric)' then 'N' when name ~ '^(date|time)' then 'D'
+      when name ~ '(char|text|name)$' then 'S' else 'U' end as typcategory,
+    false as typispreferred, true as typisdefined, ',' as typdelim, 0::oid as typrelid,
+    element as typelem, array_type as typarray,
+    case when element = 0 then name || 'in' else 'array_in' end as typinput, 'i' as typalign,
+    case when size < 0 then 'x' else 'p' end as typstorage, false as typnotnull,
     0::oid as typbasetype, -1 as typtypmod, 0 as typndims, 0::oid as typcollation,
-    null::text as typdefault
+    null::text as typdefault, null::text[] as typacl
   from pg_catalog.isochron_types;
 
 create view pg_catalog.pg_am as
-  select * from (values (2::oid, 'isochron', 't'), (403, 'btree', 'i')) am (oid, amname, amtype);
+  select 2601::oid as tableoid, *
+  from (values (2::oid, 'heap', '-', 't'), (403, 'btree', '-', 'i')) am (oid, amname, amhandler, amtype);
+
+create view pg_catalog.pg_extension as
+  select 3079::oid as tableoid, 2203::oid as oid, 'isochron' as extname, 10::oid as extowner,
+    11::oid as extnamespace, false as extrelocatable, '1.0' as extversion,
+    null::oid[] as extconfig, null::text[] as extcondition;
+
+create view pg_catalog.pg_available_extensions as
+  select extname as name, extversion as default_version, extversion as installed_version,
+    'The schema sys' as comment
+  from pg_extension;
+
+create view pg_catalog.pg_tablespace as
+  select 1213::oid as tableoid, 1663::oid as oid, 'pg_default' as spcname, 10::oid as spcowner,
+    null::text[] as spcacl, null::text[] as spcoptions;
 
 create view pg_catalog.pg_database as
-  select 5::oid as oid, current_database() as datname, 10::oid as datdba, 6 as encoding,
-    'c' as datlocprovider, false as datistemplate, true as datallowconn, -1 as datconnlimit,
-    'C' as datcollate, 'C' as datctype, null::text as daticulocale, null::text[] as datacl;
+  select 1262::oid as tableoid, 5::oid as oid, current_database() as datname, 10::oid as datdba,
+    6 as encoding, 'c' as datlocprovider, false as datistemplate, true as datallowconn,
+    -1 as datconnlimit, 0::oid as datfrozenxid, 0::oid as datminmxid, 1663::oid as dattablespace,
+    'C' as datcollate, 'C' as datctype, null::text as daticulocale, null::text as datcollversion,
+    null::text[] as datacl;
 
 create view pg_catalog.pg_roles as
   select name as rolname, superuser as rolsuper, true as rolinherit, false as rolcreaterole,
-    false as rolcreatedb, true as rolcanlogin, false as rolreplication, -1 as rolconnlimit,
-    null::timestamptz as rolvaliduntil, false as rolbypassrls, oid
+    false as rolcreatedb, login as rolcanlogin, false as rolreplication, -1 as rolconnlimit,
+    '********' as rolpassword, null::timestamptz as rolvaliduntil, false as rolbypassrls,
+    settings::text[] as rolconfig, oid
   from pg_catalog.isochron_roles;
 
+create view pg_catalog.pg_user as
+  select rolname as usename, oid as usesysid, rolcreatedb as usecreatedb, rolsuper as usesuper,
+    rolreplication as userepl, rolbypassrls as usebypassrls, rolpassword as passwd,
+    rolvaliduntil as valuntil, rolconfig as useconfig
+  from pg_roles where rolcanlogin;
+
+create view pg_catalog.pg_auth_members as
+  select 1261::oid as tableoid, roleid, member, 10::oid as grantor, false as admin_option
+  from pg_catalog.isochron_members;
+
+create view pg_catalog.pg_db_role_setting as
+  select 2964::oid as tableoid, 0::oid as setdatabase, oid as setrole, rolconfig as setconfig
+  from pg_roles where rolconfig is not null;
+
+create view pg_catalog.pg_default_acl as
+  select 826::oid as tableoid, oid, creator as defaclrole, schema as defaclnamespace,
+    kind as defaclobjtype, acl::text[] as defaclacl
+  from pg_catalog.isochron_default_grants;
+
 create view pg_catalog.pg_settings as
-  select name, setting from pg_catalog.isochron_settings
-  union all values ('max_index_keys', '32');
+  select name, setting from pg_catalog.isochron_settings;
 
 create view pg_catalog.pg_get_keywords as
   select word, 'R' as catcode from pg_catalog.isochron_keywords;
 
+create view pg_catalog.pg_stat_activity as
+  select 5::oid as datid, current_database() as datname, pid, null::int as leader_pid,
+    r.oid as usesysid, usename, application_name, client_addr, null::text as client_hostname,
+    client_port, backend_start, xact_start, query_start, state_change,
+    case when wait_event is not null then 'Lock' when state <> 'active' then 'Client' end
+      as wait_event_type,
+    case when state = 'active' then wait_event else 'ClientRead' end as wait_event, state,
+    write_id as backend_xid, null::int8 as backend_xmin, null::int8 as query_id, query,
+    'client backend' as backend_type, gateway
+  from pg_catalog.isochron_sessions left join pg_catalog.isochron_roles r on r.name = usename;
+
+create view pg_catalog.pg_locks as
+  select locktype, 5::oid as database, relation, null::int as page, null::int2 as tuple,
+    null::text as virtualxid, null::int8 as transactionid, classid, objid, objsubid::int2 as objsubid,
+    null::text as virtualtransaction, pid, mode, granted, false as fastpath,
+    null::timestamptz as waitstart
+  from pg_catalog.isochron_locks;
+
 create view pg_catalog.pg_tables as
-  select 'public' as schemaname, name as tablename, pg_get_userbyid(owner) as tableowner,
-    null::text as tablespace, true as hasindexes, false as hasrules, false as hastriggers,
+  select schema_name as schemaname, name as tablename, owner_name as tableowner,
+    null::text as tablespace, has_index as hasindexes, false as hasrules, false as hastriggers,
     false as rowsecurity
   from pg_catalog.isochron_relations where kind = 'r';
 
 create view pg_catalog.pg_views as
-  select nspname as schemaname, relname as viewname, pg_get_userbyid(relowner) as viewowner,
-    pg_get_viewdef(c.oid) as definition
-  from pg_class c join pg_namespace n on n.oid = relnamespace where relkind = 'v';
+  select schema_name as schemaname, name as viewname, owner_name as viewowner,
+    pg_get_viewdef(oid) as definition
+  from pg_catalog.isochron_relations where kind = 'v';
 
 create view pg_catalog.pg_indexes as
-  select 'public' as schemaname, t.name as tablename, i.name as indexname,
+  select t.schema_name as schemaname, t.name as tablename, r.name as indexname,
     null::text as tablespace, pg_get_indexdef(i.oid) as indexdef
-  from pg_catalog.isochron_relations i join pg_catalog.isochron_relations t on t.oid = i.indexed;
+  from pg_catalog.isochron_indexes i join pg_catalog.isochron_relations r on r.oid = i.oid
+    join pg_catalog.isochron_relations t on t.oid = i.relation;
 
-create view information_schema.schemata as
-  select current_database() as catalog_name, nspname as schema_name, 
-    pg_get_userbyid(nspowner) as schema_owner
-  from pg_namespace;
-
-create view information_schema.tables as
-  select current_database() as table_catalog, nspname as table_schema, relname as table_name,
-    case relkind when 'r' then 'BASE TABLE' else 'VIEW' end as table_type,
-    case relkind when 'r' then 'YES' else 'NO' end as is_insertable_into
-  from pg_class c join pg_namespace n on n.oid = relnamespace where relkind <> 'i';
-
-create view information_schema.views as
-  select current_database() as table_catalog, schemaname as table_schema, viewname as table_name,
-    definition as view_definition, 'NONE' as check_option, 'NO' as is_updatable
-  from pg_views;
-
--- A type's modifier is 4 more than a length, or than a precision and a scale in 16 bits each.
-create view information_schema.columns as
-  select current_database() as table_catalog, nspname as table_schema, relname as table_name,
-    a.name as column_name, place as ordinal_position, default_value as column_default,
-    case when not_null then 'NO' else 'YES' end as is_nullable,
-    case when typelem = 0 then format_type(type, null) else 'ARRAY' end as data_type,
-    case typname when 'varchar' then nullif(modifier, -1) - 4 end as character_maximum_length,
-    case typname when 'int2' then 16 when 'int4' then 32 when 'int8' then 64 when 'float8' then 53
-      when 'numeric' then (nullif(modifier, -1) - 4) >> 16 end as numeric_precision,
-    case when typname = 'numeric' then 10 when typname ~ '^(int[248]|float8)$' then 2 end
-      as numeric_precision_radix,
-    case when typname = 'numeric' then (nullif(modifier, -1) - 4) & 65535
-      when typname ~ '^int[248]$' then 0 end as numeric_scale,
-    case when typname = 'date' then 0 when typname ~ '^(timestamp|interval)' then 6 end
-      as datetime_precision,
-    null::text as collation_name, 'pg_catalog' as udt_schema, typname as udt_name,
-    'NO' as is_identity, 'NEVER' as is_generated
-  from pg_catalog.isochron_columns a join pg_class c on c.oid = relation
-    join pg_namespace n on n.oid = relnamespace join pg_type t on t.oid = type
-  where relkind <> 'i';
-
-create view information_schema.table_constraints as
-  select current_database() as constraint_catalog, 'public' as constraint_schema,
-    name || '_pkey' as constraint_name, current_database() as table_catalog,
-    'public' as table_schema, name as table_name, 'PRIMARY KEY' as constraint_type,
-    'NO' as is_deferrable, 'NO' as initially_deferred
-  from pg_catalog.isochron_relations where kind = 'r';
-
-create view information_schema.key_column_usage as
-  select current_database() as constraint_catalog, 'public' as constraint_schema,
-    r.name || '_pkey' as constraint_name, current_database() as table_catalog,
-    'public' as table_schema, r.name as table_name, a.name as column_name,
-    place as ordinal_position, null::int as position_in_unique_constraint
-  from pg_catalog.isochron_relations r join pg_catalog.isochron_columns a on relation = r.oid + 1
-  where kind = 'r';
-
--- What Isochron has none of.
-
-create view pg_catalog.pg_auth_members as
-  select null::oid as roleid, null::oid as member where false;
-create view pg_catalog.pg_collation as
-  select null::oid as oid, null::text as collname where false;
-create view pg_catalog.pg_description as
-  select null::oid as objoid, null::oid as classoid, null::int as objsubid,
-    null::text as description where false;
-create view pg_catalog.pg_enum as
-  select null::oid as oid, null::oid as enumtypid, null::text as enumlabel,
-    null::float8 as enumsortorder where false;
-create view pg_catalog.pg_inherits as
-  select null::oid as inhrelid, null::oid as inhparent, null::int as inhseqno,
-    null::bool as inhdetachpending where false;
-create view pg_catalog.pg_opclass as
-  select null::oid as oid, null::text as opcname, null::bool as opcdefault where false;
-create view pg_catalog.pg_policy as
-  select null::oid as oid, null::text as polname, null::oid as polrelid, null::text as polcmd,
-    null::bool as polpermissive, null::oid[] as polroles, null::text as polqual,
-    null::text as polwithcheck where false;
-create view pg_catalog.pg_publication as
-  select null::oid as oid, null::text as pubname, null::bool as puballtables where false;
-create view pg_catalog.pg_publication_namespace as
-  select null::oid as oid, null::oid as pnpubid, null::oid as pnnspid where false;
-create view pg_catalog.pg_publication_rel as
-  select null::oid as oid, null::oid as prpubid, null::oid as prrelid, null::text as prqual,
-    null::int2[] as prattrs where false;
-create view pg_catalog.pg_rewrite as
-  select null::oid as oid, null::text as rulename, null::oid as ev_class where false;
-create view pg_catalog.pg_sequence as
-  select null::oid as seqrelid, null::oid as seqtypid, null::int8 as seqstart,
-    null::int8 as seqincrement, null::int8 as seqmax, null::int8 as seqmin, null::int8 as seqcache,
-    null::bool as seqcycle where false;
-create view pg_catalog.pg_statistic_ext as
-  select null::oid as oid, null::oid as stxrelid, null::text as stxname, null::oid as stxnamespace,
-    null::int as stxstattarget, null::text[] as stxkind where false;
-create view information_schema.sequences as
-  select null::text as sequence_catalog, null::text as sequence_schema, null::text as sequence_name,
-    null::text as data_type, null::text as start_value, null::text as minimum_value,
-    null::text as maximum_value, null::text as increment, null::text as cycle_option where false;
+create view pg_catalog.pg_sequences as
+  select schema_name as schemaname, name as sequencename, owner_name as sequenceowner,
+    format_type(type, null) as data_type, start as start_value, min as min_value, max as max_value,
+    increment as increment_by, cycles as cycle, cache as cache_size,
+    case when is_called then last_value end as last_value
+  from pg_catalog.isochron_sequences join pg_catalog.isochron_relations using (oid);

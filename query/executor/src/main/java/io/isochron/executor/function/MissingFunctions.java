@@ -18,7 +18,7 @@ final class MissingFunctions {
           date_bin date_subtract decode factorial format gcd
           get_bit get_byte isfinite justify_days justify_hours justify_interval lcm
           make_interval make_time make_timestamp make_timestamptz min_scale mod mode
-          normalize num_nonnulls num_nulls parse_ident pg_sleep pg_typeof quote_literal
+          normalize num_nonnulls num_nulls parse_ident pg_typeof
           quote_nullable row_to_json scale set_bit set_byte setseed sha224 sha384
           sha512 sind sinh statement_timestamp string_to_array string_to_table tand tanh
           timeofday to_ascii to_json to_jsonb to_number trim_array trim_scale txid_current
@@ -27,15 +27,7 @@ final class MissingFunctions {
               .split("\\s+"));
 
   private static final List<String> FAMILIES =
-      List.of(
-          "json_",
-          "jsonb_",
-          "pg_advisory_",
-          "pg_try_advisory_",
-          "regexp_",
-          "regr_",
-          "to_ts",
-          "xml");
+      List.of("json_", "jsonb_", "regexp_", "regr_", "to_ts", "xml");
 
   private MissingFunctions() {}
 

@@ -59,6 +59,7 @@ final class TextFunctions {
         "lower", ONE, TEXT, in -> in.toBytes(row -> recased(in.bytes(0).get(row), false, false)));
     table.add(
         "initcap", ONE, TEXT, in -> in.toBytes(row -> recased(in.bytes(0).get(row), true, false)));
+    table.add("quote_literal", ONE, TEXT, in -> in.toTexts(row -> quoteLiteral(in.text(0, row))));
     table.add("overlay", List.of(TEXT, TEXT, INTEGER), TEXT, TextFunctions::overlay);
     table.add("overlay", List.of(TEXT, TEXT, INTEGER, INTEGER), TEXT, TextFunctions::overlay);
     table.add(
@@ -383,5 +384,9 @@ final class TextFunctions {
       throw SqlState.LIMIT_EXCEEDED.error("requested character not valid for encoding: " + code);
     }
     return Character.toString((int) code);
+  }
+
+  private static String quoteLiteral(String text) {
+    return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
   }
 }

@@ -12,10 +12,12 @@ import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Plan;
+import io.isochron.executor.plan.Types;
 import io.isochron.sql.logical.Definition;
 import io.isochron.sql.logical.Node;
 import io.isochron.sql.logical.Relation;
 import io.isochron.sql.logical.Workspace;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,10 @@ final class ArrayBinder {
 
   /** An array that is only taken apart. */
   Expr operand(SqlNode node) {
+    return Int2Vectors.asArray(arrayOrVector(node));
+  }
+
+  private Expr arrayOrVector(SqlNode node) {
     return binder.queries.binding.nested(
         () ->
             ExprBinder.isCast(node)
@@ -125,10 +131,11 @@ final class ArrayBinder {
       throw SqlState.NOT_SUPPORTED.error(
           name + " is supported only over one array, in a select list");
     }
-    Expr array =
+    Expr given =
         new ArrayBinder(
                 new ExprBinder(binder.queries, binder.scope, name, binder.grouping, binder.windows))
-            .operand(arguments.getFirst());
+            .arrayOrVector(arguments.getFirst());
+    Expr array = Int2Vectors.asArray(given);
     Expr size =
         Functions.call(
             "array_length",
@@ -138,11 +145,52 @@ final class ArrayBinder {
     if (subscripts) {
       return Exprs.when(
           List.of(Exprs.compare(Comparison.LESS_OR_EQUAL, index, size)),
-          List.of(index),
+          List.of(Int2Vectors.subscript(given, index)),
           Exprs.untyped(null));
     }
     Expr element = ArrayFunctions.subscript(array, index);
     return name.equals(EXPAND) ? Functions.call("array", element, index) : element;
+  }
+
+  /** One term of {@code generate_series} over integers, in a select list. */
+  Expr term(List<SqlNode> arguments, Expansion expansion) {
+    List<Expr> all =
+        new ArrayList<>(
+            new ExprBinder(
+                    binder.queries,
+                    binder.scope,
+                    "generate_series",
+                    binder.grouping,
+                    binder.windows)
+                .bindAll(arguments));
+    if (all.size() == 2) {
+      all.add(ONE);
+    }
+    if (all.size() != 3
+        || !all.stream()
+            .allMatch(it -> it instanceof Expr.Untyped || Types.isInteger(it.type().kind()))) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "generate_series over anything but integers is supported only in FROM");
+    }
+    List<Expr> ends = Exprs.unify(all, "generate_series");
+    Expr span = Functions.call("-", Exprs.cast(ends.get(1), DataType.BIGINT), ends.get(0));
+    Expr count =
+        Exprs.cast(
+            Functions.call(
+                "/", Functions.call("+", span, ends.get(2)), workspace.again(ends.get(2))),
+            DataType.INTEGER);
+    Expr index = expansion.upTo(workspace.again(count));
+    Expr offset =
+        Functions.call(
+            "*",
+            Exprs.cast(Functions.call("-", index, ONE), DataType.BIGINT),
+            workspace.again(ends.get(2)));
+    Expr term =
+        Exprs.cast(Functions.call("+", workspace.again(ends.get(0)), offset), ends.get(0).type());
+    return Exprs.when(
+        List.of(Exprs.compare(Comparison.LESS_OR_EQUAL, index, count)),
+        List.of(term),
+        Exprs.untyped(null));
   }
 
   private static boolean isCall(SqlCall call, String name) {

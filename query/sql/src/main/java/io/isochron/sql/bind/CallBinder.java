@@ -11,6 +11,7 @@ import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.SortKey;
 import io.isochron.executor.plan.Types;
 import io.isochron.sql.CatalogFunction;
+import io.isochron.sql.LockFunction;
 import io.isochron.sql.SessionFunction;
 import io.isochron.sql.VolatileFunction;
 import io.isochron.sql.lex.TypeNames;
@@ -108,6 +109,9 @@ final class CallBinder {
     if (JsonReads.returnsSet(name)) {
       return new ArrayBinder(binder).partOfJson(name, arguments);
     }
+    if (name.equals("generate_series") && binder.expansion != null) {
+      return new ArrayBinder(binder).term(arguments, binder.expansion);
+    }
     if (name.equals("grouping")) {
       List<Expr> keys = new ExprBinder(binder.queries, binder.scope, "GROUPING").bindAll(arguments);
       requireOwnColumns(Nodes.uses(keys), "GROUPING");
@@ -188,12 +192,13 @@ final class CallBinder {
       case "localtime" -> now(DataType.TIME, arguments);
       case "current_date" -> Exprs.cast(scalar("now", arguments), DataType.DATE);
       case "localtimestamp" -> now(DataType.TIMESTAMP, arguments);
-      case "user", "session_user", "current_role" -> scalar("current_user", arguments);
+      case "user", "current_role" -> scalar("current_user", arguments);
       case "current_catalog" -> scalar("current_database", arguments);
       case "current_schemas" -> schemas(arguments);
 
       case "generate_series", "changes" ->
-          throw SqlState.NOT_SUPPORTED.error("function " + name + " is supported only in FROM");
+          throw SqlState.NOT_SUPPORTED.error(
+              "function " + name + " is not supported here; put it in FROM");
       default ->
           SessionFunction.named(name)
               .map(function -> session(function, arguments))
@@ -203,8 +208,21 @@ final class CallBinder {
                           .map(
                               it ->
                                   ofGateway(
-                                      name, arguments, it.arguments(arguments.size()), it.type())))
-              .orElseGet(() -> Functions.call(name, arguments));
+                                      name,
+                                      ObjectIds.arguments(it, arguments),
+                                      it.arguments(arguments.size()),
+                                      it.type())))
+              .or(
+                  () ->
+                      LockFunction.named(name)
+                          .map(
+                              it ->
+                                  ofGateway(
+                                      name,
+                                      arguments,
+                                      LockFunction.arguments(arguments.size()),
+                                      it.type())))
+              .orElseGet(() -> Int2Vectors.call(name, arguments));
     };
   }
 
@@ -239,7 +257,10 @@ final class CallBinder {
 
   private static Expr ofGateway(
       String name, List<Expr> given, List<DataType> types, DataType result) {
-    return new Expr.SessionCall(name, coerced(name, given, types), result);
+    // The gateway gives an array as its text.
+    return result.isArray()
+        ? Exprs.cast(ofGateway(name, given, types, DataType.TEXT), result)
+        : new Expr.SessionCall(name, coerced(name, given, types), result);
   }
 
   /** The arguments of a function that has one signature, in its types. */

@@ -169,7 +169,7 @@ final class ExprBinder {
           switch (name) {
             case "::" -> cast(call);
             case ArrayFunctions.SUBSCRIPT ->
-                ArrayFunctions.subscript(bind(operands.getFirst()), bind(operands.getLast()));
+                subscript(operands.getFirst(), bind(operands.getLast()));
             case "~~", "~~*", "!~~", "!~~*" -> {
               Expr like = Functions.call(name.endsWith("*") ? "ilike" : "like", bindAll(operands));
               yield name.startsWith("!") ? Exprs.not(like) : like;
@@ -183,6 +183,17 @@ final class ExprBinder {
           };
       default -> new Predicates(this).bind(call);
     };
+  }
+
+  /** PostgreSQL's type {@code name} is text here, and pg_dump takes a character of one. */
+  private Expr subscript(SqlNode operand, Expr index) {
+    return operand instanceof SqlIdentifier id && id.names.getLast().equals("typname")
+        ? Functions.call(
+            "substr",
+            bind(operand),
+            Functions.call("+", index, Constants.number("1")),
+            Constants.number("1"))
+        : ArrayFunctions.subscript(bind(operand), index);
   }
 
   private Expr cast(SqlCall call) {

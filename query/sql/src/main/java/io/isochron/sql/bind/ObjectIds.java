@@ -5,11 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.function.Functions;
 import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Types;
+import io.isochron.sql.CatalogFunction;
 import io.isochron.sql.lex.TypeNames;
 import io.isochron.sql.syntax.Syntax;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +27,11 @@ final class ObjectIds {
   /** A cast to one of those types, or to {@code regproc}, whose values are just names here. */
   static Expr cast(Expr operand, String type) {
     if (type.equals("regproc")) {
-      return Functions.call("replace", operand, Exprs.untyped("pg_catalog."), Exprs.untyped(""));
+      return Functions.call(
+          "replace",
+          Exprs.cast(operand, DataType.TEXT),
+          Exprs.untyped("pg_catalog."),
+          Exprs.untyped(""));
     }
     boolean isNumber =
         operand instanceof Expr.Untyped(Expr.Literal literal, _, _) && literal.value() != null
@@ -48,5 +55,31 @@ final class ObjectIds {
     return type == null || type.equals("regproc")
         ? value
         : new Expr.SessionCall(type + "out", List.of(value), DataType.TEXT);
+  }
+
+  /** The arguments of a function, some of which may be given as a name or as an oid. */
+  static List<Expr> arguments(CatalogFunction function, List<Expr> given) {
+    if (function.asksForPrivilege()) {
+      return ExprTrees.map(given, it -> Exprs.cast(it, DataType.TEXT));
+    }
+    return function.takesRelation() && !given.isEmpty()
+        ? Stream.concat(Stream.of(cast(given.getFirst(), "regclass")), given.stream().skip(1))
+            .toList()
+        : given;
+  }
+
+  /** The values of one column. Where some are numbers, those of these types stay oids. */
+  static List<Expr> amongOids(List<Expr> values) {
+    return values.stream().noneMatch(ObjectIds::isShown)
+            || values.stream().noneMatch(it -> Types.isInteger(it.type().kind()))
+        ? values
+        : ExprTrees.map(
+            values, it -> isShown(it) ? ((Expr.SessionCall) it).arguments().getFirst() : it);
+  }
+
+  private static boolean isShown(Expr value) {
+    return value instanceof Expr.SessionCall call
+        && call.name().startsWith("reg")
+        && call.name().endsWith("out");
   }
 }

@@ -7,6 +7,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
+import io.isochron.executor.function.Functions;
 import io.isochron.executor.function.JsonReads;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Exprs;
@@ -25,6 +26,7 @@ import io.isochron.sql.lex.Lexer;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.logical.Node;
+import io.isochron.sql.logical.Nodes;
 import io.isochron.sql.logical.Relation;
 import io.isochron.sql.statement.Operand;
 import io.isochron.sql.statement.Statements;
@@ -35,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -73,7 +76,51 @@ final class TableBinder {
     }
     SqlCall call = ((SqlCall) source).operand(0);
     List<SqlNode> arguments = call.getOperandList();
-    String function = CallBinder.name(call);
+    boolean numbered =
+        !arguments.isEmpty()
+            && arguments.getLast() instanceof SqlIdentifier last
+            && last.names.equals(List.of(Syntax.WITH_ORDINALITY));
+    From rows =
+        function(
+            CallBinder.name(call),
+            arguments.subList(0, arguments.size() - (numbered ? 1 : 0)),
+            source,
+            outer);
+    return numbered ? withOrdinality(rows, source) : rows;
+  }
+
+  /** Every function in FROM counts through a series, but for one that has no rows. */
+  private From withOrdinality(From rows, SqlNode source) {
+    Node leaf = rows.node();
+    while (!(leaf instanceof Node.Leaf)) {
+      leaf = Nodes.inputs(leaf).getFirst();
+    }
+    String name = rows.ranges().getFirst().name();
+    Expr number = Expr.Literal.of(DataType.BIGINT, 1);
+    if (leaf instanceof Node.Leaf(Plan.Series series, List<Expr.Input> counter)
+        && Types.isInteger(series.step().type().kind())) {
+      Expr distance =
+          Functions.call(
+              "-",
+              Exprs.cast(counter.getFirst(), DataType.BIGINT),
+              queries.workspace.again(series.start()));
+      number =
+          Functions.call(
+              "+", number, Functions.call("/", distance, queries.workspace.again(series.step())));
+    } else if (!name.equals("pg_partition_ancestors")) {
+      throw syntax.unsupported("WITH ORDINALITY after this function", source);
+    }
+    Relation all = rows.everything();
+    return FromBinder.of(
+        name,
+        queries.workspace.materialize(
+            new Relation(
+                rows.node(),
+                Stream.concat(all.names().stream(), Stream.of("ordinality")).toList(),
+                Stream.concat(all.values().stream(), Stream.of(number)).toList())));
+  }
+
+  private From function(String function, List<SqlNode> arguments, SqlNode source, Scope outer) {
     if (function.equals("changes") && arguments.size() == 3) {
       return table(name(arguments.getFirst()), Period.CHANGES, arguments.subList(1, 3));
     }
@@ -91,7 +138,26 @@ final class TableBinder {
               .partsOfJson(function, arguments);
       return FromBinder.of(function, queries.workspace.materialize(rows));
     }
-    if (function.equals("pg_get_keywords") && arguments.isEmpty()) {
+
+    if (function.equals("pg_options_to_table") && arguments.size() == 1) {
+      Relation rows =
+          new ArrayBinder(new ExprBinder(queries, outer, "functions in FROM")).unnest(arguments);
+      Expr option = rows.values().getFirst();
+      List<Expr> parts =
+          Stream.of("^[^=]*", "=(.*)")
+              .map(
+                  part ->
+                      Functions.call(
+                          "substring", queries.workspace.again(option), Expr.Literal.text(part)))
+              .toList();
+      return FromBinder.of(
+          function,
+          queries.workspace.materialize(
+              new Relation(rows.node(), List.of("option_name", "option_value"), parts)));
+    }
+    if ((function.equals("pg_get_keywords") || function.equals("pg_available_extensions"))
+            && arguments.isEmpty()
+        || function.equals("pg_partition_ancestors")) {
       return table(new TableName("pg_catalog", function), Period.CURRENT, List.of());
     }
     throw syntax.unsupported("function " + function + " with these arguments in FROM", source);
@@ -150,8 +216,11 @@ final class TableBinder {
             yield leaf(name.name(), new Plan.SystemView(view.name(), types), names);
           }
           case Tables.View view when period == Period.CURRENT ->
-              FromBinder.of(
-                  name.name(), queries.workspace.materialize(Views.bind(view, queries.binding)));
+              Views.hidingTableOid(
+                  view,
+                  FromBinder.of(
+                      name.name(),
+                      queries.workspace.materialize(Views.bind(view, queries.binding))));
           case Tables.SystemView _, Tables.View _ ->
               throw SqlState.NOT_SUPPORTED.error(
                   "view "

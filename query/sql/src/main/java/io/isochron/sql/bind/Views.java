@@ -12,6 +12,7 @@ import io.isochron.sql.logical.Barrier;
 import io.isochron.sql.logical.Relation;
 import io.isochron.sql.statement.Source;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ final class Views {
     if (view.columns().isEmpty()) {
       return query;
     }
+    query = withStoredColumns(query, view.columns());
     query = view.zone() == null ? withMomentsAsStored(query, view.columns()) : query;
     if (!ExprTrees.types(query.values())
         .equals(view.columns().stream().map(Column::type).toList())) {
@@ -90,5 +92,29 @@ final class Views {
       return from;
     }
     return From.of(from.node(), new Scope.Range(range.name(), fields, range.hidden(), range.key()));
+  }
+
+  /** The views of {@code pg_catalog} select {@code tableoid} first, and {@code *} leaves it out. */
+  static From hidingTableOid(Tables.View view, From from) {
+    Scope.Range range = from.ranges().getFirst();
+    List<Scope.Field> all = range.columns();
+    return view.name().startsWith("pg_catalog.") && all.getFirst().name().equals("tableoid")
+        ? From.of(
+            from.node(),
+            new Scope.Range(
+                range.name(), all.subList(1, all.size()), all.subList(0, 1), range.key()))
+        : from;
+  }
+
+  /** A {@code *} over a built-in view gives more columns than it did in an earlier release. */
+  private static Relation withStoredColumns(Relation query, List<Column> columns) {
+    List<String> names = columns.stream().map(Column::name).toList();
+    return query.names().size() > names.size()
+            && names.stream().allMatch(it -> Collections.frequency(query.names(), it) == 1)
+        ? new Relation(
+            query.node(),
+            names,
+            names.stream().map(it -> query.values().get(query.names().indexOf(it))).toList())
+        : query;
   }
 }

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads the name of a type, in any of PostgreSQL's spellings. */
 public final class TypeNames {
   /** The types that only a cast can name, whose values stand for things in the catalog. */
-  public static final Set<String> OBJECT_IDS = Keywords.of("regclass regnamespace regproc regtype");
+  public static final Set<String> OBJECT_IDS =
+      Keywords.of("regclass regnamespace regproc regrole regtype");
 
   public static final Set<String> INTERVAL_FIELDS =
       Keywords.of("year month day hour minute second");

@@ -34,13 +34,13 @@ final class CursorStatements {
     String name = tokens.name();
     tokens.acceptAny("asensitive", "insensitive");
     tokens.accept("no", "scroll");
-    if (tokens.at("binary") || tokens.at("scroll") || tokens.at("cursor", "with", "hold")) {
-      throw tokens.unsupported("a BINARY, SCROLL or WITH HOLD cursor");
+    if (tokens.at("binary") || tokens.at("scroll")) {
+      throw tokens.unsupported("a BINARY or SCROLL cursor");
     }
     tokens.expect("cursor");
-    tokens.accept("without", "hold");
+    boolean held = !tokens.accept("without", "hold") && tokens.accept("with", "hold");
     tokens.expect("for");
-    return new Statement.Declare(name, query.get());
+    return new Statement.Declare(name, held, query.get());
   }
 
   private static long rows(Tokens tokens) {

@@ -126,8 +126,12 @@ final class SessionStatements {
       return new Statement.SetSetting("session_authorization", null, false);
     }
     boolean local = !tokens.accept("session") && tokens.accept("local");
-    if (tokens.at("role")
-        || tokens.at("authorization")
+    if (tokens.accept("role")) {
+      tokens.acceptAny("to", "=");
+      return new Statement.SetSetting(
+          "role", tokens.accept("default") ? null : tokens.value(), local);
+    }
+    if (tokens.at("authorization")
         || tokens.at("constraints")
         || tokens.at("transaction", "snapshot")) {
       throw tokens.unsupported("this form of SET");

@@ -1,5 +1,6 @@
 package io.isochron.sql.statement;
 
+import io.isochron.core.schema.DataType;
 import io.isochron.sql.lex.Keywords;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,16 @@ public sealed interface Statement {
       Map<String, String> options)
       implements Statement {}
 
+  /** CREATE TABLE AS. The columns name the query's first few. */
+  record CreateTableAs(
+      TableName table,
+      boolean ifNotExists,
+      List<String> columns,
+      Map<String, String> options,
+      Query query,
+      boolean withData)
+      implements Statement {}
+
   record DropTable(List<TableName> tables, boolean ifExists, boolean cascade, boolean purge)
       implements Statement {}
 
@@ -138,8 +149,15 @@ public sealed interface Statement {
    *
    * @param superuser null if it does not say
    * @param password null for PASSWORD NULL, or unless {@code setsPassword}
+   * @param login null if it does not say
+   * @param groups those after IN ROLE
    */
-  record UserOptions(@Nullable Boolean superuser, boolean setsPassword, @Nullable String password) {
+  record UserOptions(
+      @Nullable Boolean superuser,
+      boolean setsPassword,
+      @Nullable String password,
+      @Nullable Boolean login,
+      List<String> groups) {
     @Override
     public String toString() {
       return "UserOptions[superuser=" + superuser + "]";
@@ -149,6 +167,49 @@ public sealed interface Statement {
   record CreateUser(String name, UserOptions options) implements Statement {}
 
   record AlterUser(String name, UserOptions options) implements Statement {}
+
+  /** Stands for CURRENT_USER where a user is named. No name is empty. */
+  String CURRENT_USER = "";
+
+  /** ALTER USER with SET or RESET. A null value resets the setting, and a null name all. */
+  record SetUserDefault(String user, @Nullable String name, @Nullable String value)
+      implements Statement {}
+
+  /** GRANT or REVOKE of roles. */
+  record GrantRoles(boolean revoke, List<String> groups, List<String> users) implements Statement {}
+
+  /** ALTER DEFAULT PRIVILEGES, in all schemas if none is named. */
+  record GrantByDefault(List<String> creators, List<String> schemas, Grant grant)
+      implements Statement {}
+
+  /**
+   * COMMENT ON.
+   *
+   * @param part the name of the column or the constraint, or else empty
+   * @param text empty for NULL
+   */
+  record SetComment(Kind kind, TableName on, String part, String text) implements Statement {
+    /** The word after ON. */
+    public enum Kind {
+      TABLE,
+      VIEW,
+      SEQUENCE,
+      COLUMN,
+      INDEX,
+      CONSTRAINT,
+      SCHEMA
+    }
+  }
+
+  /** VACUUM or ANALYZE, which have nothing to do. */
+  record Vacuum(String tag, List<TableName> tables) implements Statement {}
+
+  /** LOCK TABLE in ACCESS SHARE mode. */
+  record ShareTables(List<TableName> tables) implements Statement {}
+
+  record Prepare(String name, List<DataType> types, Plannable statement) implements Statement {}
+
+  record Execute(String name, List<Source> arguments) implements Statement {}
 
   record DropUser(List<String> names, boolean ifExists) implements Statement {}
 
@@ -205,8 +266,10 @@ public sealed interface Statement {
   /** ROLLBACK TO SAVEPOINT. */
   record RollbackTo(String name) implements Statement {}
 
-  /** DECLARE, of a cursor that only goes forward and ends with its transaction. */
-  record Declare(String cursor, Query query) implements Statement {}
+  /**
+   * DECLARE, of a cursor that only goes forward. Unless it is held, it ends with its transaction.
+   */
+  record Declare(String cursor, boolean held, Query query) implements Statement {}
 
   /** FETCH, or MOVE if it does not give the rows. */
   record Fetch(String cursor, long rows, boolean gives) implements Statement {}

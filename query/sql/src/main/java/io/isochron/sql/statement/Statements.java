@@ -2,10 +2,12 @@ package io.isochron.sql.statement;
 
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.DataType;
 import io.isochron.sql.lex.Keywords;
 import io.isochron.sql.lex.Lexer;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
+import io.isochron.sql.lex.TypeNames;
 import io.isochron.sql.statement.Statement.Verb;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,8 +25,8 @@ public final class Statements {
   private static final Set<String> UNSUPPORTED =
       Keywords.of(
           """
-          alter analyse analyze call checkpoint cluster comment create do drop execute import listen
-          load merge notify prepare reassign refresh reindex security vacuum\
+          alter call checkpoint cluster create do drop import listen
+          load merge notify prepare reassign refresh reindex security\
           """);
 
   private static final Set<String> QUERY = Set.of("select", "values", "with", "table", "(");
@@ -126,7 +128,7 @@ public final class Statements {
       statement = SessionStatements.read(tokens);
     }
     if (statement == null) {
-      statement = TableStatements.read(tokens);
+      statement = TableStatements.read(tokens, this::query);
     }
     if (statement == null) {
       statement = UserStatements.read(tokens);
@@ -143,8 +145,21 @@ public final class Statements {
     if (statement == null) {
       statement = CursorStatements.read(tokens, this::query);
     }
+    if (statement == null) {
+      statement = UtilityStatements.read(tokens);
+    }
     if (statement != null) {
       return statement;
+    }
+    if (!tokens.at("prepare", "transaction") && tokens.accept("prepare")) {
+      return prepare();
+    }
+    if (tokens.accept("execute")) {
+      return new Statement.Execute(
+          tokens.name(),
+          tokens.at("(")
+              ? tokens.enclosedList(() -> rest(tokens.peek().start(), () -> tokens.at(",")))
+              : List.of());
     }
     if (tokens.accept("copy")) {
       return tokens.accept("(")
@@ -155,6 +170,18 @@ public final class Statements {
       return explain();
     }
     throw unknown();
+  }
+
+  private Statement prepare() {
+    String name = tokens.name();
+    List<DataType> types =
+        tokens.at("(") ? tokens.enclosedList(() -> TypeNames.read(tokens)) : List.of();
+    tokens.expect("as");
+    Statement.Plannable statement = plannable();
+    if (statement == null) {
+      throw tokens.syntaxError();
+    }
+    return new Statement.Prepare(name, types, statement);
   }
 
   private IsochronException unknown() {
@@ -185,7 +212,13 @@ public final class Statements {
     if (!tokens.peek().isAny(QUERY)) {
       throw tokens.syntaxError();
     }
-    return new Statement.Query(rest(tokens.peek().start()));
+    return new Statement.Query(rest(tokens.peek().start(), this::atWithData));
+  }
+
+  private boolean atWithData() {
+    return tokens.at("with", "no", "data")
+        || tokens.at("with", "data")
+            && (tokens.peek(2).is(";") || tokens.peek(2).kind() == Token.Kind.END);
   }
 
   private Statement perhapsLocking() {
@@ -230,7 +263,7 @@ public final class Statements {
     for (int depth = 0;
         !tokens.atEnd() && (depth > 0 || !(tokens.peek().is(")") || ends.getAsBoolean())); ) {
       Token token = tokens.next();
-      depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
+      depth += token.is("(") || token.is("[") ? 1 : token.is(")") || token.is("]") ? -1 : 0;
     }
     String sql = tokens.lexer().text();
     characters += sql.codePointCount(counted, start);

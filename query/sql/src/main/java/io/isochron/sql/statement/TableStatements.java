@@ -14,21 +14,24 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the statements that define tables and look after their history. */
 public final class TableStatements {
   private final Tokens tokens;
+  private final Supplier<Statement.Query> query;
   private final ConstraintClauses constraintClauses;
 
-  private TableStatements(Tokens tokens) {
+  private TableStatements(Tokens tokens, Supplier<Statement.Query> query) {
+    this.query = query;
     this.tokens = tokens;
     constraintClauses = new ConstraintClauses(tokens);
   }
 
   /** Returns null, having taken nothing, if the statement is of another kind. */
-  static @Nullable Statement read(Tokens tokens) {
-    return new TableStatements(tokens).statement();
+  static @Nullable Statement read(Tokens tokens, Supplier<Statement.Query> query) {
+    return new TableStatements(tokens, query).statement();
   }
 
   /** Refuses a list that names a column twice. */
@@ -134,6 +137,10 @@ public final class TableStatements {
   private Statement lock() {
     tokens.accept("table");
     List<TableName> tables = tables();
+    if (tokens.accept("in", "access", "share", "mode")) {
+      tokens.accept("nowait");
+      return new Statement.ShareTables(tables);
+    }
     if (tokens.accept("in")) {
       do {
         if (!tokens.acceptAny("access", "row", "share", "update", "exclusive")) {
@@ -147,8 +154,8 @@ public final class TableStatements {
   private Statement create() {
     boolean ifNotExists = tokens.accept("if", "not", "exists");
     TableName table = newName(tokens);
-    if (tokens.at("as")) {
-      throw tokens.unsupported("CREATE TABLE AS");
+    if (!tokens.at("(") || tokens.peek(1).isName() && tokens.peek(2).isAny(Set.of(",", ")"))) {
+      return createAs(table, ifNotExists);
     }
     List<ColumnDefinition> columns = new ArrayList<>();
     List<ConstraintDefinition> constraints = new ArrayList<>();
@@ -188,7 +195,16 @@ public final class TableStatements {
         options);
   }
 
-  private static List<ColumnDefinition> keyed(List<ColumnDefinition> columns, List<String> key) {
+  private Statement createAs(TableName table, boolean ifNotExists) {
+    List<String> columns = tokens.at("(") ? tokens.enclosedList(tokens::name) : List.of();
+    Map<String, String> options = tokens.accept("with") ? options() : Map.of();
+    tokens.expect("as");
+    Statement.Query rows = query.get();
+    boolean withData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
+    return new Statement.CreateTableAs(table, ifNotExists, columns, options, rows, withData);
+  }
+
+  public static List<ColumnDefinition> keyed(List<ColumnDefinition> columns, List<String> key) {
     if (columns.size() > Schema.MAX_COLUMNS) {
       throw SqlState.TOO_MANY_COLUMNS.error(
           "tables can have at most " + Schema.MAX_COLUMNS + " columns");

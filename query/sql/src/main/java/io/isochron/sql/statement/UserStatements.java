@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class UserStatements {
   /** Options that say what holds for every user anyway. */
   private static final String[] ALWAYS_SO = {
-    "login", "inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls"
+    "inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls"
   };
 
   private static final Set<String> OTHER_OBJECTS =
@@ -25,7 +25,10 @@ final class UserStatements {
       return new Statement.CreateUser(tokens.name(), options(tokens));
     }
     if (acceptUser(tokens, "alter")) {
-      return new Statement.AlterUser(tokens.name(), options(tokens));
+      return alter(user(tokens), tokens);
+    }
+    if (tokens.accept("alter", "default", "privileges")) {
+      return defaultPrivileges(tokens);
     }
     if (acceptUser(tokens, "drop")) {
       boolean ifExists = tokens.accept("if", "exists");
@@ -37,20 +40,95 @@ final class UserStatements {
       if (!tokens.accept("owner", "to")) {
         throw tokens.unsupported("ALTER VIEW without OWNER TO");
       }
-      return new Statement.SetOwner(view, ifExists, tokens.name());
+      return new Statement.SetOwner(view, ifExists, user(tokens));
     }
     boolean revoke = tokens.accept("revoke");
     return revoke || tokens.accept("grant") ? grant(tokens, revoke) : null;
   }
 
   private static boolean acceptUser(Tokens tokens, String verb) {
-    return tokens.accept(verb, "user") || tokens.accept(verb, "role");
+    return tokens.accept(verb, "user")
+        || tokens.accept(verb, "role")
+        || tokens.accept(verb, "group");
+  }
+
+  /** A user's name, or {@link Statement#CURRENT_USER}. */
+  static String user(Tokens tokens) {
+    return tokens.acceptAny("current_user", "current_role")
+        ? Statement.CURRENT_USER
+        : tokens.name();
+  }
+
+  private static List<String> users(Tokens tokens) {
+    return tokens.list(
+        () -> {
+          tokens.accept("group");
+          return user(tokens);
+        });
+  }
+
+  private static Statement alter(String user, Tokens tokens) {
+    if (tokens.at("add", "user") || tokens.at("drop", "user")) {
+      boolean revoke = tokens.next().is("drop");
+      tokens.next();
+      return new Statement.GrantRoles(revoke, List.of(user), users(tokens));
+    }
+    if (!tokens.at("set") && !tokens.at("reset")) {
+      return new Statement.AlterUser(user, options(tokens));
+    }
+    return switch (SessionStatements.read(tokens)) {
+      case Statement.SetSetting it when !it.local() ->
+          new Statement.SetUserDefault(user, it.name(), it.value());
+      case Statement.Reset it -> new Statement.SetUserDefault(user, it.name(), null);
+      case null, default -> throw tokens.syntaxError();
+    };
+  }
+
+  private static Statement defaultPrivileges(Tokens tokens) {
+    List<String> creators = List.of(Statement.CURRENT_USER);
+    List<String> schemas = List.of();
+    while (!tokens.at("grant") && !tokens.at("revoke")) {
+      if (tokens.accept("for", "role") || tokens.accept("for", "user")) {
+        creators = users(tokens);
+      } else {
+        tokens.expect("in", "schema");
+        schemas = tokens.list(tokens::name);
+      }
+    }
+    boolean revoke = tokens.next().is("revoke");
+    List<Privilege> privileges = tokens.list(() -> privilege(tokens));
+    tokens.expect("on");
+    boolean onSequences = tokens.accept("sequences");
+    if (!onSequences && !tokens.accept("tables")) {
+      throw tokens.unsupported("a default privilege on anything but TABLES and SEQUENCES");
+    }
+    return new Statement.GrantByDefault(
+        creators,
+        schemas,
+        grant(
+            tokens,
+            revoke,
+            privileges,
+            onSequences
+                ? new Statement.Granted.Sequences(List.of(), schemas)
+                : new Statement.Granted.AllTables(schemas)));
+  }
+
+  /** Whether a list of names comes next that no ON follows. */
+  private static boolean atRoles(Tokens tokens) {
+    int after = 1;
+    while (tokens.peek(after).is(",")) {
+      after += 2;
+    }
+    return tokens.peek(after).is("to") || tokens.peek(after).is("from");
   }
 
   private static Statement.UserOptions options(Tokens tokens) {
     Boolean superuser = null;
     boolean setsPassword = false;
     String password = null;
+    Boolean login = null;
+    List<String> groups = List.of();
     tokens.accept("with");
     while (!tokens.atEnd()) {
       if (tokens.accept("password") || tokens.accept("encrypted", "password")) {
@@ -58,19 +136,37 @@ final class UserStatements {
         password = tokens.accept("null") ? null : tokens.string();
       } else if (tokens.at("superuser") || tokens.at("nosuperuser")) {
         superuser = tokens.next().is("superuser");
+      } else if (tokens.at("login") || tokens.at("nologin")) {
+        login = tokens.next().is("login");
+      } else if (tokens.accept("in", "role") || tokens.accept("in", "group")) {
+        groups = users(tokens);
       } else if (!tokens.acceptAny(ALWAYS_SO)) {
-        throw tokens.unsupported("an option of a user other than PASSWORD and SUPERUSER");
+        throw tokens.unsupported(
+            "an option of a user other than PASSWORD, SUPERUSER, LOGIN and IN ROLE");
       }
     }
-    return new Statement.UserOptions(superuser, setsPassword, password);
+    return new Statement.UserOptions(superuser, setsPassword, password, login, groups);
   }
 
   private static Statement grant(Tokens tokens, boolean revoke) {
+    if (atRoles(tokens)) {
+      List<String> groups = tokens.list(tokens::name);
+      tokens.expect(revoke ? "from" : "to");
+      List<String> members = users(tokens);
+      if (tokens.at("with")) {
+        throw tokens.unsupported("an option of a membership");
+      }
+      return new Statement.GrantRoles(revoke, groups, members);
+    }
     List<Privilege> privileges = tokens.list(() -> privilege(tokens));
     tokens.expect("on");
-    Statement.Granted on = granted(tokens);
+    return grant(tokens, revoke, privileges, granted(tokens));
+  }
+
+  private static Statement.Grant grant(
+      Tokens tokens, boolean revoke, List<Privilege> privileges, Statement.Granted on) {
     tokens.expect(revoke ? "from" : "to");
-    List<String> users = tokens.list(tokens::name);
+    List<String> users = users(tokens);
     if (revoke) {
       tokens.acceptAny("cascade", "restrict");
     } else if (tokens.at("with")) {
@@ -91,9 +187,7 @@ final class UserStatements {
         return privilege;
       }
     }
-    throw tokens.peek().isName()
-        ? tokens.unsupported("this privilege, or membership in a role,")
-        : tokens.syntaxError();
+    throw tokens.peek().isName() ? tokens.unsupported("this privilege") : tokens.syntaxError();
   }
 
   private static Statement.Granted granted(Tokens tokens) {

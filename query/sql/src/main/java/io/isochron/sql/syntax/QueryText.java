@@ -210,7 +210,17 @@ final class QueryText {
       if (closed.equals("[")) {
         throw tokens.syntaxError();
       }
+      boolean numbered =
+          (closed.equals("call") || closed.equals(DOUBLED))
+              && level().inFrom
+              && tokens.at(")", "with", "ordinality");
+      if (numbered) {
+        write(token, ", " + Statement.quoted(Syntax.WITH_ORDINALITY));
+      }
       keyword();
+      if (numbered) {
+        tokens.expect("with", "ordinality");
+      }
       if (closed.equals(Syntax.DISTINCT_ON) || closed.equals(DOUBLED)) {
         write(token, closed.equals(Syntax.DISTINCT_ON) ? "," : ")");
       }
@@ -516,6 +526,9 @@ final class QueryText {
     tokens.accept("pg_catalog", ".");
     if (tokens.peek().isAny(TypeNames.OBJECT_IDS)) {
       castTo(tokens.next(), DataType.BIGINT);
+    } else if (tokens.peek().kind() == Kind.QUOTED_NAME && tokens.peek().text().equals("char")) {
+      tokens.next();
+      castTo(cast, DataType.TEXT);
     } else if (tokens.accept("int2vector")) {
       castTo(cast, DataType.INT2VECTOR);
     } else {

@@ -54,6 +54,9 @@ public final class Syntax {
   /** COLLATE comes as an operator of this name, whose right operand means nothing. */
   public static final String COLLATE = "collate";
 
+  /** The last argument of a function in FROM that is followed by these words. */
+  public static final String WITH_ORDINALITY = "with ordinality";
+
   /** {@code OPERATOR(pg_catalog.+)} comes as an operator whose name is this and the symbol. */
   public static final String QUALIFIED = "pg_catalog.";
 

@@ -9,6 +9,7 @@ import io.isochron.catalog.state.Audit;
 import io.isochron.catalog.state.Backlog;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.ClientSessions;
 import io.isochron.catalog.state.ClockDoubts;
 import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Lineage.Stretch;
@@ -73,6 +74,8 @@ class FollowedLogTest {
             Backlog.NONE,
             Audit.NONE,
             new Lineage(List.of(stretches)),
+            Map.of(),
+            ClientSessions.NONE,
             ClockDoubts.NONE,
             Sequences.NONE);
   }

@@ -1,0 +1,136 @@
+package io.isochron.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.MemoryBudget.Account.Hold;
+import io.isochron.core.schema.DataType;
+import io.isochron.gateway.read.CompiledPlan;
+import io.isochron.gateway.read.Parameters;
+import io.isochron.gateway.read.PlanCache;
+import io.isochron.gateway.read.Queries;
+import io.isochron.gateway.read.Snapshot;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.pgwire.Prepared;
+import io.isochron.pgwire.Result;
+import io.isochron.pgwire.ResultColumn;
+import io.isochron.pgwire.RowSource;
+import io.isochron.sql.Tables;
+import io.isochron.sql.statement.Footprint;
+import io.isochron.sql.statement.Source;
+import io.isochron.sql.statement.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One session's statements from SQL's PREPARE. One thread at a time. */
+final class NamedStatements {
+  private static final int MOST = 10_000;
+
+  /** The columns are empty if it gives no rows. */
+  record Named(
+      Statement.Plannable statement,
+      List<DataType> types,
+      List<ResultColumn> columns,
+      Hold memory) {}
+
+  private final SessionState session;
+  private final PlanCache plans;
+  private final Map<String, Named> byName = new HashMap<>();
+
+  NamedStatements(SessionState session, PlanCache plans) {
+    this.session = session;
+    this.plans = plans;
+  }
+
+  /** Blocks. */
+  Result prepare(Statement.Prepare prepare, Tables tables) {
+    if (byName.containsKey(prepare.name())) {
+      throw SqlState.DUPLICATE_STATEMENT.error(
+          "prepared statement \"%s\" already exists".formatted(prepare.name()));
+    } else if (byName.size() >= MOST) {
+      throw SqlState.LIMIT_EXCEEDED.error(
+          "a connection may have at most " + MOST + " prepared statements; deallocate some first");
+    }
+    CompiledPlan plan = plan(prepare.statement(), prepare.types(), tables);
+    Hold memory = session.memory().hold("a prepared statement");
+    memory.set(Footprint.of(prepare.statement().source().text()));
+    byName.put(
+        prepare.name(),
+        new Named(prepare.statement(), plan.planned().parameterTypes(), plan.columns(), memory));
+    return new Result.Completed("PREPARE");
+  }
+
+  Named get(String name) {
+    Named named = byName.get(name);
+    if (named == null) {
+      throw SqlState.UNKNOWN_STATEMENT.error(
+          "prepared statement \"%s\" does not exist".formatted(name));
+    }
+    return named;
+  }
+
+  /** Evaluates the arguments. Blocks. */
+  Parameters arguments(Statement.Execute execute) {
+    List<DataType> types = get(execute.name()).types;
+    if (types.size() != execute.arguments().size()) {
+      throw SqlState.SYNTAX_ERROR.error(
+          "wrong number of parameters for prepared statement \"%s\"; it takes %d"
+              .formatted(execute.name(), types.size()));
+    } else if (types.isEmpty()) {
+      return Parameters.NONE;
+    }
+    String sql =
+        IntStream.range(0, types.size())
+            .mapToObj(
+                i -> "(" + execute.arguments().get(i).text() + ")::" + types.get(i).unlimited())
+            .collect(Collectors.joining(", ", "SELECT ", ""));
+    Snapshot snapshot = new Snapshot(session, Parameters.NONE);
+    CompiledPlan plan = plan(new Statement.Query(new Source(sql, 0)), List.of(), snapshot);
+    try (RowSource values = new Queries(session, snapshot, Parameters.NONE).select(plan).source()) {
+      return new Parameters(types, requireNonNull(values.next()).columns());
+    }
+  }
+
+  /** Blocks. */
+  CompiledPlan plan(Named named, Tables tables) {
+    CompiledPlan plan = plan(named.statement, named.types, tables);
+    if (!plan.columns().equals(named.columns)) {
+      throw Prepared.columnsChanged();
+    }
+    return plan;
+  }
+
+  private CompiledPlan plan(Statement.Plannable statement, List<DataType> types, Tables tables) {
+    return plans.plan(
+        statement,
+        new ArrayList<>(types),
+        session.settings().zone(),
+        tables,
+        session.memory(),
+        session.cancellation()::check);
+  }
+
+  /** Forgets one, or all if the name is null. What is not here is left to the protocol. */
+  Result deallocate(@Nullable String name) {
+    if (name == null) {
+      clear();
+      return new Result.Deallocate(null, "DEALLOCATE ALL");
+    }
+    Named named = byName.remove(name);
+    if (named == null) {
+      return new Result.Deallocate(name, "DEALLOCATE");
+    }
+    named.memory.close();
+    return new Result.Completed("DEALLOCATE");
+  }
+
+  void clear() {
+    byName.values().forEach(it -> it.memory.close());
+    byName.clear();
+  }
+}

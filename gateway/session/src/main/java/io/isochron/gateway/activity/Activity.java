@@ -1,0 +1,110 @@
+package io.isochron.gateway.activity;
+
+import io.isochron.core.run.Scheduler;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.session.Transaction;
+import io.isochron.gateway.settings.Setting;
+import io.isochron.pgwire.Client;
+import java.net.InetSocketAddress;
+import java.time.Instant;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one session is doing, for {@code pg_stat_activity}. Only its own thread writes it. Others
+ * read it without a lock, so that a statement pays nothing for being watched, and may see it late.
+ */
+public final class Activity {
+  private static final int MOST_CHARACTERS = 1024;
+  private static final Pattern UP_TO_PASSWORD =
+      Pattern.compile(
+          "(?is)(?>.*?\\b(?:create|alter)\\b)(?>.*?\\b(?:user|role|group)\\b).*?\\bpassword\\b");
+
+  /**
+   * One session at one moment.
+   *
+   * @param write the id of the write that it has opened, or 0
+   * @param awaited the ids of the tables that it is asking for
+   */
+  public record Report(
+      int pid,
+      String gateway,
+      String user,
+      String application,
+      @Nullable String clientHost,
+      int clientPort,
+      Instant connectedAt,
+      @Nullable Instant transactionAt,
+      Instant queryAt,
+      Instant changedAt,
+      String state,
+      String query,
+      long write,
+      List<Integer> awaited) {}
+
+  private final Scheduler clock;
+  private final Instant connectedAt;
+  private String query = "";
+  private boolean active;
+  private long queryNanos;
+  private long changedNanos;
+
+  public Activity(Scheduler clock) {
+    this.clock = clock;
+    connectedAt = clock.now();
+    queryNanos = clock.nanoTime();
+    changedNanos = queryNanos;
+  }
+
+  /** A statement begins. */
+  public void begins(String sql) {
+    query = sql.length() <= MOST_CHARACTERS ? sql : sql.substring(0, MOST_CHARACTERS);
+    queryNanos = clock.nanoTime();
+    changedNanos = queryNanos;
+    active = true;
+  }
+
+  public String query() {
+    return query;
+  }
+
+  /** It is the client's turn. */
+  public void rests() {
+    changedNanos = clock.nanoTime();
+    active = false;
+  }
+
+  /** Any thread may call it. */
+  public Report report(SessionState session, @Nullable Transaction open, Client client) {
+    Instant origin = clock.now().minusNanos(clock.nanoTime());
+    InetSocketAddress address = client.address();
+    String state =
+        active
+            ? "active"
+            : open == null || !open.isExplicit()
+                ? "idle"
+                : open.hasFailed() ? "idle in transaction (aborted)" : "idle in transaction";
+    return new Report(
+        client.processId(),
+        session.cluster().catalog().boot().node(),
+        session.login().name(),
+        session.settings().get(Setting.APPLICATION_NAME),
+        address == null ? null : address.getHostString(),
+        address == null ? -1 : address.getPort(),
+        connectedAt,
+        open == null || state.equals("idle") ? null : open.startedAt(),
+        origin.plusNanos(queryNanos),
+        origin.plusNanos(changedNanos),
+        state,
+        withoutPassword(query),
+        open == null ? 0 : open.writeId(),
+        open == null ? List.of() : open.awaited());
+  }
+
+  private static String withoutPassword(String sql) {
+    Matcher start = UP_TO_PASSWORD.matcher(sql);
+    return start.lookingAt() ? start.group() + " ..." : sql;
+  }
+}

@@ -1,0 +1,61 @@
+package io.isochron.gateway.change;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Comment;
+import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.User;
+import io.isochron.core.error.SqlState;
+import io.isochron.gateway.read.CatalogObjects;
+import io.isochron.gateway.read.CatalogRelation;
+import io.isochron.gateway.read.ReadRules;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.pgwire.Result;
+import io.isochron.sql.statement.Statement;
+
+/** COMMENT ON, which takes no delta. It blocks. */
+public final class CommentDefinitions {
+  private CommentDefinitions() {}
+
+  public static Result set(SessionState session, Statement.SetComment statement) {
+    CatalogState state = session.fresh();
+    Securable thing;
+    Comment comment;
+    if (statement.kind() == Statement.SetComment.Kind.SCHEMA) {
+      thing = state.access().schema(statement.on().name());
+      comment = new Comment(Comment.Part.WHOLE, "", statement.text());
+    } else {
+      // The catalog checks the right, and names it in its refusal.
+      CatalogRelation relation =
+          new CatalogObjects(state, state.rights(User.ADMIN), session.searchPath())
+              .find(statement.on())
+              .orElseThrow(() -> ReadRules.undefined(statement.on().toString()));
+      thing = relation.thing();
+      if (thing == null || !kinds(statement).contains(relation.kind())) {
+        throw SqlState.WRONG_OBJECT_TYPE.error(
+            "COMMENT ON %s cannot name \"%s\"".formatted(statement.kind(), statement.on()));
+      }
+      comment =
+          switch (statement.kind()) {
+            case COLUMN -> new Comment(Comment.Part.COLUMN, statement.part(), statement.text());
+            case CONSTRAINT ->
+                new Comment(Comment.Part.CONSTRAINT, statement.part(), statement.text());
+            case INDEX -> new Comment(Comment.Part.INDEX, relation.name(), statement.text());
+            default -> new Comment(Comment.Part.WHOLE, "", statement.text());
+          };
+    }
+    Definitions.submit(session, new Command.SetComment(thing, state.nameOf(thing), comment));
+    return new Result.Completed("COMMENT");
+  }
+
+  /** As in {@code pg_class}. */
+  private static String kinds(Statement.SetComment statement) {
+    return switch (statement.kind()) {
+      case VIEW -> "v";
+      case INDEX -> "i";
+      case SEQUENCE -> "S";
+      case COLUMN -> "rv";
+      default -> "r";
+    };
+  }
+}

@@ -1,0 +1,77 @@
+package io.isochron.gateway.change;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.gateway.read.CompiledPlan;
+import io.isochron.gateway.read.Parameters;
+import io.isochron.gateway.read.PlanCache;
+import io.isochron.gateway.read.SearchPath;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.pgwire.Result;
+import io.isochron.sql.Planned;
+import io.isochron.sql.statement.ColumnDefinition;
+import io.isochron.sql.statement.DefaultDefinition;
+import io.isochron.sql.statement.Source;
+import io.isochron.sql.statement.Statement;
+import io.isochron.sql.statement.TableName;
+import io.isochron.sql.statement.TableStatements;
+import java.util.ArrayList;
+import java.util.List;
+
+/** CREATE TABLE AS, as a definition and then an INSERT in the same write. It blocks. */
+public final class TablesFromQueries {
+  private TablesFromQueries() {}
+
+  public static Result create(
+      SessionState session,
+      Statement.CreateTableAs statement,
+      CompiledPlan query,
+      Parameters parameters,
+      PlanCache plans) {
+    CatalogState state = session.fresh();
+    String stored = session.searchPath().place(state, statement.table());
+    Result empty = new Result.Completed("CREATE TABLE AS");
+    if (statement.ifNotExists() && state.hasRelation(stored)) {
+      return empty;
+    }
+    TableName table = SearchPath.qualified(state, stored);
+    List<ColumnDefinition> columns =
+        ViewDefinitions.columns(statement.columns(), (Planned.Select) query.planned()).stream()
+            .map(it -> new ColumnDefinition(it.name(), it.type(), false, DefaultDefinition.NONE))
+            .toList();
+    Statement.CreateTable create =
+        new Statement.CreateTable(
+            table,
+            false,
+            TableStatements.keyed(columns, List.of()),
+            null,
+            List.of(),
+            statement.options());
+    session.definitions().run(() -> Definitions.create(session, create), false);
+    if (!statement.withData()) {
+      return empty;
+    }
+    Statement.Change insert =
+        new Statement.Change(
+            Statement.Verb.INSERT,
+            table,
+            new Source(
+                "INSERT INTO %s SELECT * FROM (%s\n) q"
+                    .formatted(table.quoted(), statement.query().source().text()),
+                0));
+    Result.Completed inserted =
+        (Result.Completed)
+            Changes.run(
+                session,
+                insert,
+                parameters,
+                tables ->
+                    plans.plan(
+                        insert,
+                        new ArrayList<>(parameters.types()),
+                        session.settings().zone(),
+                        tables,
+                        session.memory(),
+                        session.cancellation()::check));
+    return new Result.Completed(inserted.tag().replace("INSERT 0", "SELECT"));
+  }
+}

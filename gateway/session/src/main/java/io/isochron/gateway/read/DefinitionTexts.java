@@ -1,0 +1,151 @@
+package io.isochron.gateway.read;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Namespace;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.View;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.ComputedDefault;
+import io.isochron.core.schema.Constraint;
+import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.StoredExpression;
+import io.isochron.executor.plan.Types;
+import io.isochron.sql.lex.Renaming;
+import io.isochron.sql.statement.Statement;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Writes definitions as SQL that means the same on the session's search path. */
+record DefinitionTexts(CatalogObjects objects) {
+  /** In the form in which PostgreSQL shows one. An identity column has none. */
+  @Nullable String defaultOf(Table table, Column column) {
+    ComputedDefault computed = table.schema().defaults().get(column.id());
+    if (computed != null) {
+      return computed.isIdentity() ? null : expression(computed.expression(), table);
+    }
+    String value = column.defaultValue();
+    DataType type = column.type();
+    if (value == null) {
+      return null;
+    } else if (type.equals(DataType.BOOLEAN)) {
+      return Boolean.toString(value.equals("t"));
+    }
+    boolean isNumber = Types.convertsImplicitly(type.kind(), DataType.Kind.DOUBLE);
+    return isNumber && value.matches("[\\d.]+") ? value : literal(value) + "::" + type.unlimited();
+  }
+
+  private static String literal(String text) {
+    return "'" + text.replace("'", "''") + "'";
+  }
+
+  /** With today's names of its columns and sequences. */
+  String expression(StoredExpression stored, Table table) {
+    return Renaming.inExpression(
+        stored.text(),
+        name ->
+            Optional.ofNullable(stored.columns().get(name))
+                .map(id -> table.schema().column(id).name())
+                .filter(now -> !now.equals(name))
+                .map(Statement::identifier),
+        string ->
+            Optional.ofNullable(stored.sequences().get(string))
+                .flatMap(objects.state().sequences()::find)
+                .map(it -> literal(objects.sqlName(it.name()))));
+  }
+
+  /** With the schemas of those of its relations that the path would not find. */
+  String view(View view) {
+    CatalogState state = objects.state();
+    return " "
+        + Renaming.ofRelations(
+            view.query(),
+            name -> {
+              String stored =
+                  Namespace.storedName(view.homes().getOrDefault(name, Namespace.PUBLIC), name);
+              boolean isRead =
+                  view.tables().containsKey(stored)
+                      || view.views().containsKey(stored)
+                      || !view.pastTables().isEmpty() && state.tableIds().containsKey(stored);
+              return isRead ? Optional.of(objects.sqlName(stored)) : Optional.empty();
+            })
+        + ";";
+  }
+
+  /** One column's name, or for column 0 the whole statement. */
+  String index(CatalogRelation index, CatalogRelation.OfIndex source, long column) {
+    if (column != 0) {
+      return column < 0 || column > index.columns().size()
+          ? ""
+          : Statement.identifier(index.columns().get((int) column - 1).name());
+    }
+    String predicate = predicate(source);
+    return "CREATE %sINDEX %s ON %s USING btree %s%s%s"
+        .formatted(
+            source.unique() == null ? "" : "UNIQUE ",
+            Statement.identifier(index.name()),
+            objects.qualifiedName(source.table().name()),
+            columns(source.table(), index.columns().stream().map(Column::id).toList()),
+            nullsAreEqual(source.unique()) ? " NULLS NOT DISTINCT" : "",
+            predicate == null ? "" : " WHERE " + predicate);
+  }
+
+  static boolean nullsAreEqual(@Nullable Constraint rule) {
+    return rule instanceof Constraint.Unique unique && !unique.nullsDistinct();
+  }
+
+  @Nullable String predicate(CatalogRelation.OfIndex index) {
+    return index.unique() instanceof Constraint.Unique unique && unique.where() != null
+        ? "(" + expression(unique.where(), index.table()) + ")"
+        : null;
+  }
+
+  String constraint(Table table, Constraint rule) {
+    String columns = columns(table, rule.columns());
+    String text =
+        switch (rule) {
+          case Constraint.PrimaryKey _ -> "PRIMARY KEY " + columns;
+          case Constraint.Unique _ ->
+              "UNIQUE " + (nullsAreEqual(rule) ? "NULLS NOT DISTINCT " : "") + columns;
+          case Constraint.Check check -> "CHECK (" + expression(check.condition(), table) + ")";
+          case Constraint.ForeignKey key -> "FOREIGN KEY " + columns + references(key);
+        };
+    String timing =
+        switch (rule.timing()) {
+          case NOT_DEFERRABLE -> "";
+          case INITIALLY_IMMEDIATE -> " DEFERRABLE";
+          case INITIALLY_DEFERRED -> " DEFERRABLE INITIALLY DEFERRED";
+        };
+    return text + timing + (isValidated(rule) ? "" : " NOT VALID");
+  }
+
+  static boolean isValidated(Constraint rule) {
+    return !(rule instanceof Constraint.Check check && !check.validated()
+        || rule instanceof Constraint.ForeignKey key && !key.validated());
+  }
+
+  private String references(Constraint.ForeignKey key) {
+    Table parent = requireNonNull(objects.state().tables().get(key.parent()));
+    return " REFERENCES "
+        + objects.sqlName(parent.name())
+        + columns(parent, key.parentColumns())
+        + (key.matchFull() ? " MATCH FULL" : "")
+        + action("UPDATE", key.onUpdate())
+        + action("DELETE", key.onDelete());
+  }
+
+  private static String action(String event, Constraint.Action action) {
+    return action == Constraint.Action.NO_ACTION
+        ? ""
+        : " ON " + event + " " + action.name().replace('_', ' ');
+  }
+
+  private static String columns(Table table, List<Integer> ids) {
+    return ids.stream()
+        .map(id -> Statement.identifier(table.schema().column(id).name()))
+        .collect(Collectors.joining(", ", "(", ")"));
+  }
+}

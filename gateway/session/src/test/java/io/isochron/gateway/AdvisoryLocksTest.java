@@ -1,0 +1,140 @@
+package io.isochron.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.Command;
+import io.isochron.core.error.SqlState;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Advisory locks are exclusive across gateways, and end as PostgreSQL's do. */
+class AdvisoryLocksTest extends GatewayTest {
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+
+  @BeforeEach
+  void awaitEarlierSessions() throws Exception {
+    awaitNone("SELECT 1 FROM pg_locks WHERE locktype = 'advisory'");
+  }
+
+  private String isFree(String key) throws SQLException {
+    return two.run("SELECT pg_try_advisory_xact_lock(" + key + ")");
+  }
+
+  private Future<String> queue(Sql session, String sql, int waiters) throws Exception {
+    Future<String> answer = threads.submit(() -> session.run(sql));
+    awaitNone("SELECT 1 FROM pg_locks WHERE NOT granted HAVING count(*) < " + waiters);
+    return answer;
+  }
+
+  @Test
+  void aSessionsLockOutlastsARollbackAndNeedsAsManyUnlocks() throws SQLException {
+    one.run("BEGIN; SELECT pg_advisory_lock(-5), pg_advisory_lock(-5); ROLLBACK");
+    assertThat(
+            two.run(
+                "SELECT classid, objid, objsubid, mode, granted, pid FROM pg_locks WHERE locktype = 'advisory'"))
+        .isEqualTo("4294967295,4294967291,1,ExclusiveLock,t," + one.run("SELECT pg_backend_pid()"));
+    assertThat(isFree("-1, -5")).isEqualTo("t");
+    assertThat(two.warning("SELECT pg_advisory_unlock(-5)")).contains("don't own");
+    assertThat(one.run("SELECT pg_advisory_unlock(-5)") + isFree("-5")).isEqualTo("tf");
+    assertThat(one.run("SELECT pg_advisory_unlock(-5)") + isFree("-5")).isEqualTo("tt");
+    for (String reset : List.of("SELECT pg_advisory_unlock_all()", "DISCARD ALL")) {
+      one.run("SELECT pg_advisory_lock(id) FROM #");
+      assertThat(isFree("1") + isFree("2")).isEqualTo("ff");
+      one.run(reset);
+      assertThat(isFree("1") + isFree("2")).isEqualTo("tt");
+    }
+  }
+
+  @Test
+  void aTransactionsLockEndsWithItOrWithItsSavepoint() throws SQLException {
+    one.run(
+        "BEGIN; SELECT pg_advisory_xact_lock(1); SAVEPOINT s; SELECT pg_advisory_xact_lock(1), pg_advisory_xact_lock(2)");
+    assertThat(one.run("SELECT pg_advisory_unlock(2)") + isFree("2")).isEqualTo("ff");
+    one.run("ROLLBACK TO s");
+    assertThat(isFree("1") + isFree("2")).isEqualTo("ft");
+    one.run("SELECT pg_advisory_xact_lock(2); RELEASE s; SAVEPOINT t; ROLLBACK TO t");
+    assertThat(isFree("2")).isEqualTo("f");
+    one.run("COMMIT");
+    assertThat(isFree("1") + isFree("2")).isEqualTo("tt");
+    one.refuses(SqlState.DIVISION_BY_ZERO, "BEGIN; SELECT pg_advisory_xact_lock(1); SELECT 1 / 0");
+    assertThat(isFree("1")).isEqualTo("t");
+  }
+
+  @Test
+  void waitersGetALockInTurnAndSharedOnesDoNotPassThem() throws Exception {
+    Sql writer = open(1, "");
+    one.run("SELECT pg_advisory_lock_shared(1)");
+    assertThat(two.run("SELECT pg_try_advisory_xact_lock_shared(1)")).isEqualTo("t");
+    Future<String> exclusive = queue(writer, "SELECT pg_advisory_lock(1)", 1);
+    Future<String> shared = queue(open(0, ""), "SELECT pg_advisory_lock_shared(1)", 2);
+    assertThat(one.run("SELECT pg_try_advisory_lock(1)")).isEqualTo("t");
+    one.connection().close();
+    exclusive.get();
+    assertThat(two.run("SELECT mode FROM pg_locks WHERE NOT granted")).isEqualTo("ShareLock");
+    writer.run("SELECT pg_advisory_unlock(1)");
+    shared.get();
+  }
+
+  @Test
+  void aWaitEndsWithATimeoutOrADeadlockAndLeavesTheQueue() throws Exception {
+    one.run("SELECT pg_advisory_lock(1)");
+    two.run("SELECT pg_advisory_lock(2)");
+    two.refuses(SqlState.TABLE_BUSY, "SET LOCAL lock_timeout = 20; SELECT pg_advisory_lock(1)");
+    two.refuses(SqlState.CANCELLED, "SET LOCAL statement_timeout = 50; SELECT pg_advisory_lock(1)");
+    assertThat(two.run("SELECT 1 FROM pg_locks WHERE NOT granted")).isEmpty();
+    Future<String> waiting = queue(one, "SELECT pg_advisory_lock(2)", 1);
+    two.refuses(SqlState.DEADLOCK, "SELECT pg_advisory_lock(1)");
+    two.run("SELECT pg_advisory_unlock(2)");
+    waiting.get();
+  }
+
+  @Test
+  void countersUnderALockLoseNoUpdate() throws Exception {
+    List<Future<?>> counters = new ArrayList<>();
+    for (int i = 0; i < 6; i++) {
+      Sql session = open(i % 2, "");
+      counters.add(
+          threads.submit(
+              () -> {
+                for (int round = 0; round < 15; round++) {
+                  session.run("SELECT pg_advisory_lock(1)");
+                  session.run(
+                      "UPDATE # SET n = 1 + "
+                          + session.run("SELECT n FROM # WHERE id = 1")
+                          + " WHERE id = 1");
+                  session.run("SELECT pg_advisory_unlock(1)");
+                }
+                return null;
+              }));
+    }
+    for (Future<?> counter : counters) {
+      counter.get();
+    }
+    assertThat(one.run("SELECT n FROM # WHERE id = 1")).isEqualTo("100");
+  }
+
+  @Test
+  void aSessionThatHasLostItsLockCommitsNothingMore() throws Exception {
+    String pid = one.run("SELECT pg_backend_pid()");
+    one.run("SELECT pg_advisory_lock(1); UPSERT INTO # VALUES (1, 'held', 0)");
+    Catalog other = SmallCluster.CATALOGS.getLast();
+    for (boolean up : List.of(false, true)) {
+      other.submit(
+          new Command.Mark(SmallCluster.CATALOGS.getFirst().boot(), up),
+          SmallCluster.SCHEDULER.deadline(Duration.ofMinutes(1)));
+    }
+    assertThatThrownBy(() -> one.run("UPSERT INTO # VALUES (1, 'lost', 0)"))
+        .isInstanceOf(SQLException.class);
+    assertThat(isFree("1") + two.run("SELECT name FROM # WHERE id = 1")).isEqualTo("theld");
+    awaitNone("SELECT 1 FROM pg_stat_activity WHERE pid = " + pid);
+  }
+}

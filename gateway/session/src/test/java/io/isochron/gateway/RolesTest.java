@@ -1,0 +1,96 @@
+package io.isochron.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isochron.core.error.SqlState;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Groups, SET ROLE, and users' default settings and privileges. */
+class RolesTest extends WithUsers {
+  private static final String READ = "SELECT name FROM # WHERE id = 1";
+
+  @Test
+  void membersHaveTheirGroupsRightsUntilTheyLeave() throws SQLException {
+    one.run(
+        "CREATE ROLE #_staff NOLOGIN PASSWORD 'x'; CREATE ROLE #_clerks IN ROLE #_staff; GRANT ALL ON # TO #_staff; GRANT #_clerks TO #_ann");
+    Sql.refused(SqlState.INVALID_AUTHORIZATION, () -> logIn(0, "staff", "x"));
+    assertThat(ann.run(READ)).isEqualTo("a");
+    bob.refuses(SqlState.NOT_PERMITTED, READ);
+    ann.refuses(SqlState.NOT_PERMITTED, "GRANT #_clerks TO #_bob");
+    one.refuses(SqlState.INVALID_GRANT, "GRANT #_ann TO #_staff");
+    assertThat(
+            one.run(
+                "SELECT pg_has_role('#_ann', '#_staff', 'member'), has_table_privilege('#_ann', '#', 'insert'), has_table_privilege('#_bob', '#', 'select')"))
+        .isEqualTo("t,t,f");
+    ann.run("BEGIN; DELETE FROM #");
+    one.run("REVOKE #_staff FROM #_clerks");
+    ann.refuses(SqlState.ROLLED_BACK, "COMMIT");
+    ann.refuses(SqlState.NOT_PERMITTED, READ);
+    one.run("DROP ROLE #_clerks; CREATE ROLE #_clerks IN ROLE #_staff");
+    ann.refuses(SqlState.NOT_PERMITTED, READ);
+  }
+
+  @Test
+  void aRoleReplacesTheUsersRightsAndOwnsWhatIsCreated() throws SQLException {
+    one.run(
+        "CREATE ROLE #_owner; GRANT CREATE ON SCHEMA public TO #_owner; GRANT #_owner TO #_bob; GRANT SELECT ON # TO #_bob");
+    ann.refuses(SqlState.NOT_PERMITTED, "SET ROLE #_owner");
+    ann.refuses(SqlState.NOT_PERMITTED, "SELECT set_config('role', 'isochron', false)");
+    assertThat(bob.run(READ)).isEqualTo("a");
+    bob.run(
+        "BEGIN; SET LOCAL ROLE #_owner; CREATE TABLE #_new (id INT PRIMARY KEY); INSERT INTO #_new VALUES (1); COMMIT");
+    assertThat(bob.run("SELECT current_user, tableowner FROM pg_tables WHERE tablename = '#_new'"))
+        .isEqualTo(table + "_bob," + table + "_owner");
+    bob.refuses(
+        SqlState.NOT_SUPPORTED,
+        "INSERT INTO #_new VALUES (2); SET ROLE #_owner; INSERT INTO #_new VALUES (3)");
+    assertThat(bob.run("SET ROLE '#_owner'; RESET ALL; SELECT current_user, session_user"))
+        .isEqualTo(table + "_owner," + table + "_bob");
+    bob.refuses(SqlState.NOT_PERMITTED, READ);
+    assertThat(bob.run("SELECT id FROM #_new WHERE id = 1")).isEqualTo("1");
+    one.run("REVOKE #_owner FROM #_bob");
+    bob.refuses(SqlState.NOT_PERMITTED, "SELECT id FROM #_new WHERE id = 1");
+    assertThat(bob.run("SET ROLE NONE; " + READ)).isEqualTo("a");
+  }
+
+  @Test
+  void sessionsBeginWithTheirUsersDefaultsAndResetReturnsToThem() throws SQLException {
+    ann.run(
+        "ALTER USER #_ann SET lock_timeout TO 2000; ALTER ROLE CURRENT_USER SET default_transaction_isolation = 'read committed'");
+    ann.refuses(SqlState.NOT_PERMITTED, "ALTER USER #_bob SET lock_timeout = 1");
+    ann.refuses(SqlState.INVALID_PARAMETER, "ALTER USER #_ann SET lock_timeout = 'long'");
+    ann.refuses(SqlState.CANNOT_CHANGE_SETTING, "ALTER USER #_ann SET is_superuser = on");
+    one.run("BEGIN; ALTER USER #_ann RESET ALL; ROLLBACK");
+    String show =
+        "SELECT current_setting('lock_timeout'), current_setting('transaction_isolation')";
+    assertThat(ann.run(show)).isEqualTo("0,repeatable read");
+    assertThat(logIn(0, "ann", PASSWORD).run("SET lock_timeout = 1; RESET ALL; " + show))
+        .isEqualTo("2s,read committed");
+    one.run("ALTER USER #_ann RESET lock_timeout");
+    assertThat(logIn(1, "ann", PASSWORD).run(show)).isEqualTo("0,read committed");
+    ann.run("ALTER USER #_ann SET role = isochron");
+    logIn(1, "ann", PASSWORD).refuses(SqlState.NOT_PERMITTED, READ);
+    logIn(1, "ann", PASSWORD).refuses(SqlState.NOT_PERMITTED, "UPSERT INTO # VALUES (1, 'x', 1)");
+  }
+
+  @Test
+  void defaultPrivilegesReachOnlyTheirCreatorsLaterRelations() throws SQLException {
+    one.run(
+        "CREATE SCHEMA #_s AUTHORIZATION #_ann; GRANT USAGE ON SCHEMA #_s TO #_bob; GRANT CREATE ON SCHEMA public TO #_ann");
+    bob.refuses(
+        SqlState.NOT_PERMITTED,
+        "ALTER DEFAULT PRIVILEGES FOR ROLE #_ann GRANT ALL ON TABLES TO #_bob");
+    ann.run("ALTER DEFAULT PRIVILEGES IN SCHEMA #_s GRANT SELECT, INSERT ON TABLES TO #_bob");
+    ann.run(
+        "CREATE TABLE #_s.a (id INT PRIMARY KEY); CREATE VIEW #_s.v AS TABLE #_s.a; CREATE TABLE #_b (id INT PRIMARY KEY)");
+    ann.run(
+        "ALTER DEFAULT PRIVILEGES IN SCHEMA #_s REVOKE ALL ON TABLES FROM #_bob; CREATE TABLE #_s.c (id INT PRIMARY KEY)");
+    bob.run("INSERT INTO #_s.a VALUES (1)");
+    assertThat(bob.run("TABLE #_s.v")).isEqualTo("1");
+    for (String refused : List.of("DELETE FROM #_s.a", "TABLE #_b", "TABLE #_s.c")) {
+      bob.refuses(SqlState.NOT_PERMITTED, refused);
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package io.isochron.sql.lex;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces names in SQL text, and leaves the rest of it as it was written. */
+public final class Renaming {
+  private static final Set<String> AFTER_FROM =
+      Keywords.of(
+          "where group having window order limit offset fetch union intersect except select values");
+
+  /** The clause that a level of parentheses is in. */
+  private enum Clause {
+    SELECT_LIST,
+    FROM,
+    OTHER
+  }
+
+  private final String text;
+  private final Tokens tokens;
+  private final StringBuilder out = new StringBuilder();
+  private int copied;
+
+  private Renaming(String text) {
+    this.text = text;
+    tokens = new Tokens(new Lexer(text, 0));
+  }
+
+  /** Replaces the names of columns, and the strings that name relations, with SQL text. */
+  public static String inExpression(
+      String text,
+      Function<String, Optional<String>> column,
+      Function<String, Optional<String>> relation) {
+    Renaming it = new Renaming(text);
+    for (boolean isType = false; !it.tokens.atEnd(); ) {
+      Token token = it.tokens.next();
+      if (token.kind() == Token.Kind.STRING) {
+        it.write(
+            token,
+            relation
+                .apply(token.text())
+                .map(name -> it.tokens.at("::") ? name : name + "::regclass"));
+      } else {
+        it.write(
+            token,
+            token.isName() && !isType && !it.tokens.at("(")
+                ? column.apply(token.text())
+                : Optional.empty());
+      }
+      isType = token.is("::");
+    }
+    return it.out.toString().strip();
+  }
+
+  /** Replaces the names without a schema that a query's FROM clauses give tables and views. */
+  public static String ofRelations(String query, Function<String, Optional<String>> relation) {
+    Renaming it = new Renaming(query);
+    Deque<Level> levels = new ArrayDeque<>(List.of(new Level(Clause.OTHER)));
+    for (boolean beginsItem = false; !it.tokens.atEnd(); ) {
+      Token token = it.tokens.next();
+      boolean names =
+          beginsItem
+              && token.isName()
+              && !it.tokens.at(".")
+              && !it.tokens.at("(")
+              && levels.stream().noneMatch(level -> level.queries.contains(token.text()));
+      it.write(token, names ? relation.apply(token.text()) : Optional.empty());
+      if (token.is("(") || token.is("[")) {
+        levels.push(new Level(beginsItem ? Clause.FROM : Clause.OTHER));
+      } else {
+        if (token.is(")") || token.is("]")) {
+          levels.pop();
+        }
+        beginsItem = levels.element().passes(token);
+      }
+    }
+    return it.out.toString().strip();
+  }
+
+  private static final class Level {
+    /** The names of its WITH queries, which hide tables. */
+    final Set<String> queries = new HashSet<>();
+
+    private Clause clause;
+    private boolean inWith;
+    private @Nullable String defining;
+    private @Nullable Token previous;
+
+    Level(Clause clause) {
+      this.clause = clause;
+    }
+
+    /** Takes note of a token, and tells whether an item of a FROM clause comes next. */
+    boolean passes(Token token) {
+      if (token.is("with") && previous == null) {
+        inWith = true;
+        clause = Clause.OTHER;
+      } else if (inWith
+          && token.isName()
+          && (follows("with") || follows("recursive") || follows(","))) {
+        defining = token.text();
+      } else if (token.is(")") && defining != null && (follows("as") || follows("materialized"))) {
+        queries.add(defining);
+      } else if (token.isAny(AFTER_FROM) && !follows("within") && !follows("as") && !follows(".")) {
+        inWith = false;
+        clause = token.is("select") ? Clause.SELECT_LIST : Clause.OTHER;
+      }
+      boolean beginsFrom = token.is("from") && clause == Clause.SELECT_LIST && !follows("distinct");
+      clause = beginsFrom ? Clause.FROM : clause;
+      previous = token;
+      return beginsFrom
+          || token.is("table")
+          || clause == Clause.FROM && (token.is(",") || token.is("join") || token.is("only"));
+    }
+
+    private boolean follows(String word) {
+      return previous != null && previous.is(word);
+    }
+  }
+
+  private void write(Token token, Optional<String> replacement) {
+    out.append(text, copied, token.start())
+        .append(replacement.orElse(text.substring(token.start(), token.end())));
+    copied = token.end();
+  }
+}
