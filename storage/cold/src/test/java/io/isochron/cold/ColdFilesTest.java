@@ -208,6 +208,15 @@ class ColdFilesTest {
     assertWorkedOut(files);
   }
 
+  @Test
+  void aListingOfFormat2IsWorkedOutAsThatReleaseWroteIt() {
+    List<ColdFile> files = write(versions(100, 1, 1), 1);
+    Listings.Encoded old = Listings.encode(2, "list", 1, 0, files);
+    LostListing lost = new LostListing(store, old.listing(), List.of());
+    files.forEach(file -> lost.consider(file.name(), 0));
+    assertThat(lost.bytes()).hasValue(old.bytes());
+  }
+
   private void assertWorkedOut(List<ColdFile> files) {
     Listings.Encoded listing = Listings.encode("list", 1, 0, files);
     LostListing lost = new LostListing(store, listing.listing(), List.of());

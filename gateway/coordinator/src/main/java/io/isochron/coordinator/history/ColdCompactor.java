@@ -50,7 +50,7 @@ public final class ColdCompactor {
                     periods.stream()
                         .flatMap(it -> Rewrites.join(it, history).stream())
                         .findFirst());
-    due.ifPresent(step -> archiver.move(table, step, pace));
+    due.ifPresent(step -> archiver.move(table, step, pace.suiting(step)));
     return due.isPresent();
   }
 
@@ -81,7 +81,7 @@ public final class ColdCompactor {
       if (period.rows() > before + before / GROWTH) {
         long delta = period.ranges().getLast().through();
         Step step = new Step(delta, delta, period.rows() / size.times());
-        Program.Size snapshot = archiver.weigh(table, step, pace);
+        Program.Size snapshot = archiver.weigh(table, step, pace.suiting(step));
         if (snapshot.rows() <= step.rows() && size.times() * snapshot.bytes() <= period.bytes()) {
           return Optional.of(step);
         }

@@ -46,6 +46,11 @@ public record Pace(
         : new Pace(piecesAtOnce << levels - 1, pieceRows, 0, maxWait, cancelled, warnings);
   }
 
+  /** A move of less than one piece in all mostly waits for the store, and need not be gentle. */
+  Pace suiting(Step step) {
+    return hastened(step.rows() < pieceRows ? 2 : 0);
+  }
+
   static int engineNodes(CatalogState state) {
     return (int) state.nodes().values().stream().filter(Node::isEngine).count();
   }
