@@ -142,24 +142,11 @@ final class NarrowBytes {
     long mask = mask(width);
     long bitsEach = (long) each * width;
     for (int i = 0; i < count; i++) {
-      Bytes.setLong(out, i * each, word(indexes[i] * bitsEach, mask));
+      long bit = indexes[i] * bitsEach;
+      int at = Math.min((int) (bit >>> 3), lastWord);
+      long bits = Bytes.getLong(bytes, start + at) >>> bit - (long) Byte.SIZE * at;
+      Bytes.setLong(out, i * each, Long.expand(bits, mask) + base);
     }
-  }
-
-  /** Sends such strings, as words, to the places that are listed from {@code places[first]} on. */
-  void scatter(int from, int count, int each, int[] places, int first, long[] out) {
-    long mask = mask(width);
-    long bitsEach = (long) each * width;
-    long bit = from * bitsEach;
-    for (int i = first; i < first + count; i++, bit += bitsEach) {
-      out[places[i]] = word(bit, mask);
-    }
-  }
-
-  private long word(long bit, long mask) {
-    int at = Math.min((int) (bit >>> 3), lastWord);
-    long bits = Bytes.getLong(bytes, start + at) >>> bit - (long) Byte.SIZE * at;
-    return Long.expand(bits, mask) + base;
   }
 
   private long group(int at, long mask) {

@@ -1,7 +1,5 @@
 package io.isochron.core.packed;
 
-import java.util.function.ToIntFunction;
-import io.isochron.core.bytes.Bytes;
 import static io.isochron.core.error.Invariants.invariant;
 
 import io.isochron.core.batch.Batch;
@@ -34,10 +32,7 @@ public final class PackedMerge implements BatchCursor {
   private final KeyWindows windows;
   private final @Nullable SharedDictionary[] dictionaries;
 
-  /** For each column, the {@link PackedVector#wordLength} that all inputs share, or 0. */
- private final int[] wordLengths;
-
-/** For each column, whether its NULLs are those of the column before it. */
+  /** For each column, whether its NULLs are those of the column before it. */
   private final boolean[] nullsRepeat;
 
   /** The rest of a window that came out larger than a batch may be. */
@@ -76,9 +71,6 @@ public final class PackedMerge implements BatchCursor {
 
   private boolean hasPicks;
 
-/** For each place, its string in a column of {@link #wordLengths}. */
-private long[] words = new long[0];
-
   /** Written so that the compiler keeps the loads whose only purpose is to fill the cache. */
   @SuppressWarnings("unused")
   private int touched;
@@ -88,13 +80,15 @@ private long[] words = new long[0];
     keyColumn = Arrays.binarySearch(ids, ColumnIds.KEY);
     parts = inputs.stream().map(input -> new MergePart(input.batch)).toList();
     windows = new KeyWindows(inputs, parts.stream().map(it -> it.columns[keyColumn]).toList());
-    numberLength = shared(keyColumn, PackedVector::numberLength);
+    numberLength =
+        parts.stream()
+            .mapToInt(it -> it.columns[keyColumn].numberLength())
+            .reduce((one, other) -> one == other ? one : 0)
+            .orElseThrow();
     dictionaries = new SharedDictionary[ids.length];
     nullsRepeat = new boolean[ids.length];
- wordLengths = new int[ids.length];
     for (int i = 0; i < ids.length; i++) {
       int column = i;
- wordLengths[i] = shared(i, PackedVector::wordLength);
       dictionaries[i] = ColumnIds.holdsBytes(ids[i]) ? SharedDictionary.of(parts, i) : null;
       nullsRepeat[i] =
           i > 0
@@ -103,16 +97,6 @@ private long[] words = new long[0];
                       it ->
                           it.columns[column].presence().isLike(it.columns[column - 1].presence()));
     }
-  }
-
-  /** The length on which the inputs that have values in a column agree, or 0. */
-  private int shared(int column, ToIntFunction<PackedVector> length) {
-    return parts.stream()
-        .map(part -> part.columns[column])
-        .filter(it -> it.presence().present() > 0)
-        .mapToInt(length)
-        .reduce((one, other) -> one == other ? one : 0)
-        .orElse(0);
   }
 
   /** For each key, the row of the last input that has it. All inputs have the same columns. */
@@ -184,7 +168,6 @@ private long[] words = new long[0];
       order = new int[room];
       places = new int[room];
       picks = new int[room];
- words = new long[room];
       nulls = new byte[room];
     }
     rows = numberLength > 0 ? sortNumbers(count) : -1;
@@ -274,11 +257,6 @@ private long[] words = new long[0];
       mergeCodes(column, dictionary, out);
       return;
     }
-    int length = wordLengths[column];
-    if (length > 0) {
-      mergeWords(column, length, out);
-      return;
-    }
     near.truncate(0);
     near.appendRoom(0);
     for (int i : active) {
@@ -294,27 +272,6 @@ private long[] words = new long[0];
       }
     }
     out.gather(near, picks, rows, longest(column));
-  }
-
-  private void mergeWords(int column, int length, BytesVector out) {
-    long[] placed = words;
-    int first = 0;
-    for (int i : active) {
-      MergePart part = parts.get(i);
-      if (part.present > 0) {
-        part.columns[column].narrowText().scatter(part.take(column), part.present, length, places, first, placed);
-        first += part.present;
-      }
-    }
-    out.extend(rows, rows * length);
-    byte[] data = out.data();
-    int[] ends = out.offsets();
-    int absent = anyNull ? 1 : 0;
-    for (int place = 0, at = 0; place < rows; place++) {
-      Bytes.setLong(data, at, placed[place]);
-      at += length & (nulls[place] & absent) - 1;
-      ends[place + 1] = at;
-    }
   }
 
   private void mergeCodes(int column, SharedDictionary dictionary, BytesVector out) {

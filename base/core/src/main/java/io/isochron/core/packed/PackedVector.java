@@ -107,15 +107,6 @@ public final class PackedVector {
     return strings instanceof DictionaryStrings dictionary ? dictionary : null;
   }
 
-  /** The length of every string, if {@link #narrowText} gives each as one word; or else 0. */
-  int wordLength() {
-    return strings instanceof PlainStrings plain ? plain.wordLength() : 0;
-  }
-
-  NarrowBytes narrowText() {
-    return ((PlainStrings) requireNonNull(strings)).text();
-  }
-
   /** No string is longer. */
   int longest() {
     return strings == null ? 0 : strings.longest();

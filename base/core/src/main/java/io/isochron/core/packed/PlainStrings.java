@@ -161,19 +161,9 @@ final class PlainStrings implements PackedStrings {
     new SortedSearch(rest, prefix).findAll(values, rows, from, to, found);
   }
 
-  /** See {@link PackedVector#wordLength}. */
-  int wordLength() {
-    boolean areWords = marks == null && prefix.length == 0 && lengths.max() <= Long.BYTES && text.isNarrow();
-    return areWords ? (int) lengths.max() : 0;
-  }
-
-  NarrowBytes text() {
-    return text;
-  }
-
   @Override
   public BytesVector select(int[] indexes, int selected) {
-    if (wordLength() > 0) {
+    if (marks == null && prefix.length == 0 && lengths.max() <= Long.BYTES && text.isNarrow()) {
       return selectShort(indexes, selected);
     }
     if (selected > count / COST_OF_ONE + 1) {
