@@ -64,9 +64,6 @@ public record Sizing(
 
   private static final int FEWEST_TO_SPARE = 8;
 
-  /** A machine with this many is likely to run every node of a read, and so spares more. */
-  private static final int MANY_CORES = 16;
-
   /** The size of a node that runs on this machine. */
   public static Sizing of(ClusterConfig config, NodeConfig node) {
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
@@ -139,7 +136,7 @@ public record Sizing(
     if (!servesLookups || cores < FEWEST_TO_SPARE || here.size() >= CROWD) {
       return 0;
     }
-    return cores < MANY_CORES ? cores / 4 : cores * 3 / 8;
+    return cores / 4;
   }
 
   private static int coresInACrowd(NodeConfig node, int machineCores) {
@@ -197,6 +194,8 @@ public record Sizing(
                 "-XX:SoftMaxHeapSize=" + heapBytes * 9 / 10 / MIB + "m",
                 // Each collection stops the reads three times, so none is begun early.
                 "-XX:ZAllocationSpikeTolerance=1",
+                // A store to the counters' mapped file can wait for the disk, inside a safepoint.
+                "-XX:+PerfDisableSharedMem",
                 "-XX:+ExitOnOutOfMemoryError",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",

@@ -38,7 +38,7 @@ class SizingTest {
   @Test
   void everyNodeOfAMachineThatServesLookupsSparesTheSameCores() {
     for (var node : config.nodes()) {
-      assertThat(Sizing.of(config, node, 128 * GIB, 32, false).sparedCores()).isEqualTo(12);
+      assertThat(Sizing.of(config, node, 128 * GIB, 32, false).sparedCores()).isEqualTo(8);
       assertThat(Sizing.of(config, node, 32 * GIB, 8, false).sparedCores()).isEqualTo(2);
       assertThat(Sizing.of(config, node, 16 * GIB, 4, false).sparedCores()).isZero();
     }

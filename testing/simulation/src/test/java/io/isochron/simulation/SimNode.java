@@ -2,12 +2,12 @@ package io.isochron.simulation;
 
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.Node;
-import io.isochron.gateway.activity.Connections;
 import io.isochron.coordinator.history.Archiver;
 import io.isochron.coordinator.read.Progress;
 import io.isochron.coordinator.read.Reads;
 import io.isochron.coordinator.write.Writes;
 import io.isochron.engine.EngineProvider;
+import io.isochron.gateway.activity.Connections;
 import io.isochron.gateway.traffic.Traffic;
 import io.isochron.nodeapi.Peers;
 import io.isochron.testkit.sim.SimDisk;

@@ -39,7 +39,7 @@ public final class Cores {
    */
   private static final long LONG_SLICE_NANOS = 20_000_000;
 
-  private static final int MANY_SPARED = 8;
+  private static final int MANY_SPARED = 6;
 
   private final BitSet spared = new BitSet();
   private final BitSet all;

@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -23,6 +24,9 @@ final class LullCollector {
   private static final double GARBAGE_AFTER_BURST = 1.0 / 3;
 
   private static final double GARBAGE_AT_LEISURE = 0.1;
+
+  /** Background work may wait long for a core before it reaches a yield point, or have none. */
+  private static final int MOST_TICKS_TO_STOP = 10;
 
   /** Collections take at most one part in this many of the time. */
   private static final int DUTY = 5;
@@ -47,6 +51,7 @@ final class LullCollector {
   private final Heap heap;
   private final LongSupplier nanoTime;
   private final Supplier<Activity> activity;
+  private final IntSupplier backgroundTasks;
   private final ReentrantLock collecting = new ReentrantLock();
   private Activity last = Activity.NOTHING;
   private long lastActiveAt;
@@ -54,11 +59,13 @@ final class LullCollector {
   private long nextAt;
 
   /** For this process's heap. */
-  LullCollector(Supplier<Activity> activity) {
-    this(new OwnHeap(), System::nanoTime, activity);
+  LullCollector(Supplier<Activity> activity, IntSupplier backgroundTasks) {
+    this(new OwnHeap(), System::nanoTime, activity, backgroundTasks);
   }
 
-  LullCollector(Heap heap, LongSupplier nanoTime, Supplier<Activity> activity) {
+  LullCollector(
+      Heap heap, LongSupplier nanoTime, Supplier<Activity> activity, IntSupplier backgroundTasks) {
+    this.backgroundTasks = backgroundTasks;
     this.heap = heap;
     this.nanoTime = nanoTime;
     this.activity = activity;
@@ -104,10 +111,20 @@ final class LullCollector {
             ? garbage > GARBAGE_AFTER_BURST
             : garbage > GARBAGE_AT_LEISURE && began - lastActiveAt >= LONG_LULL.toNanos();
     if (isDue && began - nextAt >= 0) {
-      Locks.holding(collecting, heap::collect);
-      leastUsed = heap.usedBytes();
-      nextAt = began + DUTY * (nanoTime.getAsLong() - began);
+      Locks.holding(collecting, this::collect);
     }
+  }
+
+  private void collect() {
+    for (int tick = 0;
+        tick < MOST_TICKS_TO_STOP && collecting.getQueueLength() < backgroundTasks.getAsInt();
+        tick++) {
+      LockSupport.parkNanos(TICK.toNanos());
+    }
+    long began = nanoTime.getAsLong();
+    heap.collect();
+    leastUsed = heap.usedBytes();
+    nextAt = began + DUTY * (nanoTime.getAsLong() - began);
   }
 
   private static final class OwnHeap implements Heap {

@@ -50,7 +50,8 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
   private final Consumer<Throwable> report;
   private final Map<Pool, ThreadPoolExecutor> pools = new EnumMap<>(Pool.class);
   private final ScheduledThreadPoolExecutor timers;
-  private final LullCollector collector = new LullCollector(this::activity);
+  private final LullCollector collector =
+      new LullCollector(this::activity, () -> running(Pool.BACKGROUND));
 
   /** For each pool, how many tasks had ended when the collector last asked. */
   private final Map<Pool, Long> tasksSeen = new EnumMap<>(Pool.class);
@@ -119,8 +120,11 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
   /** Whether a write or a scan is using a thread just now. */
   public boolean hasBulkWork() {
-    return BULK_POOLS.stream()
-        .anyMatch(kind -> requireNonNull(pools.get(kind)).getActiveCount() > 0);
+    return BULK_POOLS.stream().anyMatch(kind -> running(kind) > 0);
+  }
+
+  private int running(Pool pool) {
+    return requireNonNull(pools.get(pool)).getActiveCount();
   }
 
   private Activity activity() {

@@ -14,7 +14,8 @@ class LullCollectorTest implements LullCollector.Heap {
   private LullCollector.Activity activity = NOTHING;
   private int collections;
   private Runnable meanwhile = () -> {};
-  private final LullCollector collector = new LullCollector(this, () -> now, () -> activity);
+  private final LullCollector collector =
+      new LullCollector(this, () -> now, () -> activity, () -> 0);
 
   @Override
   public long mostBytes() {
