@@ -1,5 +1,7 @@
 package io.isochron.gateway;
 
+import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.testkit.postgres.Answer;
@@ -45,6 +47,29 @@ class ConstraintAgreementTest extends GatewayTest {
     all.assertAll();
   }
 
+  /** {@code -Dseed=N} and {@code -Dtransactions=N} play others, and more. */
+  @Test
+  void randomTransactionsKeepAndRefuseTheSameRows() throws SQLException {
+    long seed = Long.getLong("seed", 1);
+    RandomReferences random = new RandomReferences(seed);
+    StringBuilder story = new StringBuilder("seed " + seed);
+    try (Connection postgres = inOwnSchema()) {
+      List<String> script = new ArrayList<>(random.tables());
+      for (int i = Integer.getInteger("transactions", 150); i > 0; i--) {
+        script.addAll(random.transaction());
+      }
+      for (String sql : script) {
+        story.append(";\n").append(sql);
+        assertThat(anyViolation(answer(two.connection(), sql))).as(story::toString).isEqualTo(anyViolation(answer(postgres, sql)));
+      }
+    }
+  }
+
+  /** Of several constraints that a statement violates, the two may name different ones. */
+  private static Answer anyViolation(Answer answer) {
+    return answer.state().startsWith("23") ? Answer.failure("23") : answer;
+  }
+
   /** Connects to PostgreSQL, and has the test work in a new schema in both databases. */
   private Connection inOwnSchema() throws SQLException {
     Connection postgres = server.connect();
@@ -63,4 +88,6 @@ class ConstraintAgreementTest extends GatewayTest {
       return Answer.failure(e.getSQLState() + " " + e.getServerErrorMessage().getConstraint());
     }
   }
+
+
 }

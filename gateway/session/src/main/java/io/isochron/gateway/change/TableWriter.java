@@ -194,14 +194,12 @@ final class TableWriter {
       return;
     }
     rows += changes.rows();
-    if (!layout.isPartial()) {
-      check(changes, locator);
-      stage(changes);
+    if (!layout.isPartial()) { send(changes, locator);
     } else if (needsFinalRows()) {
       layout.inPieces(
           changes,
           locator,
-          (piece, within) -> send(layout.complete(piece, rowsBefore(piece), within)));
+          (piece, within) -> send(layout.complete(piece, rowsBefore(piece), within), within));
     } else if (rows <= FEW_ROWS && overlay.isComplete(table().id())) {
       layout.inPieces(changes, locator, (piece, within) -> upsertFew(piece, layout, within));
     } else if (patches == null && ChangeLayout.upserts(changes).length == 0) {
@@ -234,7 +232,7 @@ final class TableWriter {
     if (before == null) {
       patch(changes, layout, locator);
     } else {
-      send(layout.complete(changes, before, locator));
+      send(layout.complete(changes, before, locator), locator);
     }
   }
 
@@ -491,7 +489,10 @@ final class TableWriter {
   }
 
   private void send(Batch changes) {
-    check(changes, ChangeLayout.Locator.NOWHERE);
+ send(changes, ChangeLayout.Locator.NOWHERE);
+}
+
+ private void send(Batch changes, ChangeLayout.Locator locator) { check(changes, locator);
     stage(changes);
   }
 

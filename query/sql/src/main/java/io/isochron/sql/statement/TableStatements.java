@@ -242,15 +242,13 @@ public final class TableStatements {
       DefaultDefinition given = constraint == null ? DefaultClauses.read(tokens) : null;
       if (constraint != null) {
         constraints.add(constraint);
-      } else if (tokens.accept("not", "null")) {
-        notNull = true;
       } else if (given != null) {
         if (!byDefault.equals(DefaultDefinition.NONE)) {
           throw SqlState.SYNTAX_ERROR.error(
               "multiple default values specified for column \"" + name + '"');
         }
         byDefault = given;
-      } else if (tokens.at("collate")) {
+      } else if (tokens.accept("not", "null")) { notNull = true; } else if (tokens.at("collate")) {
         throw tokens.unsupported("COLLATE in a table");
       } else if (!tokens.accept("null")) {
         return new ColumnDefinition(
