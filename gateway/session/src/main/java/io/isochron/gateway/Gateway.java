@@ -13,7 +13,7 @@ import io.isochron.core.run.Scheduler;
 import io.isochron.executor.exchange.ReportPool;
 import io.isochron.gateway.activity.Connections;
 import io.isochron.gateway.change.ChangeLayout;
-import io.isochron.gateway.constraint.Checks;
+import io.isochron.gateway.change.ReferentialActions;
 import io.isochron.gateway.read.PlanCache;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
@@ -145,7 +145,7 @@ public final class Gateway implements AutoCloseable {
       }
       SessionState session =
           new SessionState(
-              cluster, startup, user, client, ChangeLayout::rulesOf, Checks::beforeCommit);
+              cluster, startup, user, client, ChangeLayout::rulesOf, ReferentialActions::beforeCommit);
       evictions.watch(client, session.login());
       cluster.connections().add(session, client);
       return new SqlSession(session, plans);

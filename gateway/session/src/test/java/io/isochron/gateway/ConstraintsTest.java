@@ -102,6 +102,25 @@ class ConstraintsTest extends GatewayTest {
   }
 
   @Test
+  void aJoinedDeleteCascadesButNeverToRowsThatTheSameWriteSent() throws Exception {
+    one.run("CREATE TABLE #_d (id INT PRIMARY KEY REFERENCES # ON DELETE CASCADE); INSERT INTO #_d VALUES (2)");
+    one.run("CREATE TABLE #_e (id INT PRIMARY KEY, d INT REFERENCES #_d ON DELETE SET NULL); INSERT INTO #_e VALUES (1, 2)");
+    join();
+    two.run("DELETE FROM # WHERE id = 2; UPSERT INTO #_e VALUES (2, 2)");
+    one.refuses(FOREIGN_KEY_VIOLATION, "COMMIT");
+    join();
+    two.copy("id, sys_op", "2,1");
+    assertThat(one.run("COMMIT; SELECT *, (SELECT count(*) FROM #_d) FROM #_e")).isEqualTo("1,null,0");
+  }
+
+  @Test
+  void aWithQueryThatDrawsNumbersIsNotRunTwice() throws SQLException {
+    String with = "WITH n AS (SELECT nextval('#_c_id_seq')) SELECT * FROM n";
+    one.refuses(SqlState.NOT_SUPPORTED, with + ", n AS again");
+    assertThat(one.run(with)).isEqualTo("2");
+  }
+
+  @Test
   void restoringOldRowsIsRefusedIfTheyBreakTodaysConstraints() throws SQLException {
     long before = child.commit("UPDATE # SET lo = 1");
     long moved = child.commit("UPDATE # SET code = 1, parent = 2, lo = 2");

@@ -11,7 +11,7 @@ import io.isochron.core.run.Futures;
 import io.isochron.executor.exchange.ReportPool;
 import io.isochron.gateway.SqlSession;
 import io.isochron.gateway.change.ChangeLayout;
-import io.isochron.gateway.constraint.Checks;
+import io.isochron.gateway.change.ReferentialActions;
 import io.isochron.gateway.read.PlanCache;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
@@ -76,7 +76,7 @@ final class SqlClient implements Client {
     User admin = gateway.catalog().state().access().user(User.ADMIN);
     return new SqlSession(
         new SessionState(
-            cluster, startup, admin, this, ChangeLayout::rulesOf, Checks::beforeCommit),
+            cluster, startup, admin, this, ChangeLayout::rulesOf, ReferentialActions::beforeCommit),
         plans);
   }
 

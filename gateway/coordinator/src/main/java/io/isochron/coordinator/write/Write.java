@@ -268,7 +268,8 @@ public final class Write {
 
   /** Gives a shared write as it stands. It will commit only if nobody has added to that. */
   public OpenWrite freeze() {
-    frozen = idle();
+    frozen = null;
+ frozen = idle();
     return frozen;
   }
 

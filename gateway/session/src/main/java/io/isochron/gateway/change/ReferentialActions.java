@@ -1,5 +1,7 @@
 package io.isochron.gateway.change;
 
+import java.util.function.Consumer;
+import io.isochron.gateway.constraint.SharedRows;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.ColumnIds;
@@ -29,9 +31,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * ON DELETE and ON UPDATE: changes the rows that refer to what a statement has removed. It blocks.
  */
-final class ReferentialActions {
+public final class ReferentialActions {
   private final SessionState session;
   private final Deque<Departures> waiting = new ArrayDeque<>();
+ private boolean hasWritten;
 
   private ReferentialActions(SessionState session) {
     this.session = session;
@@ -39,18 +42,42 @@ final class ReferentialActions {
 
   /** Takes over the departures, and also acts on those that its own changes cause. */
   static void run(SessionState session, List<Departures> departures) {
-    ReferentialActions actions = new ReferentialActions(session);
-    actions.waiting.addAll(departures);
+    new ReferentialActions(session).actOn(departures::forEach);
+  }
+
+  /**
+   * Does all that constraints leave to the commit. No one gateway has seen the rows of a shared write
+   * until then, so they are read back, and again after each round of actions.
+   */
+  public static void beforeCommit(SessionState session) {
+    for (boolean again = session.transaction().ownsSharedWrite(); again; ) {
+      ReferentialActions actions = new ReferentialActions(session);
+      actions.actOn(sink -> SharedRows.watchAll(session, sink));
+      again = actions.hasWritten;
+    }
+    Checks.runAll(session);
+  }
+
+  private void actOn(Consumer<Consumer<Departures>> source) {
     try {
-      while (!actions.waiting.isEmpty()) {
-        try (Departures gone = actions.waiting.remove()) {
-          actions.act(gone, true);
-          actions.act(gone, false);
+      source.accept(waiting::add);
+      while (!waiting.isEmpty()) {
+        try (Departures gone = waiting.remove()) {
+          act(gone, true);
+          act(gone, false);
         }
       }
     } finally {
-      actions.waiting.forEach(Departures::close);
+      waiting.forEach(Departures::close);
     }
+  }
+
+  /**
+   * Then it is not known which of the write's own rows came before the parent's change. So those are
+   * only checked, and so is a change of value, which a second round would follow once more.
+   */
+  private boolean isShared() {
+    return session.transaction().ownsSharedWrite();
   }
 
   private void act(Departures gone, boolean ofDeleted) {
@@ -60,7 +87,7 @@ final class ReferentialActions {
     if (set.isEmpty()) {
       return;
     }
-    if (action == Action.NO_ACTION || action == Action.RESTRICT && set.isEverything()) {
+    if (action == Action.NO_ACTION || isShared() && !ofDeleted || action == Action.RESTRICT && set.isEverything()) {
       gone.leaveToCheck(session, set);
       return;
     }
@@ -88,7 +115,7 @@ final class ReferentialActions {
         new Children(child, key, action, ofDeleted).change(latest, values);
       }
     }
-    if (action == Action.SET_DEFAULT) {
+    if (action == Action.SET_DEFAULT || isShared()) {
       gone.leaveToCheck(session, set);
     }
   }
@@ -116,7 +143,8 @@ final class ReferentialActions {
 
     void change(LatestRows latest, Values values) {
       try {
-        latest.matching(child, columns, key.columns(), values, rows -> write(rows, values.types()));
+        Consumer<Rows> sink = rows -> write(rows, values.types());
+ if (isShared()) { latest.matchingUnchanged(child, columns, key.columns(), values, sink); } else { latest.matching(child, columns, key.columns(), values, sink); }
         if (writer != null) {
           waiting.addAll(writer.finishUnchecked());
         }
@@ -129,7 +157,8 @@ final class ReferentialActions {
 
     private void write(Rows rows, List<DataType> valueTypes) {
       if (writer == null) {
-        writer = new TableWriter(session, child);
+        hasWritten = true;
+ writer = new TableWriter(session, child);
         if (!deletes) {
           writer.assignsOnly(key.columns());
         }

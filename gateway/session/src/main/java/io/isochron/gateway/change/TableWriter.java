@@ -363,11 +363,13 @@ final class TableWriter {
     Selection moved =
         new Selection(changes.rows())
             .keep(row -> formerKeys.compare(row, changes.keys(), row) != 0);
-    OpenTable before = visible();
+    if (!overlay.isShared()) {
+ var _ = staged(); // A later batch may be the first to move a row.
+}
     if (moved.size() > 0) {
       moves = moves == null ? new KeyMoves(keys, this::duplicate) : moves;
       BytesVector newKeys = (BytesVector) moved.of(changes.keys());
-      moves.add((BytesVector) moved.of(formerKeys), newKeys, lookUp(before, newKeys));
+      moves.add((BytesVector) moved.of(formerKeys), newKeys, lookUp(visible(), newKeys));
     }
     stage(changes);
   }

@@ -42,16 +42,6 @@ public final class Checks {
         .run(false, session.latestSavepoint() != 0, (item, values) -> run(session, item, values));
   }
 
-  /**
-   * Runs all that are left. The rows of a shared write have not been seen by any one gateway yet.
-   */
-  public static void beforeCommit(SessionState session) {
-    if (session.transaction().ownsSharedWrite()) {
-      SharedRows.watchAll(session);
-    }
-    runAll(session);
-  }
-
   /** Runs those that are deferred too. */
   public static void runAll(SessionState session) {
     session

@@ -191,7 +191,7 @@ public final class LatestRows implements AutoCloseable {
   }
 
   /** As {@link #matching}, among the rows that the write has not changed. */
-  void matchingUnchanged(
+  public void matchingUnchanged(
       Table table, List<Column> wanted, List<Integer> ids, Values values, Consumer<Rows> sink) {
     if (values.rows.count() == 0) {
       return;

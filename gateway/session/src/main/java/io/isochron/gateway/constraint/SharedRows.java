@@ -1,5 +1,6 @@
 package io.isochron.gateway.constraint;
 
+import java.util.function.Consumer;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Reference;
 import io.isochron.catalog.state.Staged;
@@ -15,12 +16,13 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** Reads back what all the connections of a shared write have staged, for its constraints. */
-final class SharedRows {
+public final class SharedRows {
   private static final int SHARDS_AT_ONCE = 8;
 
   private SharedRows() {}
 
-  static void watchAll(SessionState session) {
+  /** Freezes the write. The sink takes over what its rows have taken from foreign keys' parents. */
+ public static void watchAll(SessionState session, Consumer<Departures> sink) {
     Transaction transaction = session.transaction();
     OpenWrite write = transaction.freeze();
     try (LatestRows latest = new LatestRows(session)) {
@@ -31,7 +33,7 @@ final class SharedRows {
               session,
               latest,
               table,
-              write.patches().values().stream().anyMatch(it -> it.table() == id));
+              write.patches().values().stream().anyMatch(it -> it.table() == id), sink);
         }
       }
     }
@@ -43,7 +45,7 @@ final class SharedRows {
    * @param isPatched whether any stream named only some columns, whose rows are whole only now
    */
   private static void watch(
-      SessionState session, LatestRows latest, Table table, boolean isPatched) {
+      SessionState session, LatestRows latest, Table table, boolean isPatched, Consumer<Departures> sink) {
     Set<Integer> ids = new TreeSet<>();
     for (Constraint constraint : table.schema().constraints()) {
       if (constraint instanceof Constraint.Check && isPatched) {
@@ -82,7 +84,7 @@ final class SharedRows {
                         watch.noteWritten(changes);
                         watch.noteReplaced(changes, null, latest.committed(table)::lookup);
                       }));
-      watch.finish().forEach(gone -> gone.leaveAllToCheck(session));
+      watch.finish().forEach(sink);
     }
   }
 }

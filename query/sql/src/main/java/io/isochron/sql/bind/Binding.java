@@ -102,7 +102,11 @@ public final class Binding {
     return volatileCalls++;
   }
 
-  /** Binds a text that was written in another time zone. */
+  int volatileCalls() {
+ return volatileCalls;
+}
+
+ /** Binds a text that was written in another time zone. */
   <T> T inZone(ZoneId inner, Supplier<T> binder) {
     ZoneId outer = zone;
     zone = inner;

@@ -136,7 +136,7 @@ final class FromBinder {
     if (source instanceof SqlIdentifier name && name.isSimple()) {
       Scope.With query = outer.query(name.getSimple());
       if (query != null) {
-        return derived(name.getSimple(), QueryBinder.use(query));
+        return derived(name.getSimple(), QueryBinder.read(query));
       }
     }
     if (source.isA(SqlKind.QUERY)) {

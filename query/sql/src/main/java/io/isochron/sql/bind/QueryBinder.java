@@ -188,6 +188,18 @@ final class QueryBinder {
         relation.node(), query.binder.rename(relation.names(), aliases), relation.values());
   }
 
+  /** As {@link #use}, in a FROM. Each use runs by itself, so all must be sure to give the same. */
+  static Relation read(Scope.With query) {
+    Binding binding = query.binder.binding;
+    int before = binding.volatileCalls();
+    Relation relation = use(query);
+    if (query.hasDrawn) {
+      throw query.binder.syntax.unsupported("a second use of a WITH query that calls nextval, random or the like", query.item.name);
+    }
+    query.hasDrawn = binding.volatileCalls() > before;
+    return relation;
+  }
+
   /** The names with the first few replaced. */
   List<String> rename(List<String> names, List<SqlNode> aliases) {
     if (aliases.size() > names.size()) {

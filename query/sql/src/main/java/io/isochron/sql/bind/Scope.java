@@ -58,6 +58,9 @@ record Scope(
 
     boolean mayRecur;
 
+ /** Whether a FROM has read it, and it calls a function that may give another value next time. */
+ boolean hasDrawn;
+
     With(QueryBinder binder, SqlWithItem item, Scope scope) {
       this.binder = binder;
       this.item = item;

@@ -1,0 +1,49 @@
+package io.isochron.catalog.machine;
+
+import io.isochron.catalog.state.CatalogState;
+import java.time.temporal.ChronoUnit;
+import io.isochron.catalog.Command;
+import io.isochron.core.schema.DataType;
+import java.time.Instant;
+import java.util.List;
+import io.isochron.catalog.state.Sequence;
+import io.isochron.catalog.state.TableHistory;
+import org.junit.jupiter.api.Test;
+import java.util.UUID;
+import static org.assertj.core.api.Assertions.assertThat;
+class CountersTest {
+  private final Script script = new Script();
+
+  private Sequence create(DataType type, long max) {
+    Sequence.Options options = new Sequence.Options(type, 1, 1, 1, max, 1, false);
+    script.submit(new Command.As("ada", new Command.CreateSequence("s", options, null)));
+    return script.state().sequences().byName().get("s");
+  }
+
+  @Test
+  void aRepeatedRequestGetsItsOwnNumbersAgainEvenAfterARestart() {
+    Command take = new Command.TakeNumbers(create(DataType.BIGINT, Long.MAX_VALUE), 0, 10);
+    Request.Submit request = script.request("gateway-1", take);
+    assertThat(script.log(request).accepted().answer()).isEqualTo(1);
+    script.restartFromSnapshot();
+    assertThat(script.submit("gateway-2", take).answer()).isEqualTo(11);
+    assertThat(script.log(request).accepted().answer()).isEqualTo(1);
+    assertThat(script.submit(take).answer()).isEqualTo(21);
+  }
+
+  @Test
+  void aRecoverySkipsMoreNumbersThanTheLostTimeCouldUse() {
+    Sequence sequence = create(DataType.BIGINT, Long.MAX_VALUE);
+    long hourLater = ChronoUnit.MICROS.between(Instant.EPOCH, script.clock.plusSeconds(3600));
+    script.log(new Request.Recover(List.of(), List.of(), List.of(), 0, hourLater)).accepted();
+    assertThat(script.state().sequences().counterOf(sequence).last()).isBetween(3600 * 15_000_000L, 1L << 53);
+  }
+
+  @Test
+  void aRestoreSkipsNumbersButLeavesANarrowSequenceMostOfItsOwn() {
+    Sequence sequence = create(DataType.INTEGER, Integer.MAX_VALUE);
+    CatalogState restored =
+        RestoredState.of(script.state(), new UUID(3, 4), List.of(Script.node("row-1")), _ -> TableHistory.whole(null, null), _ -> true);
+    assertThat(restored.sequences().counterOf(sequence).last()).isBetween(100_000_000L, 200_000_000L);
+  }
+}
