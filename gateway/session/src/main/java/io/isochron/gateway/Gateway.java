@@ -145,7 +145,12 @@ public final class Gateway implements AutoCloseable {
       }
       SessionState session =
           new SessionState(
-              cluster, startup, user, client, ChangeLayout::rulesOf, ReferentialActions::beforeCommit);
+              cluster,
+              startup,
+              user,
+              client,
+              ChangeLayout::rulesOf,
+              ReferentialActions::beforeCommit);
       evictions.watch(client, session.login());
       cluster.connections().add(session, client);
       return new SqlSession(session, plans);

@@ -1,8 +1,7 @@
 package io.isochron.gateway;
 
-import java.util.ArrayList;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.testkit.postgres.Answer;
 import io.isochron.testkit.postgres.PostgresServer;
@@ -11,6 +10,7 @@ import java.io.InputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
@@ -60,7 +60,9 @@ class ConstraintAgreementTest extends GatewayTest {
       }
       for (String sql : script) {
         story.append(";\n").append(sql);
-        assertThat(anyViolation(answer(two.connection(), sql))).as(story::toString).isEqualTo(anyViolation(answer(postgres, sql)));
+        assertThat(anyViolation(answer(two.connection(), sql)))
+            .as(story::toString)
+            .isEqualTo(anyViolation(answer(postgres, sql)));
       }
     }
   }
@@ -88,6 +90,4 @@ class ConstraintAgreementTest extends GatewayTest {
       return Answer.failure(e.getSQLState() + " " + e.getServerErrorMessage().getConstraint());
     }
   }
-
-
 }

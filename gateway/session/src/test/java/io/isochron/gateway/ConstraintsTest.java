@@ -1,25 +1,25 @@
 package io.isochron.gateway;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.stream.Collectors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import java.sql.SQLException;
-import io.isochron.core.error.SqlState;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.isochron.core.error.SqlState.CHECK_VIOLATION;
 import static io.isochron.core.error.SqlState.FOREIGN_KEY_VIOLATION;
 import static io.isochron.core.error.SqlState.UNIQUE_VIOLATION;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.core.error.SqlState;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Constraints and computed defaults hold for the ways of writing that PostgreSQL does not have. */
 class ConstraintsTest extends GatewayTest {
@@ -30,13 +30,16 @@ class ConstraintsTest extends GatewayTest {
 
   @BeforeEach
   void createChild() throws SQLException {
-    one.run("CREATE TABLE #_c (id SERIAL PRIMARY KEY, code INT UNIQUE, parent INT REFERENCES #, lo INT, hi INT DEFAULT 9, token UUID DEFAULT gen_random_uuid(), CHECK (lo <= hi))");
+    one.run(
+        "CREATE TABLE #_c (id SERIAL PRIMARY KEY, code INT UNIQUE, parent INT REFERENCES #, lo INT, hi INT DEFAULT 9, token UUID DEFAULT gen_random_uuid(), CHECK (lo <= hi))");
     one.run("INSERT INTO #_c (code, parent, lo, hi) VALUES (-1, 1, 0, 5)");
     child = new Sql(two.connection(), table + "_c");
   }
 
   private static String lines(int rows, IntFunction<String> line) {
-    return IntStream.range(10, 10 + rows).mapToObj(line).collect(Collectors.joining("\n", "", "\n"));
+    return IntStream.range(10, 10 + rows)
+        .mapToObj(line)
+        .collect(Collectors.joining("\n", "", "\n"));
   }
 
   /** Has the second connection join a write of the first. */
@@ -53,10 +56,15 @@ class ConstraintsTest extends GatewayTest {
       Sql.refused(UNIQUE_VIOLATION, () -> child.copy(columns, good + "5,-1,2,1" + rest));
       Sql.refused(UNIQUE_VIOLATION, () -> child.copy(columns, good + "5,10,2,1" + rest));
       Sql.refused(FOREIGN_KEY_VIOLATION, () -> child.copy(columns, good + "5,5,3,1" + rest));
-      assertThat(Sql.refused(CHECK_VIOLATION, () -> child.copy(columns, good + "1,5,2,6" + rest)).getWhere()).endsWith("line " + (rows + 1));
+      assertThat(
+              Sql.refused(CHECK_VIOLATION, () -> child.copy(columns, good + "1,5,2,6" + rest))
+                  .getWhere())
+          .endsWith("line " + (rows + 1));
     }
     assertThat(child.run("SELECT count(*) FROM #")).isEqualTo("1");
-    child.copy("id, code, parent, lo", "1,10,3,0\n" + lines(rows, i -> i + "," + i + ",2,7") + "1,4,1,0\n5,-1,1,0");
+    child.copy(
+        "id, code, parent, lo",
+        "1,10,3,0\n" + lines(rows, i -> i + "," + i + ",2,7") + "1,4,1,0\n5,-1,1,0");
     assertThat(child.run("SELECT count(DISTINCT token) FROM #")).isEqualTo("" + (rows + 2));
   }
 
@@ -67,7 +75,9 @@ class ConstraintsTest extends GatewayTest {
     child.run("SELECT setval('#_id_seq', 70)");
     Sql.refused(UNIQUE_VIOLATION, () -> child.copy("code", "-5"));
     child.refuses(UNIQUE_VIOLATION, "UPSERT INTO # (code) VALUES (-5)");
-    child.refuses(UNIQUE_VIOLATION, "INSERT INTO # (id, code) SELECT -g, 200009 + g FROM generate_series(0, 1000) g");
+    child.refuses(
+        UNIQUE_VIOLATION,
+        "INSERT INTO # (id, code) SELECT -g, 200009 + g FROM generate_series(0, 1000) g");
   }
 
   @Test
@@ -84,7 +94,8 @@ class ConstraintsTest extends GatewayTest {
     record Case(String first, String columns, String second, SqlState refusal) {}
     for (Case each :
         List.of(
-            new Case("UPSERT INTO #_c (id, code) VALUES (5, 5)", "id, code", "6,5", UNIQUE_VIOLATION),
+            new Case(
+                "UPSERT INTO #_c (id, code) VALUES (5, 5)", "id, code", "6,5", UNIQUE_VIOLATION),
             new Case("SELECT 1", "code", "-1", UNIQUE_VIOLATION),
             new Case("DELETE FROM # WHERE id = 2", "id, parent", "6,2", FOREIGN_KEY_VIOLATION),
             new Case("DELETE FROM # WHERE id = 1", "id, parent", "6,2", FOREIGN_KEY_VIOLATION),
@@ -98,19 +109,23 @@ class ConstraintsTest extends GatewayTest {
     join();
     child.copy("code, parent", "-1,3");
     one.run("UPSERT INTO # VALUES (3, 'c', 0); UPSERT INTO #_c (id, code) VALUES (1, 7); COMMIT");
-    assertThat(one.run("SELECT code, parent, token IS NULL FROM #_c ORDER BY id")).isEqualTo("7,1,f;-1,3,f");
+    assertThat(one.run("SELECT code, parent, token IS NULL FROM #_c ORDER BY id"))
+        .isEqualTo("7,1,f;-1,3,f");
   }
 
   @Test
   void aJoinedDeleteCascadesButNeverToRowsThatTheSameWriteSent() throws Exception {
-    one.run("CREATE TABLE #_d (id INT PRIMARY KEY REFERENCES # ON DELETE CASCADE); INSERT INTO #_d VALUES (2)");
-    one.run("CREATE TABLE #_e (id INT PRIMARY KEY, d INT REFERENCES #_d ON DELETE SET NULL); INSERT INTO #_e VALUES (1, 2)");
+    one.run(
+        "CREATE TABLE #_d (id INT PRIMARY KEY REFERENCES # ON DELETE CASCADE); INSERT INTO #_d VALUES (2)");
+    one.run(
+        "CREATE TABLE #_e (id INT PRIMARY KEY, d INT REFERENCES #_d ON DELETE SET NULL); INSERT INTO #_e VALUES (1, 2)");
     join();
     two.run("DELETE FROM # WHERE id = 2; UPSERT INTO #_e VALUES (2, 2)");
     one.refuses(FOREIGN_KEY_VIOLATION, "COMMIT");
     join();
     two.copy("id, sys_op", "2,1");
-    assertThat(one.run("COMMIT; SELECT *, (SELECT count(*) FROM #_d) FROM #_e")).isEqualTo("1,null,0");
+    assertThat(one.run("COMMIT; SELECT *, (SELECT count(*) FROM #_d) FROM #_e"))
+        .isEqualTo("1,null,0");
   }
 
   @Test
@@ -143,7 +158,8 @@ class ConstraintsTest extends GatewayTest {
     long filled = one.commit("INSERT INTO #_h SELECT g, 'x' FROM generate_series(1, 9000) g");
     one.run("ALTER TABLE #_h ADD PRIMARY KEY (a); UPDATE #_h SET a = a + 1");
     assertThat(two.run("SELECT min(a), count(*) FROM #_h")).isEqualTo("2,9000");
-    assertThat(two.run("SELECT * FROM #_h FOR SYSTEM_TIME AS OF DELTA " + filled + " WHERE a = 1")).isEqualTo("1,x");
+    assertThat(two.run("SELECT * FROM #_h FOR SYSTEM_TIME AS OF DELTA " + filled + " WHERE a = 1"))
+        .isEqualTo("1,x");
     assertThat(two.run("EXPLAIN SELECT * FROM #_h WHERE a = 5")).containsIgnoringCase("lookup");
   }
 
@@ -176,24 +192,33 @@ class ConstraintsTest extends GatewayTest {
   /** Returns how many changes were taken. */
   private static int race(Sql sql, Random random) throws SQLException {
     List<String> changes =
-        List.of("INSERT INTO # VALUES (@)", "DELETE FROM # WHERE id = @", "INSERT INTO #_c (code, parent) VALUES (@, @)", "DELETE FROM #_c WHERE code = @");
+        List.of(
+            "INSERT INTO # VALUES (@)",
+            "DELETE FROM # WHERE id = @",
+            "INSERT INTO #_c (code, parent) VALUES (@, @)",
+            "DELETE FROM #_c WHERE code = @");
     sql.run("SET lock_timeout = '60s'");
     int taken = 0;
     for (int i = 0; i < 60; i++) {
       try {
-        sql.run(changes.get(random.nextInt(changes.size())).replace("@", "" + (5 + random.nextInt(2))));
+        sql.run(
+            changes.get(random.nextInt(changes.size())).replace("@", "" + (5 + random.nextInt(2))));
         taken++;
       } catch (SQLException e) {
         assertThat(e.getSQLState()).as(e.getMessage()).isIn("23503", "23505");
       }
-      assertThat(sql.run("SELECT count(*) - count(p.id), count(*) - count(DISTINCT code) FROM #_c c LEFT JOIN # p ON p.id = c.parent")).isEqualTo("0,0");
+      assertThat(
+              sql.run(
+                  "SELECT count(*) - count(p.id), count(*) - count(DISTINCT code) FROM #_c c LEFT JOIN # p ON p.id = c.parent"))
+          .isEqualTo("0,0");
     }
     return taken;
   }
 
   @Test
   void aUserNeedsNoRightOnTheOtherTableOfAForeignKey() throws SQLException {
-    one.run("CREATE TABLE #_d (parent INT REFERENCES # ON DELETE CASCADE); INSERT INTO #_d VALUES (2)");
+    one.run(
+        "CREATE TABLE #_d (parent INT REFERENCES # ON DELETE CASCADE); INSERT INTO #_d VALUES (2)");
     one.run("CREATE USER #_u PASSWORD 'secret'; GRANT SELECT, DELETE ON # TO #_u");
     Sql user = open(1, "user=" + table + "_u&password=secret");
     user.refuses(SqlState.NOT_PERMITTED, "SELECT nextval('#_c_id_seq')");

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
+
 /** Tables that refer to each other, and changes over so few values that they often collide. */
 final class RandomReferences {
   private final Random random;
@@ -15,13 +16,15 @@ final class RandomReferences {
   List<String> tables() {
     return List.of(
         "CREATE TABLE a (id INT PRIMARY KEY, x INT UNIQUE, y INT CHECK (y <> x))",
-        "CREATE TABLE b (id BIGINT PRIMARY KEY, x BIGINT UNIQUE REFERENCES a (x) %s, y INT REFERENCES a %s)".formatted(actions(), actions()),
+        "CREATE TABLE b (id BIGINT PRIMARY KEY, x BIGINT UNIQUE REFERENCES a (x) %s, y INT REFERENCES a %s)"
+            .formatted(actions(), actions()),
         "CREATE TABLE c (id INT UNIQUE, x INT UNIQUE, y INT REFERENCES b %s)".formatted(actions()),
         "CREATE UNIQUE INDEX ON c (y) WHERE x > 3");
   }
 
   private String actions() {
-    return "ON DELETE %s ON UPDATE %s %s".formatted(action(), action(), pick("", "DEFERRABLE INITIALLY DEFERRED"));
+    return "ON DELETE %s ON UPDATE %s %s"
+        .formatted(action(), action(), pick("", "DEFERRABLE INITIALLY DEFERRED"));
   }
 
   private String action() {
@@ -37,7 +40,9 @@ final class RandomReferences {
       statements.addAll(List.of("BEGIN", "SAVEPOINT p"));
       for (int left = random.nextInt(8); left > 0; left--) {
         // After an error the new savepoint is refused, and so the change is undone.
-        statements.addAll(List.of(change(), random.nextInt(6) == 0 ? "SELECT 1" : "SAVEPOINT p", "ROLLBACK TO p"));
+        statements.addAll(
+            List.of(
+                change(), random.nextInt(6) == 0 ? "SELECT 1" : "SAVEPOINT p", "ROLLBACK TO p"));
       }
       statements.add("COMMIT");
     }
@@ -53,7 +58,9 @@ final class RandomReferences {
       case 3 -> "%s, %s, %s ON CONFLICT DO NOTHING RETURNING *".formatted(insert, row(), row());
       case 4 -> insert + " ON CONFLICT (x) DO UPDATE SET y = excluded.y RETURNING *";
       case 5 -> insert + ", " + row();
-      case 6, 7 -> "UPDATE %s SET %s = %s WHERE %s = %s".formatted(table, column(), value(), column(), value());
+      case 6, 7 ->
+          "UPDATE %s SET %s = %s WHERE %s = %s"
+              .formatted(table, column(), value(), column(), value());
       case 8 -> "DELETE FROM %s WHERE id = %s".formatted(table, value());
       default -> "DELETE FROM %s WHERE %s %% 5 = %s".formatted(table, column(), value());
     };

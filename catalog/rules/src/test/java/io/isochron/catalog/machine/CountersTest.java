@@ -1,16 +1,18 @@
 package io.isochron.catalog.machine;
 
-import io.isochron.catalog.state.CatalogState;
-import java.time.temporal.ChronoUnit;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.isochron.catalog.Command;
-import io.isochron.core.schema.DataType;
-import java.time.Instant;
-import java.util.List;
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.TableHistory;
-import org.junit.jupiter.api.Test;
+import io.isochron.core.schema.DataType;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.UUID;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+
 class CountersTest {
   private final Script script = new Script();
 
@@ -36,14 +38,21 @@ class CountersTest {
     Sequence sequence = create(DataType.BIGINT, Long.MAX_VALUE);
     long hourLater = ChronoUnit.MICROS.between(Instant.EPOCH, script.clock.plusSeconds(3600));
     script.log(new Request.Recover(List.of(), List.of(), List.of(), 0, hourLater)).accepted();
-    assertThat(script.state().sequences().counterOf(sequence).last()).isBetween(3600 * 15_000_000L, 1L << 53);
+    assertThat(script.state().sequences().counterOf(sequence).last())
+        .isBetween(3600 * 15_000_000L, 1L << 53);
   }
 
   @Test
   void aRestoreSkipsNumbersButLeavesANarrowSequenceMostOfItsOwn() {
     Sequence sequence = create(DataType.INTEGER, Integer.MAX_VALUE);
     CatalogState restored =
-        RestoredState.of(script.state(), new UUID(3, 4), List.of(Script.node("row-1")), _ -> TableHistory.whole(null, null), _ -> true);
-    assertThat(restored.sequences().counterOf(sequence).last()).isBetween(100_000_000L, 200_000_000L);
+        RestoredState.of(
+            script.state(),
+            new UUID(3, 4),
+            List.of(Script.node("row-1")),
+            _ -> TableHistory.whole(null, null),
+            _ -> true);
+    assertThat(restored.sequences().counterOf(sequence).last())
+        .isBetween(100_000_000L, 200_000_000L);
   }
 }

@@ -269,7 +269,7 @@ public final class Write {
   /** Gives a shared write as it stands. It will commit only if nobody has added to that. */
   public OpenWrite freeze() {
     frozen = null;
- frozen = idle();
+    frozen = idle();
     return frozen;
   }
 

@@ -1,7 +1,5 @@
 package io.isochron.gateway.change;
 
-import java.util.function.Consumer;
-import io.isochron.gateway.constraint.SharedRows;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.ColumnIds;
@@ -20,11 +18,13 @@ import io.isochron.gateway.constraint.Departures;
 import io.isochron.gateway.constraint.Expressions;
 import io.isochron.gateway.constraint.LatestRows;
 import io.isochron.gateway.constraint.LatestRows.Values;
+import io.isochron.gateway.constraint.SharedRows;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.session.ValueSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReferentialActions {
   private final SessionState session;
   private final Deque<Departures> waiting = new ArrayDeque<>();
- private boolean hasWritten;
+  private boolean hasWritten;
 
   private ReferentialActions(SessionState session) {
     this.session = session;
@@ -46,8 +46,8 @@ public final class ReferentialActions {
   }
 
   /**
-   * Does all that constraints leave to the commit. No one gateway has seen the rows of a shared write
-   * until then, so they are read back, and again after each round of actions.
+   * Does all that constraints leave to the commit. No one gateway has seen the rows of a shared
+   * write until then, so they are read back, and again after each round of actions.
    */
   public static void beforeCommit(SessionState session) {
     for (boolean again = session.transaction().ownsSharedWrite(); again; ) {
@@ -73,8 +73,8 @@ public final class ReferentialActions {
   }
 
   /**
-   * Then it is not known which of the write's own rows came before the parent's change. So those are
-   * only checked, and so is a change of value, which a second round would follow once more.
+   * Then it is not known which of the write's own rows came before the parent's change. So those
+   * are only checked, and so is a change of value, which a second round would follow once more.
    */
   private boolean isShared() {
     return session.transaction().ownsSharedWrite();
@@ -87,7 +87,9 @@ public final class ReferentialActions {
     if (set.isEmpty()) {
       return;
     }
-    if (action == Action.NO_ACTION || isShared() && !ofDeleted || action == Action.RESTRICT && set.isEverything()) {
+    if (action == Action.NO_ACTION
+        || isShared() && !ofDeleted
+        || action == Action.RESTRICT && set.isEverything()) {
       gone.leaveToCheck(session, set);
       return;
     }
@@ -144,7 +146,11 @@ public final class ReferentialActions {
     void change(LatestRows latest, Values values) {
       try {
         Consumer<Rows> sink = rows -> write(rows, values.types());
- if (isShared()) { latest.matchingUnchanged(child, columns, key.columns(), values, sink); } else { latest.matching(child, columns, key.columns(), values, sink); }
+        if (isShared()) {
+          latest.matchingUnchanged(child, columns, key.columns(), values, sink);
+        } else {
+          latest.matching(child, columns, key.columns(), values, sink);
+        }
         if (writer != null) {
           waiting.addAll(writer.finishUnchecked());
         }
@@ -158,7 +164,7 @@ public final class ReferentialActions {
     private void write(Rows rows, List<DataType> valueTypes) {
       if (writer == null) {
         hasWritten = true;
- writer = new TableWriter(session, child);
+        writer = new TableWriter(session, child);
         if (!deletes) {
           writer.assignsOnly(key.columns());
         }

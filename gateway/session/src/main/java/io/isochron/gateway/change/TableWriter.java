@@ -194,7 +194,8 @@ final class TableWriter {
       return;
     }
     rows += changes.rows();
-    if (!layout.isPartial()) { send(changes, locator);
+    if (!layout.isPartial()) {
+      send(changes, locator);
     } else if (needsFinalRows()) {
       layout.inPieces(
           changes,
@@ -364,8 +365,8 @@ final class TableWriter {
         new Selection(changes.rows())
             .keep(row -> formerKeys.compare(row, changes.keys(), row) != 0);
     if (!overlay.isShared()) {
- var _ = staged(); // A later batch may be the first to move a row.
-}
+      var _ = staged(); // A later batch may be the first to move a row.
+    }
     if (moved.size() > 0) {
       moves = moves == null ? new KeyMoves(keys, this::duplicate) : moves;
       BytesVector newKeys = (BytesVector) moved.of(changes.keys());
@@ -491,10 +492,11 @@ final class TableWriter {
   }
 
   private void send(Batch changes) {
- send(changes, ChangeLayout.Locator.NOWHERE);
-}
+    send(changes, ChangeLayout.Locator.NOWHERE);
+  }
 
- private void send(Batch changes, ChangeLayout.Locator locator) { check(changes, locator);
+  private void send(Batch changes, ChangeLayout.Locator locator) {
+    check(changes, locator);
     stage(changes);
   }
 

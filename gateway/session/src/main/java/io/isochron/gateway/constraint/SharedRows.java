@@ -1,6 +1,5 @@
 package io.isochron.gateway.constraint;
 
-import java.util.function.Consumer;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Reference;
 import io.isochron.catalog.state.Staged;
@@ -13,6 +12,7 @@ import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.session.Transaction;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Reads back what all the connections of a shared write have staged, for its constraints. */
@@ -22,7 +22,7 @@ public final class SharedRows {
   private SharedRows() {}
 
   /** Freezes the write. The sink takes over what its rows have taken from foreign keys' parents. */
- public static void watchAll(SessionState session, Consumer<Departures> sink) {
+  public static void watchAll(SessionState session, Consumer<Departures> sink) {
     Transaction transaction = session.transaction();
     OpenWrite write = transaction.freeze();
     try (LatestRows latest = new LatestRows(session)) {
@@ -33,7 +33,8 @@ public final class SharedRows {
               session,
               latest,
               table,
-              write.patches().values().stream().anyMatch(it -> it.table() == id), sink);
+              write.patches().values().stream().anyMatch(it -> it.table() == id),
+              sink);
         }
       }
     }
@@ -45,7 +46,11 @@ public final class SharedRows {
    * @param isPatched whether any stream named only some columns, whose rows are whole only now
    */
   private static void watch(
-      SessionState session, LatestRows latest, Table table, boolean isPatched, Consumer<Departures> sink) {
+      SessionState session,
+      LatestRows latest,
+      Table table,
+      boolean isPatched,
+      Consumer<Departures> sink) {
     Set<Integer> ids = new TreeSet<>();
     for (Constraint constraint : table.schema().constraints()) {
       if (constraint instanceof Constraint.Check && isPatched) {

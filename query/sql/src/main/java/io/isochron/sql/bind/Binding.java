@@ -103,10 +103,10 @@ public final class Binding {
   }
 
   int volatileCalls() {
- return volatileCalls;
-}
+    return volatileCalls;
+  }
 
- /** Binds a text that was written in another time zone. */
+  /** Binds a text that was written in another time zone. */
   <T> T inZone(ZoneId inner, Supplier<T> binder) {
     ZoneId outer = zone;
     zone = inner;

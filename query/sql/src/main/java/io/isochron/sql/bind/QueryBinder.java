@@ -194,7 +194,8 @@ final class QueryBinder {
     int before = binding.volatileCalls();
     Relation relation = use(query);
     if (query.hasDrawn) {
-      throw query.binder.syntax.unsupported("a second use of a WITH query that calls nextval, random or the like", query.item.name);
+      throw query.binder.syntax.unsupported(
+          "a second use of a WITH query that calls nextval, random or the like", query.item.name);
     }
     query.hasDrawn = binding.volatileCalls() > before;
     return relation;

@@ -58,8 +58,10 @@ record Scope(
 
     boolean mayRecur;
 
- /** Whether a FROM has read it, and it calls a function that may give another value next time. */
- boolean hasDrawn;
+    /**
+     * Whether a FROM has read it, and it calls a function that may give another value next time.
+     */
+    boolean hasDrawn;
 
     With(QueryBinder binder, SqlWithItem item, Scope scope) {
       this.binder = binder;

@@ -248,7 +248,9 @@ public final class TableStatements {
               "multiple default values specified for column \"" + name + '"');
         }
         byDefault = given;
-      } else if (tokens.accept("not", "null")) { notNull = true; } else if (tokens.at("collate")) {
+      } else if (tokens.accept("not", "null")) {
+        notNull = true;
+      } else if (tokens.at("collate")) {
         throw tokens.unsupported("COLLATE in a table");
       } else if (!tokens.accept("null")) {
         return new ColumnDefinition(
