@@ -87,7 +87,12 @@ final class Retention {
   }
 
   /** A listing has keys in it, and cannot be deleted until the epoch of its name has ended. */
+  @SuppressWarnings("ReferenceEquality") // Most rises of a floor leave both lists alone.
   private static void shrink(Draft draft, Table table, TableHistory now) {
+    if (now.cold() == table.history().cold() && now.snapshots() == table.history().snapshots()) {
+      draft.put(table.withHistory(now));
+      return;
+    }
     TableHistory next = now;
     for (long epoch : new long[] {now.epoch(), now.compactionEpoch()}) {
       if (listingsOf(epoch, now) < listingsOf(epoch, table.history())) {

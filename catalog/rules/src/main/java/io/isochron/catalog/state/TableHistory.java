@@ -184,7 +184,7 @@ public record TableHistory(
   }
 
   public Stream<ColdListing> listings() {
-    return stored().flatMap(range -> range.listings().stream());
+    return stored().mapMulti((range, each) -> range.listings().forEach(each));
   }
 
   public TableHistory withPolicies(@Nullable Age hot, @Nullable Age retain, boolean pastTags) {
@@ -217,15 +217,20 @@ public record TableHistory(
         horizon,
         higher,
         epoch,
-        cold.stream().filter(range -> range.through() > oldest).toList(),
+        endingAfter(oldest, cold),
         hotFor,
         retainFor,
         higher - kept,
         arriving,
-        snapshots.stream().filter(snapshot -> snapshot.through() > oldest).toList(),
+        endingAfter(oldest, snapshots),
         passesTags,
         newTagged,
         compaction);
+  }
+
+  private static List<ColdRange> endingAfter(long delta, List<ColdRange> ranges) {
+    int gone = countUpTo(ranges, ColdRange::through, delta);
+    return gone == 0 ? ranges : List.copyOf(ranges.subList(gone, ranges.size()));
   }
 
   /** This history with these ranges and snapshots, given in any order. */

@@ -26,9 +26,12 @@ record Period(@Nullable ColdRange opening, List<ColdRange> ranges, @Nullable Col
     for (int nth = 0; nth <= history.snapshots().size(); nth++) {
       ColdRange closing = nth < history.snapshots().size() ? history.snapshots().get(nth) : null;
       long end = closing == null ? Long.MAX_VALUE : closing.through();
-      List<ColdRange> ofTags = end > history.kept() ? take(ranges, history.kept()) : List.of();
-      if (!ofTags.isEmpty()) {
-        periods.add(new Period(opening, ofTags, null));
+      if (end > history.kept()
+          && !ranges.isEmpty()
+          && ranges.getFirst().through() <= history.kept()) {
+        periods.add(new Period(opening, take(ranges, history.kept() - 1), null));
+        // A snapshot at the floor would have to be whole, and be made again when the floor rose.
+        take(ranges, history.kept());
       }
       periods.add(new Period(opening, take(ranges, end), closing));
       opening = closing;

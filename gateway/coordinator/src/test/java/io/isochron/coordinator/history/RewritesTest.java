@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RewritesTest {
@@ -31,6 +32,17 @@ class RewritesTest {
   void aRangeIsRewrittenOnceHalfOfItIsBelowTheFloor() {
     assertThat(due(14, List.of(range(10, 20, 1)))).isEmpty();
     assertThat(due(15, List.of(range(10, 20, 1)))).contains(new Step(15, 20, 1));
+  }
+
+  @Test
+  void rangesThatOnlyTagsKeepShareNoPeriodWithOthersAndCloseNoneAtTheFloor() {
+    List<ColdRange> ranges =
+        LongStream.range(0, 4).mapToObj(n -> range(10 * n, 10 * n + 10, 1)).toList();
+    TableHistory history =
+        new TableHistory(40, 0, 0, ranges, null, null).raisedTo(30, 30, List.of(5L));
+    assertThat(Period.allOf(history))
+        .extracting(Period::ranges)
+        .containsExactly(ranges.subList(0, 2), ranges.subList(3, 4));
   }
 
   @Test
