@@ -1,97 +1,56 @@
 package io.isochron.pgvalues;
 
-/**
- * The fields of one column that are not NULL, in a few rows. Listing them first takes no branch,
- * and spares each format's loop the one that NULLs would make it mispredict.
- */
+import io.isochron.core.batch.Vector;
+
+/** The fields of one column, in a few rows. */
 final class Cells {
   final byte[] text;
+  final int[] starts;
+  final int[] ends;
 
-  /** A bit for each row, set unless it is NULL. */
-  final long[] present;
+  /** From one row's field to the next row's. */
+  final int step;
 
-  int count;
+  int column;
   boolean isUtf8;
+  private boolean emptyIsNull;
 
   private final Fields fields;
-  private final int[] starts;
-  private final int[] ends;
-
-  /** The first field of each cell's row. Columns that are NULL in the same rows share this list. */
-  private final int[] rowFields;
-
-  private int column;
+  private final int[] nulls;
+  private int nullCount;
 
   Cells(Fields fields) {
     this.fields = fields;
     text = fields.segment.bytes;
     starts = fields.starts;
     ends = fields.ends;
-    rowFields = new int[fields.lines.length];
-    present = new long[Marks.groups(rowFields.length)];
+    step = fields.columns;
+    nulls = new int[fields.lines.length];
   }
 
-  void list(int rows, int ofColumn, boolean emptyIsNull) {
+  void moveTo(int ofColumn, boolean isEmptyNull) {
     column = ofColumn;
     isUtf8 = fields.isUtf8;
-    long changed = 0;
-    for (int group = 0; group < present.length; group++) {
-      int first = group * Long.SIZE;
-      int end = Math.min(rows, first + Long.SIZE);
-      long bits = emptyIsNull ? notEmpty(first, end) : notMarkedNull(first, end);
-      changed |= bits ^ present[group];
-      present[group] = bits;
+    emptyIsNull = isEmptyNull;
+  }
+
+  int field(int row) {
+    return row * step + column;
+  }
+
+  /** Notes a place in the vector that is to be NULL, which keeps calls out of a format's loop. */
+  void addNull(int place) {
+    nulls[nullCount++] = place;
+  }
+
+  void markNulls(Vector out) {
+    for (int i = 0; i < nullCount; i++) {
+      out.markNull(nulls[i]);
     }
-    if (changed != 0) {
-      int listed = 0;
-      for (int group = 0; group < present.length; group++) {
-        for (long bits = present[group]; bits != 0; bits &= bits - 1) {
-          rowFields[listed++] =
-              (group * Long.SIZE + Long.numberOfTrailingZeros(bits)) * fields.columns;
-        }
-      }
-      count = listed;
-    }
+    nullCount = 0;
   }
 
-  private long notEmpty(int first, int end) {
-    long bits = 0;
-    for (int row = end - 1, step = fields.columns, field = row * step + column;
-        row >= first;
-        row--, field -= step) {
-      bits = bits << 1 | starts[field] - ends[field] >>> 31;
-    }
-    return bits;
-  }
-
-  private long notMarkedNull(int first, int end) {
-    long bits = 0;
-    for (int row = end - 1, step = fields.columns, field = row * step + column;
-        row >= first;
-        row--, field -= step) {
-      bits = bits << 1 | (long) Fields.NULL - starts[field] >>> 63;
-    }
-    return bits;
-  }
-
-  int field(int cell) {
-    return rowFields[cell] + column;
-  }
-
-  int start(int cell) {
-    return starts[field(cell)];
-  }
-
-  int end(int cell) {
-    return ends[field(cell)];
-  }
-
-  /** The first cell from this one on that does not lie in {@link #text}, or else the count. */
-  int nextDecoded(int from) {
-    int cell = fields.anyDecoded ? from : count;
-    while (cell < count && start(cell) >= 0) {
-      cell++;
-    }
-    return cell;
+  boolean isNull(int start, int end) {
+    return emptyIsNull && start == end || start == Fields.NULL;
   }
 }

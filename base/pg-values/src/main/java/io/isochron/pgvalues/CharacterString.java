@@ -38,12 +38,25 @@ final class CharacterString implements ValueFormat, PlainValues {
     int shift = strings.extend(to - from, SHORT * (to - from)) - from + 1;
     int[] offsets = strings.offsets();
     byte[] data = strings.data();
+    int[] starts = cells.starts;
+    int[] ends = cells.ends;
+    int step = cells.step;
+
     int cell = from;
-    for (int at = offsets[shift + from - 1]; cell < to; cell++) {
-      int start = cells.start(cell);
-      int end = cells.end(cell);
+    for (int at = offsets[shift + from - 1], field = cells.field(from);
+        cell < to;
+        cell++, field += step) {
+      int start = starts[field];
+      int end = ends[field];
+      if (cells.isNull(start, end)) {
+        offsets[shift + cell] = at;
+        cells.addNull(shift + cell - 1);
+        continue;
+      }
+
       int length = end - start;
-      if (length > maxCharacters
+      if (start < 0
+          || length > maxCharacters
           || !cells.isUtf8 && !isAscii(text, start, end)
           || strict && Numeral.mayBeRounded(text, start, end)) {
         break;

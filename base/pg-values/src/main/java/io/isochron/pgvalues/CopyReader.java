@@ -4,6 +4,7 @@ import static io.isochron.core.error.Invariants.invariant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -23,6 +24,12 @@ import org.jspecify.annotations.Nullable;
  * the stream into segments, and {@link #parse} turns each into vectors. Thread-safe.
  */
 public final class CopyReader {
+  /**
+   * For all streams, since one that lasts a fraction of a second would hardly use its own again.
+   */
+  private static final BufferPool<byte[]> SPARES =
+      new BufferPool<>(Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 64));
+
   final CopyOptions options;
   final CopyErrorContext context;
   final List<String> names;
@@ -42,7 +49,6 @@ public final class CopyReader {
   private final byte[] nullText;
   private final byte @Nullable [] defaultText;
   private final Map<String, Vector> defaults;
-  private final BufferPool<byte[]> spares = new BufferPool<>(16L * CopySplitter.SEGMENT_BYTES);
 
   /**
    * A reader of one or more columns, in the order of the stream.
@@ -92,7 +98,7 @@ public final class CopyReader {
             : options.isBinary()
                 ? new TupleCutter(names.size(), context)
                 : new LineCutter(options, this::checkHeader);
-    return new CopySplitter(cutter, options.encoding(), context, segmentBytes, spares, sink);
+    return new CopySplitter(cutter, options.encoding(), context, segmentBytes, SPARES, sink);
   }
 
   /**
@@ -110,8 +116,12 @@ public final class CopyReader {
     int capacity = Math.min(segment.lines, segment.byteSize() / width);
     Vector[] columns = new Vector[width];
     for (int column = 0; column < width; column++) {
+      boolean fits =
+          spent != null
+              && spent.columns().length == width
+              && (spent.columns()[column] instanceof BytesVector) == types.get(column).holdsBytes();
       columns[column] =
-          spent == null ? types.get(column).newVector(capacity) : spent.columns()[column];
+          fits ? requireNonNull(spent).columns()[column] : types.get(column).newVector(capacity);
       columns[column].truncate(0);
     }
     if (blocks != null) {
@@ -135,16 +145,13 @@ public final class CopyReader {
       System.arraycopy(fields.lines, 0, lines, done, rows);
       done += rows;
     }
-    spares.give(segment.bytes, segment.bytes.length);
+    if (segment.bytes.length == CopySplitter.USUAL_BUFFER_BYTES) {
+      SPARES.give(segment.bytes, segment.bytes.length);
+    }
     CopyRows all = new CopyRows(columns, segment.firstLine(), lines, context, bad.cardinality());
     return bad.isEmpty()
         ? all
         : all.select(IntStream.range(0, all.rows()).filter(row -> !bad.get(row)).toArray());
-  }
-
-  /** Lets go of the buffers that parsed segments have left for later ones. */
-  public void dropSpares() {
-    while (spares.take() != null) {}
   }
 
   /**
@@ -157,34 +164,38 @@ public final class CopyReader {
     if (hasNullText && nullText.length > 0 && (options.isCsv() || nullText[0] != '\\')) {
       markNulls(fields, rows, column);
     }
-    cells.list(rows, column, hasNullText && nullText.length == 0);
+    cells.moveTo(column, hasNullText && nullText.length == 0);
     PlainValues plain = takesShortcuts && defaultText == null ? plainValues[column] : null;
     int first = out.size();
-    for (int cell = 0, decoded = -1; cell < cells.count; cell++) {
+    for (int row = 0; row < rows; row++) {
       if (plain != null) {
-        decoded = decoded < cell ? cells.nextDecoded(cell) : decoded;
-        cell = plain.parsePlain(cells, cell, decoded, out);
-        if (cell == cells.count) {
+        row = plain.parsePlain(cells, row, rows, out);
+        cells.markNulls(out);
+        if (row == rows) {
           break;
         }
       }
-      int field = cells.field(cell);
+
+      int field = cells.field(row);
+      if (cells.isNull(fields.starts[field], fields.ends[field])) {
+        out.appendNull();
+        continue;
+      }
       try {
         convert(fields, field, column, out);
       } catch (IsochronException error) {
-        int row = field / fields.columns;
         if (!skips(error)) {
           long line = fields.segment.firstLine() + fields.lines[row];
           String value = options.isBinary() ? null : fields.read(field, Utf8::excerpt);
           fields.failure = context.atColumn(error, line, names.get(column), value);
           return row;
         }
-        out.truncate(first + cell);
+        out.truncate(first + row);
         out.appendNull();
         bad.set(first + row);
       }
     }
-    out.spread(first, cells.present, rows);
+
     return rows;
   }
 

@@ -1,5 +1,7 @@
 package io.isochron.pgvalues;
 
+import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;
 import java.util.Arrays;
@@ -28,6 +30,18 @@ public final class CopyRows {
   /** How many of the segment's rows were left out for a bad value. */
   public int skipped() {
     return skipped;
+  }
+
+  /** The memory that it takes, with the room that its vectors have to spare. */
+  public long capacityBytes() {
+    long bytes = (long) Integer.BYTES * lines.length;
+    for (Vector column : columns) {
+      bytes +=
+          column instanceof BytesVector strings
+              ? strings.data().length + (Integer.BYTES + 1L) * strings.offsets().length
+              : (Long.BYTES + 1L) * ((LongVector) column).values().length;
+    }
+    return bytes;
   }
 
   /** Only the rows at these places. */

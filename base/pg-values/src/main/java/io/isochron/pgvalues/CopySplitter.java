@@ -4,6 +4,8 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.BufferPool;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -21,6 +23,9 @@ public final class CopySplitter {
 
   /** Room for a last line ending that the stream left out, and for the parser's reads. */
   private static final int SLACK = 2 + Segment.PADDING;
+
+  /** Only buffers of this size are used again. */
+  static final int USUAL_BUFFER_BYTES = SEGMENT_BYTES + SLACK;
 
   private final RowCutter cutter;
   private final CopyEncoding encoding;
@@ -57,7 +62,7 @@ public final class CopySplitter {
     ByteBuffer source = encoding.read(bytes);
     while (source.hasRemaining()) {
       if (size == capacity()) {
-        makeRoom();
+        thenPassOn(this::makeRoom);
       }
       int count = Math.min(source.remaining(), capacity() - size);
       source.get(buffer, size, count);
@@ -67,7 +72,7 @@ public final class CopySplitter {
 
   /** Passes on the rest, at the end of the stream. */
   public void finish() {
-    cutter.cut(buffer, size, true, sink);
+    thenPassOn(segments -> cutter.cut(buffer, size, true, segments));
   }
 
   /** The bytes that it holds, which grow with the longest row. */
@@ -75,8 +80,21 @@ public final class CopySplitter {
     return buffer.length - SLACK;
   }
 
-  private void makeRoom() {
-    int used = size < segmentBytes ? 0 : cutter.cut(buffer, size, false, sink);
+  /**
+   * A parsed segment's buffer goes to any stream, so no segment is passed on until the buffer has
+   * been left. Those before an error are passed on all the same, as they may hold an earlier one.
+   */
+  private void thenPassOn(Consumer<Consumer<Segment>> cutting) {
+    List<Segment> segments = new ArrayList<>(1);
+    try {
+      cutting.accept(segments::add);
+    } finally {
+      segments.forEach(sink);
+    }
+  }
+
+  private void makeRoom(Consumer<Segment> segments) {
+    int used = size < segmentBytes ? 0 : cutter.cut(buffer, size, false, segments);
     int rest = size - used;
     if (rest >= MAX_ROW_BYTES) {
       throw context.atLine(
@@ -88,8 +106,8 @@ public final class CopySplitter {
     // Doubling keeps a small COPY small, and the rescans of a long row linear in its length.
     int wanted = Math.max(2 * rest, used == 0 ? 0 : segmentBytes);
     int length = Math.min(wanted, MAX_ROW_BYTES) + SLACK;
-    byte[] spare = spares.take();
-    byte[] next = spare != null && spare.length == length ? spare : new byte[length];
+    byte[] spare = length == USUAL_BUFFER_BYTES ? spares.take() : null;
+    byte[] next = spare != null ? spare : new byte[length];
     System.arraycopy(buffer, used, next, 0, rest);
     buffer = next;
     size = rest;

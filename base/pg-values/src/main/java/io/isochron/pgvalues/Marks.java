@@ -50,6 +50,19 @@ final class Marks {
     endAt(length);
   }
 
+  /** False only if no byte is zero, above 127, or one of these two. */
+  static boolean mayHave(byte[] source, int from, int length, int value, int other) {
+    long first = Words.repeat(value);
+    long second = Words.repeat(other);
+    long ones = Words.repeat(1);
+    long found = 0;
+    for (int i = 0, words = Math.ceilDiv(length, Long.BYTES); i < words; i++) {
+      long word = Bytes.getLong(source, from + Long.BYTES * i);
+      found |= word | (word - ones) | ((word ^ first) - ones) | ((word ^ second) - ones);
+    }
+    return (found & Words.HIGH_BITS) != 0;
+  }
+
   private static void packEqual(byte[] source, int from, int words, long pattern, long[] out) {
     for (int i = 0; i < words; i++) {
       out[i] = Words.pack(Words.equal(Bytes.getLong(source, from + Long.BYTES * i), pattern));

@@ -15,10 +15,23 @@ interface PlainNumbers extends PlainValues {
     int shift = ((LongVector) out).extend(to - from) - from;
     long[] values = ((LongVector) out).values();
     byte[] text = cells.text;
-    int cell = from;
-    for (; cell < to; cell++) {
-      int start = cells.start(cell);
-      int end = cells.end(cell);
+    int[] starts = cells.starts;
+    int[] ends = cells.ends;
+    int step = cells.step;
+
+    int row = from;
+    for (int field = cells.field(row); row < to; row++, field += step) {
+      int start = starts[field];
+      int end = ends[field];
+      if (cells.isNull(start, end)) {
+        values[shift + row] = 0;
+        cells.addNull(shift + row);
+        continue;
+      }
+      if (start < 0) {
+        break;
+      }
+
       // Naming the commonest formats lets the compiler inline them, which a call to any would not.
       long value =
           switch (this) {
@@ -31,9 +44,9 @@ interface PlainNumbers extends PlainValues {
       if (value == NOT_PLAIN) {
         break;
       }
-      values[shift + cell] = value;
+      values[shift + row] = value;
     }
-    out.truncate(shift + cell);
-    return cell;
+    out.truncate(shift + row);
+    return row;
   }
 }

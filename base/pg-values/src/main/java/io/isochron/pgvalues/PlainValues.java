@@ -10,8 +10,9 @@ interface PlainValues {
   }
 
   /**
-   * Appends what {@link ValueFormat#parse} would for the cells from {@code from} on, up to {@code
-   * to} or the first that is not plain, and returns where it stopped. Never throws.
+   * Appends what {@link ValueFormat#parse} would for the rows from {@code from} on, up to {@code
+   * to} or the first that is not plain, and returns where it stopped. The caller marks the NULLs.
+   * Never throws.
    */
   int parsePlain(Cells cells, int from, int to, Vector out);
 }

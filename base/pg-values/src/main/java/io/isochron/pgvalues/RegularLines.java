@@ -30,11 +30,15 @@ final class RegularLines {
   /** For each group of marks, how many fields end before it. */
   private final int[] fieldsBefore;
 
+  /** Whether the segment so far is ASCII with no special byte, and its lines end in line feeds. */
+  private boolean isBare;
+
   RegularLines(LineFields fields, CopyOptions options) {
     this.fields = fields;
     this.options = options;
     bytes = fields.segment.bytes;
     ending = fields.segment.ending;
+    isBare = ending == LineEnding.LF;
     long rowBytes = Math.ceilDiv(fields.segment.byteSize(), Math.max(1, fields.segment.lines));
     blockBytes = (int) Math.min(MOST_BLOCK_BYTES, rowBytes * fields.lines.length);
     long[] room = Marks.room(blockBytes);
@@ -51,9 +55,14 @@ final class RegularLines {
     int length = Math.min(blockBytes, fields.segment.to - from);
     separators.find(bytes, from, length, options.delimiter());
     breaks.find(bytes, from, length, ending.lastByte);
-    specials.find(bytes, from, length, fields.special);
-    others.find(bytes, from, length, ending == LineEnding.CR ? '\n' : '\r');
-    int found = findEnds(from, keepRegular(Marks.groups(length)));
+    isBare = isBare && !Marks.mayHave(bytes, from, length, fields.special, '\r');
+    if (!isBare) {
+      specials.find(bytes, from, length, fields.special);
+      others.find(bytes, from, length, ending == LineEnding.CR ? '\n' : '\r');
+    }
+    int found =
+        findEnds(
+            from, isBare ? addBreaks(Marks.groups(length)) : keepRegular(Marks.groups(length)));
     int rows = Math.min(found / fields.columns, fields.lines.length);
     if (rows == 0) {
       return 0;
@@ -61,13 +70,22 @@ final class RegularLines {
     int end = fields.ends[rows * fields.columns - 1] + 1;
     if (breaks.countBefore(end - from) != rows
         || !layOut(from, rows)
-        || !decode(from, end - from)) {
+        || (!isBare && !decode(from, end - from))) {
       return 0;
     }
-    others.findNotAscii(bytes, from, end - from);
-    fields.isUtf8 = Utf8.isValid(bytes, from, end, others);
+    if (!isBare) {
+      others.findNotAscii(bytes, from, end - from);
+    }
+    fields.isUtf8 = isBare || Utf8.isValid(bytes, from, end, others);
     fields.position = end;
     return rows;
+  }
+
+  private int addBreaks(int groups) {
+    for (int index = 0; index < groups; index++) {
+      separators.set(index, separators.group(index) | breaks.group(index));
+    }
+    return groups;
   }
 
   /** Leaves in {@link #separators} what ends a field. Returns how many groups are regular. */

@@ -72,6 +72,25 @@ class CopyTest {
   }
 
   @Test
+  void aStreamKeepsItsUnfinishedRowThoughAnotherTakesItsBufferAtOnce() {
+    List<DataType> text = List.of(DataType.TEXT);
+    byte[] other = "x".repeat(3 * CopySplitter.SEGMENT_BYTES).getBytes(UTF_8);
+    CopyReader reader = reader("", text);
+    Set<String> rows = new HashSet<>();
+    CopySplitter splitter =
+        reader.splitter(
+            segment -> {
+              rows.addAll(Samples.values(reader.parse(segment).columns()[0]));
+              reader("", text).splitter(_ -> {}).feed(other, 0, other.length);
+            });
+
+    byte[] data = "a row of some length\n".repeat(60_000).getBytes(UTF_8);
+    splitter.feed(data, 0, data.length);
+    splitter.finish();
+    assertThat(rows).hasSize(1);
+  }
+
+  @Test
   void whatIsCopiedOutLoadsBackToTheSameValues() {
     SplittableRandom random = Samples.random();
     for (String options : VARIANTS) {

@@ -28,6 +28,10 @@ public final class CopyInput {
 
   private static final int PACED_STEP_BYTES = 64 << 10;
 
+  // Waking the reader costs as much as copying 100 KB, so a quick client's bytes gather first.
+  private static final int WAKING_BYTES = 512 << 10;
+  private static final long WAKING_NANOS = 5_000_000;
+
   private final Runnable onRoom;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
@@ -36,6 +40,7 @@ public final class CopyInput {
   private volatile int arrivedBytes;
   private volatile @Nullable IsochronException failure;
   private boolean ended;
+  private long wokeAt = System.nanoTime() - WAKING_NANOS;
   private volatile @Nullable LongFunction<CompletableFuture<Done>> pace;
   private volatile CompletableFuture<Done> rest = CompletableFuture.completedFuture(Done.DONE);
 
@@ -118,11 +123,18 @@ public final class CopyInput {
         Futures.always(rest, onRoom);
       }
     }
-    change(
-        () -> {
-          arrived.add(bytes);
-          arrivedBytes = arrivedBytes + bytes.readableBytes() + OVERHEAD_BYTES;
-        });
+    long now = System.nanoTime();
+    lock.lock();
+    try {
+      arrived.add(bytes);
+      arrivedBytes = arrivedBytes + bytes.readableBytes() + OVERHEAD_BYTES;
+      if (arrivedBytes >= WAKING_BYTES || now - wokeAt >= WAKING_NANOS) {
+        wokeAt = now;
+        changed.signal();
+      }
+    } finally {
+      lock.unlock();
+    }
   }
 
   void end() {

@@ -163,6 +163,7 @@ class CommandLineTest {
     table("rerouted");
     cluster().kill("gateway-1");
     isochron("load", "rerouted", file("1,a\n"), file("2,b\n"), "--no-header").succeeded();
+    isochron("load", "rerouted", file("2,b\n"), "--no-header", "--pack=always").succeeded();
     Map<String, Long> survivors = cluster().pids();
     isochron("cluster", "up").succeeded();
     assertThat(cluster().pids()).containsAllEntriesOf(survivors).containsKey("gateway-1");

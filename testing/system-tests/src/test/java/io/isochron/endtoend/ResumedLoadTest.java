@@ -1,14 +1,18 @@
 package io.isochron.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.isochron.loader.input.Dialect;
 import io.isochron.loader.load.Load;
 import io.isochron.loader.load.Loader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -57,6 +61,42 @@ class ResumedLoadTest extends OnCluster {
       assertThat(notes.isEmpty()).isEqualTo(!gateway.wentWrong());
     }
     assertThat(notes).allMatch(note -> note.startsWith("going on"));
+  }
+
+  @Test
+  void packedRowsGetTheirDefaultsAndMeetEveryConstraint(@TempDir Path folder) throws Exception {
+    first.run(
+        "CREATE TABLE zones (zone INT PRIMARY KEY)",
+        "INSERT INTO zones VALUES (1)",
+        "CREATE TABLE ruled (n INT GENERATED ALWAYS AS IDENTITY, code TEXT UNIQUE, zone INT NOT NULL REFERENCES zones, kg INT CHECK (kg > 0))");
+    Map<String, String> outcomes =
+        Map.of("a,1,5", "23505", "b,2,5", "23503", "b,1,0", "23514", "b,,5", "23502");
+    outcomes.forEach(
+        (row, state) ->
+            assertThat(
+                    catchThrowableOfType(SQLException.class, () -> loadPacked(folder, row))
+                        .getSQLState())
+                .isEqualTo(state));
+
+    loadPacked(folder, "b,1,5");
+    assertThat(first.rows("SELECT count(DISTINCT n), sum(kg) FROM ruled")).containsExactly("2,6");
+  }
+
+  private void loadPacked(Path folder, String row) throws Exception {
+    Path file = Files.writeString(folder.resolve("ruled"), "code,zone,kg\na,1,1\n" + row + "\n");
+    Loader.load(
+        cluster.connection(),
+        new Load(
+            "ruled",
+            List.of(file),
+            Dialect.of(true),
+            null,
+            Duration.ZERO,
+            0,
+            false,
+            0,
+            Load.Packing.ALWAYS),
+        _ -> {});
   }
 
   @Test

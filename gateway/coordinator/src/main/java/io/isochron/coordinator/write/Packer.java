@@ -96,7 +96,11 @@ final class Packer {
     follow(id, likely);
     Vector sorted = holdsBytes ? sortedBytes : sortedLongs;
     sorted.truncate(0);
-    sorted.appendRows(collected, reordering.picks, 0, picked);
+    if (collected instanceof BytesVector strings) {
+      sortedBytes.gather(strings, reordering.picks, picked, longest());
+    } else {
+      sorted.appendRows(collected, reordering.picks, 0, picked);
+    }
     unpackedBytes +=
         sorted.byteSize() + (long) (rows - picked) * (holdsBytes ? Integer.BYTES : Long.BYTES);
     PackedVector.pack(rows, reordering.present, sorted, scratch, out);
@@ -115,12 +119,10 @@ final class Packer {
     }
     reordering.clear();
     for (int part = 0, first = 0, value = 0; part < parts.length; part++) {
-      ShardPiece piece = parts[part].piece(shard);
-      for (int word = 0; followed[part] >= 0 && word < Reordering.words(piece.rows); word++) {
-        long bits = piece.longs[piece.longStarts[followed[part]] + word];
-        value = reordering.markValues(bits, first + word * Long.SIZE, value);
+      if (followed[part] >= 0) {
+        value = parts[part].markValues(followed[part], shard, first, value, reordering);
       }
-      first += piece.rows;
+      first += parts[part].rowsOf(shard);
     }
     picked = reordering.pick(0, Reordering.words(rows), 0);
   }
@@ -129,17 +131,21 @@ final class Packer {
   private Vector collect(int id, int likely, Vector into) {
     into.truncate(0);
     for (ShardedBatch part : parts) {
-      ShardPiece piece = part.piece(shard);
       int column = part.column(id, likely);
-      if (column >= 0 && into instanceof LongVector longs) {
-        int from = piece.longStarts[column] + Reordering.words(piece.rows);
-        int count = piece.longStarts[column + 1] - from;
-        int at = longs.extend(count);
-        System.arraycopy(piece.longs, from, longs.values(), at, count);
-      } else if (column >= 0) {
-        into.appendRange(piece.strings, piece.stringStarts[column], piece.stringStarts[column + 1]);
+      if (column >= 0) {
+        part.collect(column, shard, into);
       }
     }
     return into;
+  }
+
+  /** A bound on the strings of the column that was last followed. */
+  private int longest() {
+    int longest = 0;
+    for (int part = 0; part < parts.length; part++) {
+      longest =
+          followed[part] < 0 ? longest : Math.max(longest, parts[part].longest(followed[part]));
+    }
+    return longest;
   }
 }

@@ -1,11 +1,11 @@
 package io.isochron.coordinator.write;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.ByShard;
 import io.isochron.core.batch.BytesVector;
+import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Sharding;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.batch.Vector;
@@ -23,11 +23,80 @@ import org.jspecify.annotations.Nullable;
 public final class ShardedBatch {
   /** What a batch leaves for a later one. */
   static final class Room {
-    private final @Nullable ShardPiece[] pieces = new ShardPiece[Shards.COUNT];
+    /** The values of all columns of each form: by column, and within that by shard. */
+    private long[] longs = {};
+
+    /** Longs that fit in half the room. Memory is what a large write waits for. */
+    private int[] ints = {};
+
+    private BytesVector strings = new BytesVector(0);
+
+    long byteSize() {
+      return (long) Long.BYTES * longs.length
+          + (long) Integer.BYTES * (ints.length + strings.offsets().length)
+          + strings.data().length;
+    }
+  }
+
+  /**
+   * Which rows have values in some columns. The arrays have a place for each shard that has rows.
+   *
+   * @param bits for each row, with each shard's from a new word on
+   * @param firstValues how many values the shards before have, and then all
+   */
+  private record Present(long[] bits, int[] firstValues) {}
+
+  /** Where a column's values lie in the room. A NULL takes only its bit. */
+  private static final class Column {
+
+    int count;
+    int first;
+
+    /** Of strings. */
+    int longest;
+
+    boolean isNarrow;
+
+    @SuppressWarnings("NullAway.Init") // Dealing sets it.
+    Present present;
+
+    Column(Vector values, long[] given) {
+
+      for (int word = 0; word < given.length; word++) {
+
+        count += Long.bitCount(given[word]);
+      }
+
+      if (values instanceof LongVector numbers) {
+        isNarrow = fitInInts(numbers.values(), numbers.size());
+      } else {
+        longest = longest(((BytesVector) values).offsets(), values.size());
+      }
+    }
+
+    private static boolean fitInInts(long[] values, int size) {
+      long upper = 0;
+      for (int row = 0; row < size; row++) {
+        upper |= values[row] - Integer.MIN_VALUE;
+      }
+      return upper >>> Integer.SIZE == 0;
+    }
+
+    private static int longest(int[] offsets, int size) {
+      int longest = 0;
+      for (int row = 0; row < size; row++) {
+        longest = Math.max(longest, offsets[row + 1] - offsets[row]);
+      }
+      return longest;
+    }
   }
 
   /** Smaller batches would waste the room that large ones have left. */
   private static final int LEAST_POOLED_BYTES = 256 << 10;
+
+  // About what the objects take, apart from the values.
+  private static final int BATCH_BYTES = 512;
+  private static final int COLUMN_BYTES = 48;
 
   private static final BufferPool<Reordering> REORDERINGS =
       new BufferPool<>(Runtime.getRuntime().maxMemory() / 256);
@@ -39,8 +108,14 @@ public final class ShardedBatch {
   private final Room room;
   private final @Nullable BufferPool<Room> home;
 
-  /** For each column, the first that is known to be NULL in the same rows. */
-  private final int[] likes;
+  private final Column[] columns;
+
+  /** A bit for each shard that has rows. */
+  private long shards;
+
+  // For each of those shards; the first has one more place, for the end.
+  private int[] firstWords = {};
+  private long[] shardBytes = {};
 
   private long memoryBytes;
 
@@ -51,15 +126,13 @@ public final class ShardedBatch {
     ids = changes.ids();
     starts = byShard.starts();
     byteSize = changes.byteSize();
-    likes = new int[ids.length];
+    columns = new Column[ids.length];
     room = requireNonNullElseGet(home == null ? null : home.take(), Room::new);
     this.home = home;
     if (rows > 0) {
       deal(changes.vectors(), byShard, reordering);
     }
-    for (ShardPiece piece : room.pieces) {
-      memoryBytes += piece == null ? 0 : piece.capacityBytes();
-    }
+    memoryBytes += room.byteSize() + BATCH_BYTES + (long) COLUMN_BYTES * ids.length;
   }
 
   /**
@@ -90,40 +163,73 @@ public final class ShardedBatch {
     return sharded;
   }
 
-  private void deal(Vector[] columns, ByShard byShard, Reordering reordering) {
-    int[] shards = IntStream.range(0, Shards.COUNT).filter(shard -> rowsOf(shard) > 0).toArray();
-    long[][] present = new long[columns.length][];
-    Arrays.setAll(present, column -> presentBits(columns[column]));
-    beginPieces(shards, columns, present);
-    int[] firstWords = place(shards, byShard.rows(), reordering);
-    int[] firstPicks = new int[shards.length + 1];
-    for (int column = 0; column < columns.length; column++) {
-      boolean isLikeLast = column > 0 && Arrays.equals(present[column], present[column - 1]);
-      likes[column] = isLikeLast ? likes[column - 1] : column;
-      if (!isLikeLast) {
-        reordering.clear();
-        for (int word = 0; word < present[column].length; word++) {
-          reordering.markRows(present[column][word], word * Long.SIZE);
-        }
-        for (int i = 0; i < shards.length; i++) {
-          firstPicks[i + 1] = reordering.pick(firstWords[i], firstWords[i + 1], firstPicks[i]);
-        }
+  private void deal(Vector[] vectors, ByShard byShard, Reordering reordering) {
+    int[] touched = IntStream.range(0, Shards.COUNT).filter(shard -> rowsOf(shard) > 0).toArray();
+    for (int shard : touched) {
+      shards |= 1L << shard;
+    }
+    shardBytes = new long[touched.length];
+    firstWords = place(touched, byShard.rows(), reordering);
+
+    long[][] given = new long[vectors.length][];
+    Arrays.setAll(given, column -> presentBits(vectors[column]));
+    Arrays.setAll(columns, column -> new Column(vectors[column], given[column]));
+    makeRoom(vectors);
+
+    for (int i = 0; i < columns.length; i++) {
+      boolean isLikeLast = i > 0 && Arrays.equals(given[i], given[i - 1]);
+      columns[i].present = isLikeLast ? columns[i - 1].present : follow(given[i], reordering);
+      copy(vectors[i], reordering.picks, columns[i]);
+    }
+  }
+
+  /** Leaves the rows that have values in the reordering's picks, by shard. */
+  private Present follow(long[] given, Reordering reordering) {
+    reordering.clear();
+    for (int word = 0; word < given.length; word++) {
+      reordering.markRows(given[word], word * Long.SIZE);
+    }
+
+    int[] firstValues = new int[firstWords.length];
+    for (int i = 0; i < shardBytes.length; i++) {
+      firstValues[i + 1] = reordering.pick(firstWords[i], firstWords[i + 1], firstValues[i]);
+    }
+    long[] bits = Arrays.copyOf(reordering.present, firstWords[shardBytes.length]);
+    memoryBytes += (long) Long.BYTES * bits.length + (long) Integer.BYTES * firstValues.length;
+    return new Present(bits, firstValues);
+  }
+
+  private void copy(Vector values, int[] picks, Column column) {
+    int[] firstValues = column.present.firstValues;
+    if (values instanceof BytesVector strings) {
+      room.strings.gather(strings, picks, column.count, column.longest);
+      int[] offsets = room.strings.offsets();
+      for (int i = 0; i < shardBytes.length; i++) {
+        shardBytes[i] +=
+            offsets[column.first + firstValues[i + 1]] - offsets[column.first + firstValues[i]];
       }
-      // The rows that are picked have values, so their marks need not be carried along.
-      Vector values =
-          columns[column] instanceof BytesVector strings
-              ? new BytesVector(strings.data(), strings.offsets(), rows)
-              : columns[column];
-      for (int i = 0; i < shards.length; i++) {
-        piece(shards[i])
-            .add(
-                reordering.present,
-                firstWords[i],
-                values,
-                reordering.picks,
-                firstPicks[i],
-                firstPicks[i + 1]);
-      }
+    } else if (column.isNarrow) {
+      gather(((LongVector) values).values(), picks, column.count, room.ints, column.first);
+    } else {
+      gather(((LongVector) values).values(), picks, column.count, room.longs, column.first);
+    }
+
+    for (int i = 0; i < shardBytes.length; i++) {
+      shardBytes[i] +=
+          (long) Long.BYTES
+              * (firstValues[i + 1] - firstValues[i] + firstWords[i + 1] - firstWords[i]);
+    }
+  }
+
+  private static void gather(long[] values, int[] picks, int count, long[] out, int at) {
+    for (int i = 0; i < count; i++) {
+      out[at + i] = values[picks[i]];
+    }
+  }
+
+  private static void gather(long[] values, int[] picks, int count, int[] out, int at) {
+    for (int i = 0; i < count; i++) {
+      out[at + i] = (int) values[picks[i]];
     }
   }
 
@@ -135,33 +241,43 @@ public final class ShardedBatch {
     return bits;
   }
 
-  private void beginPieces(int[] shards, Vector[] columns, long[][] present) {
-    long longs = 0;
-    long strings = 0;
-    long bytes = 0;
-    for (int column = 0; column < columns.length; column++) {
-      int values = 0;
-      for (long bits : present[column]) {
-        values += Long.bitCount(bits);
-      }
-      if (columns[column] instanceof BytesVector text) {
-        strings += values;
-        bytes += text.end(rows - 1) - text.start(0);
+  private void makeRoom(Vector[] vectors) {
+    int longs = 0;
+    int ints = 0;
+    int strings = 0;
+    int bytes = 0;
+    int slack = 0;
+    for (int i = 0; i < columns.length; i++) {
+      Column column = columns[i];
+      if (vectors[i] instanceof BytesVector text) {
+        column.first = strings;
+        strings += column.count;
+        int length = text.end(rows - 1) - text.start(0);
+        bytes += length;
+        // Gathering short strings asks for room as if each were the longest.
+        long asked = column.longest <= 3 * Long.BYTES ? (long) column.longest * column.count : 0;
+        slack = (int) Math.max(slack, asked - length);
+      } else if (column.isNarrow) {
+        column.first = ints;
+        ints += column.count;
       } else {
-        longs += values;
+        column.first = longs;
+        longs += column.count;
       }
     }
-    for (int shard : shards) {
-      int share = rowsOf(shard);
-      room.pieces[shard] = requireNonNullElseGet(room.pieces[shard], ShardPiece::new);
-      piece(shard)
-          .begin(
-              share,
-              columns.length,
-              (int) (longs * share / rows),
-              (int) (strings * share / rows),
-              (int) (bytes * share / rows));
+
+    room.longs = room.longs.length < longs ? new long[withMargin(longs)] : room.longs;
+    room.ints = room.ints.length < ints ? new int[withMargin(ints)] : room.ints;
+    if (room.strings.offsets().length <= strings
+        || room.strings.data().length < bytes + slack + 3 * Long.BYTES) {
+      room.strings = new BytesVector(withMargin(strings), withMargin(bytes + slack));
     }
+    room.strings.truncate(0);
+  }
+
+  /** A room that is used again should do for a slightly larger batch. */
+  private int withMargin(int size) {
+    return home == null ? size : size + size / 16;
   }
 
   /** Gives each shard's rows places from a new word on, and returns those words and the end. */
@@ -198,9 +314,9 @@ public final class ShardedBatch {
     return memoryBytes;
   }
 
-  /** The part of that memory which holds a shard's rows. */
+  /** The memory that a shard's rows take once they are collected. */
   long memoryBytesOf(int shard) {
-    return rowsOf(shard) == 0 ? 0 : piece(shard).capacityBytes();
+    return rowsOf(shard) == 0 ? 0 : shardBytes[rank(shard)];
   }
 
   /** The shards that have rows in any of these. */
@@ -214,19 +330,65 @@ public final class ShardedBatch {
     return starts[shard + 1] - starts[shard];
   }
 
-  /** That of a shard which has rows. */
-  ShardPiece piece(int shard) {
-    return requireNonNull(room.pieces[shard]);
+  /** A shard's place among those that have rows. */
+  private int rank(int shard) {
+    return Long.bitCount(shards & ((1L << shard) - 1));
   }
 
-  /** A column's place in the pieces; negative if it is left out, and so NULL. */
+  /**
+   * Appends the values of a column that are not NULL in a shard's rows, of which there are some.
+   */
+  void collect(int place, int shard, Vector into) {
+    Column column = columns[place];
+    int[] firstValues = column.present.firstValues;
+    int from = column.first + firstValues[rank(shard)];
+    int count = column.first + firstValues[rank(shard) + 1] - from;
+    if (!(into instanceof LongVector numbers)) {
+      into.appendRange(room.strings, from, from + count);
+      return;
+    }
+
+    int at = numbers.extend(count);
+    long[] out = numbers.values();
+    if (column.isNarrow) {
+      int[] in = room.ints;
+      for (int i = 0; i < count; i++) {
+        out[at + i] = in[from + i];
+      }
+    } else {
+      System.arraycopy(room.longs, from, out, at, count);
+    }
+  }
+
+  /** No string of a column is longer. */
+  int longest(int place) {
+    return columns[place].longest;
+  }
+
+  /**
+   * Marks those same values, numbered from {@code value} on, for rows that are numbered from {@code
+   * firstRow} on. Returns the next value's number.
+   */
+  int markValues(int place, int shard, int firstRow, int value, Reordering reordering) {
+    long[] bits = columns[place].present.bits;
+    int first = firstWords[rank(shard)];
+    int next = value;
+    for (int word = 0; word < Reordering.words(rowsOf(shard)); word++) {
+      next = reordering.markValues(bits[first + word], firstRow + word * Long.SIZE, next);
+    }
+    return next;
+  }
+
+  /** A column's place in this batch; negative if it is left out, and so NULL. */
   int column(int id, int likely) {
     return likely < ids.length && ids[likely] == id ? likely : Arrays.binarySearch(ids, id);
   }
 
   /** Whether two columns, by their places, are known to be NULL in the same rows. */
   boolean areAlike(int column, int other) {
-    return column < 0 || other < 0 ? column < 0 && other < 0 : likes[column] == likes[other];
+    return column < 0 || other < 0
+        ? column < 0 && other < 0
+        : columns[column].present.bits == columns[other].present.bits;
   }
 
   /** Nothing may read the rows after this. */

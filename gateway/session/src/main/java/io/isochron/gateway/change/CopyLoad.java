@@ -20,7 +20,6 @@ import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
-import io.isochron.core.run.MemoryBudget.Need;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
@@ -58,8 +57,12 @@ public final class CopyLoad {
   /** The segments that may be on their way at once, which bounds a stream's memory. */
   private static final int WINDOW = 8;
 
-  /** What the buffers and vectors that wait to be used again may take. */
-  private static final long SPARE_BYTES = 32 << 20;
+  /** Vectors that wait to be used again, by any stream. */
+  private static final BufferPool<CopyRows> SPARES =
+      new BufferPool<>(Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 64));
+
+  /** A smaller segment would waste their room. */
+  private static final int LEAST_POOLED_BYTES = 64 << 10;
 
   /** Counted for the bytes that wait in the connection, which lie outside the heap. */
   private static final long INPUT_BYTES = 2 << 20;
@@ -72,8 +75,7 @@ public final class CopyLoad {
 
   private final SessionState session;
   private final Hold buffers;
-  private final Hold spareMemory;
-  private volatile boolean keepsSpares;
+
   private long received;
   private boolean isWhole;
   private final TableWriter writer;
@@ -83,7 +85,6 @@ public final class CopyLoad {
   private final @Nullable CopyFilter filter;
   private final CopyOptions options;
   private long skipped;
-  private final BufferPool<CopyRows> spares = new BufferPool<>(WINDOW * CopySplitter.SEGMENT_BYTES);
 
   /** The position of {@code sys_op} among the columns, or -1. */
   private final int opColumn;
@@ -107,7 +108,7 @@ public final class CopyLoad {
     this.session = session;
     this.writer = writer;
     buffers = session.memory().hold("a COPY");
-    spareMemory = session.memory().hold("a COPY");
+
     Table table = writer.table();
     List<String> names =
         given.isEmpty()
@@ -187,8 +188,7 @@ public final class CopyLoad {
   }
 
   private long load(CopyInput input) {
-    try (buffers;
-        spareMemory) {
+    try (buffers) {
       session.cancellation().onCancel(input::abort);
       Writes writes = session.cluster().writes();
       if (writes.isAcrossMachines()) {
@@ -243,7 +243,7 @@ public final class CopyLoad {
       }
       return;
     }
-    reserveSpares();
+
     Scheduler scheduler = session.cluster().scheduler();
     CompletableFuture<Runnable> parsing =
         scheduler.compute(Scheduler.Pool.WRITE, () -> parse(segment));
@@ -281,22 +281,10 @@ public final class CopyLoad {
     }
   }
 
-  /** Spares are kept only where as much again is to spare. */
-  private void reserveSpares() {
-    if (!keepsSpares
-        && received >= CopySplitter.SEGMENT_BYTES
-        && spareMemory.trySet(2 * SPARE_BYTES, Need.SPARE)) {
-      spareMemory.set(SPARE_BYTES);
-      keepsSpares = true;
-    }
-  }
-
   /** Returns what passes the segment's rows on to the write. */
   private Runnable parse(Segment segment) {
-    CopyRows rows = reader.parse(segment, spares.take());
-    if (!keepsSpares) {
-      reader.dropSpares();
-    }
+    CopyRows rows =
+        reader.parse(segment, segment.byteSize() < LEAST_POOLED_BYTES ? null : SPARES.take());
     int bad = rows.skipped();
     int bytes = segment.byteSize();
     CopyFilter where = filter;
@@ -331,8 +319,8 @@ public final class CopyLoad {
     }
     writer.check(changes, rows::locate);
     ShardedBatch sharded = session.cluster().writes().shard(writer.table(), changes);
-    if (keepsSpares && !writer.mayKeepRows()) {
-      spares.give(rows, bytes);
+    if (bytes >= LEAST_POOLED_BYTES && !writer.mayKeepRows()) {
+      SPARES.give(rows, rows.capacityBytes());
     }
     return () -> writer.upsert(changes, sharded);
   }

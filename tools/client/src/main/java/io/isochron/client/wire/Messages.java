@@ -42,7 +42,12 @@ final class Messages {
 
   /** Sends a large body from where it lies. */
   void send(char type, ByteBuffer bytes) throws IOException {
-    write(header(type, bytes.remaining(), 0).flip());
+    ByteBuffer header = header(type, bytes.remaining(), 0).flip();
+    if (out.equals(channel)) {
+      // A header by itself would be a packet, and wake the gateway for nothing.
+      channel.write(new ByteBuffer[] {header, bytes});
+    }
+    write(header);
     write(bytes);
   }
 

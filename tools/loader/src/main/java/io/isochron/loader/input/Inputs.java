@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts a load's files into pieces that are worth sending side by side. */
 public final class Inputs {
@@ -68,15 +70,17 @@ public final class Inputs {
    */
   public List<List<Piece>> pieces(
       TableColumns table, Dialect dialect, boolean tidy, Consumer<String> notes) {
+    List<CompletableFuture<Head>> heads =
+        SideBySide.start(sources.size(), i -> head(sources.get(i), table, dialect, tidy));
+
     CsvFile[] files = new CsvFile[sources.size()];
     List<CsvFile> csv = new ArrayList<>();
     boolean plain = !tidy;
     for (int i = 0; i < files.length; i++) {
       Source source = sources.get(i);
-      CsvLayout layout =
-          source.kind() == Source.Kind.PARQUET
-              ? null
-              : new CsvHead(source, table, dialect, notes).layout();
+      Head head = SideBySide.join(heads.get(i));
+      head.notes.forEach(notes);
+      CsvLayout layout = head.layout;
       if (layout != null) {
         files[i] = new CsvFile(source, dialect, layout);
         csv.add(files[i]);
@@ -97,11 +101,30 @@ public final class Inputs {
       } else {
         pieces.add(
             plain
-                ? files[i].unread(share(source))
+                ? SideBySide.join(heads.get(i)).unread
                 : List.of(files[i].tidied(requireNonNull(notation))));
       }
     }
     return pieces;
+  }
+
+  /**
+   * What a file's first lines show.
+   *
+   * @param layout null unless it is a CSV file with something in it
+   * @param unread its pieces, if it may be sent as it is
+   */
+  private record Head(@Nullable CsvLayout layout, List<Piece> unread, List<String> notes) {}
+
+  private Head head(Source source, TableColumns table, Dialect dialect, boolean tidy) {
+    List<String> notes = new ArrayList<>();
+    CsvLayout layout =
+        source.kind() == Source.Kind.PARQUET
+            ? null
+            : new CsvHead(source, table, dialect, notes::add).layout();
+    CsvFile file = layout == null || tidy ? null : new CsvFile(source, dialect, layout);
+    return new Head(
+        layout, file != null && file.mayBePlain() ? file.unread(share(source)) : List.of(), notes);
   }
 
   private Notation notation(List<CsvFile> files, Dialect dialect, Consumer<String> notes) {

@@ -7,7 +7,6 @@ import io.isochron.client.wire.WireConnection.Field;
 import io.isochron.client.wire.WireConnection.Sink;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.IsochronException;
-import io.isochron.core.run.Futures;
 import io.isochron.pgvalues.CopyReader;
 import io.isochron.pgvalues.CopyRows;
 import io.isochron.pgvalues.CopySplitter;
@@ -84,7 +83,7 @@ public final class PackingSink implements Sink {
     try {
       step.run();
       while (blocks.size() > left || (!blocks.isEmpty() && blocks.element().isDone())) {
-        target.write(ByteBuffer.wrap(Futures.join(blocks.remove())));
+        target.write(ByteBuffer.wrap(SideBySide.join(blocks.remove())));
       }
     } catch (IsochronException e) {
       throw new ServerError(e);
