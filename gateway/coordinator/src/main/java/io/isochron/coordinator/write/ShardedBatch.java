@@ -57,6 +57,9 @@ public final class ShardedBatch {
 
     boolean isNarrow;
 
+    /** The first column that is known to be NULL in the same rows. */
+    int like;
+
     @SuppressWarnings("NullAway.Init") // Dealing sets it.
     Present present;
 
@@ -178,6 +181,7 @@ public final class ShardedBatch {
 
     for (int i = 0; i < columns.length; i++) {
       boolean isLikeLast = i > 0 && Arrays.equals(given[i], given[i - 1]);
+      columns[i].like = isLikeLast ? columns[i - 1].like : i;
       columns[i].present = isLikeLast ? columns[i - 1].present : follow(given[i], reordering);
       copy(vectors[i], reordering.picks, columns[i]);
     }
@@ -388,7 +392,7 @@ public final class ShardedBatch {
   boolean areAlike(int column, int other) {
     return column < 0 || other < 0
         ? column < 0 && other < 0
-        : columns[column].present.bits == columns[other].present.bits;
+        : columns[column].like == columns[other].like;
   }
 
   /** Nothing may read the rows after this. */

@@ -240,6 +240,13 @@ public final class WireConnection implements AutoCloseable {
     }
   }
 
+  /** Sends bytes that the gateway ignores, as it does COPY data at other times, and awaits that. */
+  public void sendFiller(ByteBuffer filler) throws SQLException {
+    copy(filler);
+    send('S', "");
+    answer();
+  }
+
   public void endCopy() throws SQLException {
     send('c', "");
     answer();

@@ -3,7 +3,6 @@ package io.isochron.loader.input;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.channels.ReadableByteChannel;
 import java.util.SplittableRandom;
@@ -45,7 +44,7 @@ final class Chunks implements AutoCloseable {
     try {
       file = FileChannel.open(source.path()).position(start);
       try {
-        content = source.isCompressed() ? Channels.newChannel(source.decompress(file)) : file;
+        content = source.isCompressed() ? new ReadAhead(source.decompress(file)) : file;
       } catch (IOException e) {
         file.close();
         throw e;

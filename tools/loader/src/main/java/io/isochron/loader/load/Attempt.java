@@ -31,6 +31,7 @@ final class Attempt implements AutoCloseable {
   private final Inputs inputs;
   private final Progress progress;
   private final Watchdog watchdog;
+  private final PackingChoice choice;
   private final Streams streams;
   private final Scratch scratch = new Scratch();
   private boolean connected;
@@ -54,12 +55,14 @@ final class Attempt implements AutoCloseable {
     this.inputs = inputs;
     progress = new Progress(inputs.bytes());
     watchdog = new Watchdog(connections, turn, progress);
+    choice = new PackingChoice(load.packing(), inputs.bytes());
     streams =
         new Streams(
             connections,
             turn,
             load.replace() ? senders : Math.min(2 * senders, inputs.mostPieces()),
             load.tableName(),
+            choice,
             notes);
   }
 
@@ -194,12 +197,7 @@ final class Attempt implements AutoCloseable {
     for (Piece piece : pieces) {
       areUnread &= piece.isSentAsStored();
     }
-    Transfers transfers =
-        new Transfers(
-            columns,
-            load.dialect().zone(),
-            new PackingChoice(load.packing(), inputs.bytes()),
-            progress);
+    Transfers transfers = new Transfers(columns, load.dialect().zone(), choice, progress);
     return streams.send(
         holder, setUp, transfers, pieces, areUnread || load.streams() > 0 ? senders : 2 * senders);
   }

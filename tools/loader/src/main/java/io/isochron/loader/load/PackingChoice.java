@@ -1,5 +1,7 @@
 package io.isochron.loader.load;
 
+import java.sql.SQLException;
+
 /**
  * Decides for each piece whether the loader packs it or a gateway parses it. Packing takes two
  * thirds off the wire, but in a JVM that is cold and may have few cores. Thread-safe.
@@ -11,6 +13,14 @@ final class PackingChoice {
   /** A stream that waits for its socket less than this share of its time has wire to spare. */
   private static final double LEAST_WAITING = 0.1;
 
+  /** A link that is faster carries text sooner than a new JVM on eight cores could pack it. */
+  private static final double FAST_BYTES_A_NANO = 0.3;
+
+  /** A quarter of this is more than a shaped link lets through in one burst. */
+  private static final int LARGEST_PROBE = 8 << 20;
+
+  private static final long LONGEST_PROBE_NANOS = 30_000_000;
+
   private final Load.Packing wanted;
   private final long bytes;
 
@@ -18,6 +28,8 @@ final class PackingChoice {
   private double packedRate;
   private double textRate;
 
+  private boolean isMeasured;
+  private boolean isFast;
   private boolean hasWireToSpare;
   private boolean triedText;
 
@@ -26,12 +38,33 @@ final class PackingChoice {
     this.bytes = bytes;
   }
 
+  /** Takes so many bytes to a gateway, and says how many nanoseconds that took. */
+  interface Link {
+    long time(int bytes) throws SQLException;
+  }
+
+  /** Times a link to another machine, once, with ever more bytes until that takes a while. */
+  synchronized void measure(Link link) throws SQLException {
+    if (wanted != Load.Packing.AUTO || bytes < LEAST_BYTES || isMeasured) {
+      return;
+    }
+
+    isMeasured = true;
+    long nanos = 0;
+    for (int size = LARGEST_PROBE / 32;
+        size <= LARGEST_PROBE && nanos < LONGEST_PROBE_NANOS && !isFast;
+        size *= 2) {
+      nanos = link.time(size);
+      isFast = size >= FAST_BYTES_A_NANO * nanos && size >= LARGEST_PROBE / 4;
+    }
+  }
+
   /** {@code isLocal} says that the gateway shares this machine, and so its cores and no wire. */
   synchronized boolean packsNext(boolean isLocal) {
     if (wanted != Load.Packing.AUTO) {
       return wanted == Load.Packing.ALWAYS;
     }
-    if (isLocal || bytes < LEAST_BYTES) {
+    if (isLocal || isFast || bytes < LEAST_BYTES) {
       return false;
     }
     if (hasWireToSpare && !triedText) {

@@ -8,6 +8,7 @@ import io.isochron.client.wire.WireConnection;
 import io.isochron.client.wire.WorkerGroup;
 import io.isochron.core.error.SqlState;
 import io.isochron.loader.input.Piece;
+import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
@@ -44,6 +45,7 @@ final class Streams {
 
   private final Connections connections;
   private final String table;
+  private final PackingChoice choice;
 
   private final Consumer<String> notes;
   private final WorkerGroup workers;
@@ -55,7 +57,14 @@ final class Streams {
   private final Queue<WireConnection> opened = new ConcurrentLinkedQueue<>();
 
   /** Begins to log in, while the write is still being opened. */
-  Streams(Connections connections, int turn, int count, String table, Consumer<String> notes) {
+  Streams(
+      Connections connections,
+      int turn,
+      int count,
+      String table,
+      PackingChoice choice,
+      Consumer<String> notes) {
+    this.choice = choice;
     this.connections = connections;
     this.table = table;
 
@@ -110,6 +119,10 @@ final class Streams {
     }
 
     void run() throws SQLException {
+      if (!connection.isLocal()) {
+        choice.measure(this::timeFiller);
+      }
+
       Job given = job.join().orElse(null);
       while (given != null && !workers.hasFailed()) {
         int part = taken.getAndIncrement();
@@ -118,6 +131,13 @@ final class Streams {
         }
         deliver(given, part);
       }
+    }
+
+    private long timeFiller(int bytes) throws SQLException {
+      ByteBuffer filler = ByteBuffer.allocateDirect(bytes);
+      long began = System.nanoTime();
+      connection.sendFiller(filler);
+      return System.nanoTime() - began;
     }
 
     private void deliver(Job given, int part) throws SQLException {

@@ -2,6 +2,8 @@ package io.isochron.loader.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.sql.SQLException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +16,19 @@ class PackingChoiceTest {
     assertThat(choice.packsNext(true)).isFalse();
     assertThat(new PackingChoice(Load.Packing.AUTO, 1000).packsNext(false)).isFalse();
     assertThat(new PackingChoice(Load.Packing.ALWAYS, 1000).packsNext(true)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10, 1000})
+  void theFirstPiecesArePackedUnlessTheLinkIsFast(int nanosAByte) throws SQLException {
+    AtomicLong sent = new AtomicLong();
+    choice.measure(
+        bytes -> {
+          sent.addAndGet(bytes);
+          return 2_000_000 + (long) nanosAByte * bytes;
+        });
+    assertThat(choice.packsNext(false)).isEqualTo(nanosAByte > 1);
+    assertThat(sent.get() * nanosAByte).isLessThan(300_000_000);
   }
 
   @Test
