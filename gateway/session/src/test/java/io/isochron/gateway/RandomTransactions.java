@@ -86,7 +86,7 @@ final class RandomTransactions {
     }
     return roll < 44 && mayCopy
         ? copy(table, columns)
-        : change(table, pick(columns), pick(List.copyOf(tables.keySet())));
+        : change(table, columns, pick(columns), pick(List.copyOf(tables.keySet())));
   }
 
   private String query(String table, String column, String other) {
@@ -137,21 +137,32 @@ final class RandomTransactions {
     };
   }
 
-  private String change(String table, String column, String other) {
+  private String change(String table, List<String> columns, String column, String other) {
+    // Unlike PostgreSQL, and on purpose, a proposed row that is not written may lack a NOT NULL
+    // value.
+    List<String> rest = columns.stream().filter(it -> !it.equals(column)).toList();
+    String intoAll =
+        "INSERT INTO %s (id, %s%s) "
+            .formatted(
+                table, column, rest.stream().map(it -> ", " + it).collect(Collectors.joining()));
+    String zeros = ", 0".repeat(rest.size());
     String into = "INSERT INTO %s (id, %s) ".formatted(table, column);
     String returning = chance(50) ? " RETURNING *" : "";
     return switch (random.nextInt(14)) {
       case 0, 1, 2 -> into + "VALUES (%d, %d)".formatted(key(), value()) + returning;
       case 3 ->
-          into
-              + "VALUES (%d, %d) ON CONFLICT (id) DO UPDATE SET %s = excluded.%3$s + 1"
-                  .formatted(key(), value(), column)
+          intoAll
+              + "VALUES (%d, %d%s) ON CONFLICT (id) DO UPDATE SET %s = excluded.%4$s + 1"
+                  .formatted(key(), value(), zeros, column)
               + returning;
       case 4, 5 ->
-          into
-              + "SELECT g, g FROM generate_series(%d, %d) g ON CONFLICT DO NOTHING"
-                  .formatted(key(), size());
-      case 6 -> into + "SELECT id + 1, id FROM " + other + " WHERE id < 50 ON CONFLICT DO NOTHING";
+          intoAll
+              + "SELECT g, g%s FROM generate_series(%d, %d) g ON CONFLICT DO NOTHING"
+                  .formatted(zeros, key(), size());
+      case 6 ->
+          intoAll
+              + "SELECT id + 1, id%s FROM %s WHERE id < 50 ON CONFLICT DO NOTHING"
+                  .formatted(zeros, other);
       case 7, 8 ->
           "UPDATE %s SET %s = %d WHERE id = %d".formatted(table, column, value(), key())
               + returning;

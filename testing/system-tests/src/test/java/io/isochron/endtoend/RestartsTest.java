@@ -59,6 +59,25 @@ class RestartsTest extends OnCluster {
   }
 
   @Test
+  void sequencesAndConstraintsOutliveACrashOfEveryNode() throws Exception {
+    first.run(
+        "CREATE TABLE client (id SERIAL, vat TEXT UNIQUE, token UUID DEFAULT gen_random_uuid())",
+        "INSERT INTO client (vat) VALUES ('a'), ('b')",
+        "ALTER TABLE client ADD PRIMARY KEY (id)",
+        "CREATE TABLE bill (client INT REFERENCES client, total INT CHECK (total > 0))",
+        "BEGIN",
+        "INSERT INTO client (vat) VALUES ('never committed')");
+    cluster.config().names().forEach(cluster::kill);
+    cluster.up();
+    reconnect();
+    assertThat(second.number("INSERT INTO client DEFAULT VALUES RETURNING id")).isEqualTo(4);
+    second.refusal("23505", "INSERT INTO client (vat) VALUES ('b')");
+    second.refusal("23503", "INSERT INTO bill VALUES (3, 1)");
+    second.refusal("23514", "INSERT INTO bill VALUES (2, 0)");
+    assertThat(first.rowsOfEveryEngine("SELECT * FROM client ORDER BY id")).hasSize(3);
+  }
+
+  @Test
   void aStoppingGatewayLetsATransactionFinishAndThenSendsItsClientAway() throws Exception {
     first.run("CREATE TABLE drained (id INTEGER PRIMARY KEY)");
     try (Client idle = connectTo(0)) {
