@@ -29,7 +29,12 @@ final class DictionaryStrings implements PackedStrings {
   }
 
   @Override
-  public int longest() {
+ public void addTo(ReadAhead ahead) {
+ codes.addTo(ahead);
+ }
+
+ @Override
+ public int longest() {
     return entries.longest();
   }
 

@@ -103,7 +103,11 @@ final class NarrowBytes {
     return Long.reverseBytes(Bytes.prefix(data, from, to)) - base & present;
   }
 
-  int length() {
+  void addTo(ReadAhead ahead) {
+ ahead.add(start, lastWord);
+ }
+
+ int length() {
     return length;
   }
 

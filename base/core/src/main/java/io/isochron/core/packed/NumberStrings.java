@@ -63,7 +63,12 @@ final class NumberStrings implements PackedStrings {
   }
 
   @Override
-  public int longest() {
+ public void addTo(ReadAhead ahead) {
+ numbers.addTo(ahead);
+ }
+
+ @Override
+ public int longest() {
     return length;
   }
 

@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
  * trusted, so whoever stores or sends them must verify them first.
  */
 public final class PackedBatch {
+  
+
   private static final int CACHE_LINE_BYTES = 64;
 
   private final byte[] bytes;
@@ -137,24 +139,17 @@ public final class PackedBatch {
     return new Batch(1, ids, vectors);
   }
 
-  /**
-   * Loads about the bytes of some rows into the cache, all misses at once. The result means
-   * nothing.
-   */
-  int touch(int from, int to) {
-    int sum = 0;
-    for (int start : starts) {
-      sum += touch(start, from, to);
+  ReadAhead readAhead(PackedVector[] columns) {
+    ReadAhead ahead = new ReadAhead(bytes, rows);
+    for (PackedVector column : columns) {
+      column.addTo(ahead);
     }
-    return sum;
+    return ahead;
   }
 
-  /** The same for their keys alone. */
+  /** Loads about the keys of some rows into the cache, all misses at once. The result means nothing. */
   int touchKeys(int from, int to) {
-    return touch(starts[indexOf(ColumnIds.KEY)], from, to);
-  }
-
-  private int touch(int start, int from, int to) {
+    int start = starts[indexOf(ColumnIds.KEY)];
     long length = Bytes.getInt(bytes, start);
     int end = start + (int) (length * to / rows);
     int sum = bytes[end];

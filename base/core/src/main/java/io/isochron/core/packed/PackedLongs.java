@@ -102,7 +102,11 @@ final class PackedLongs {
     return Math.toIntExact(Math.ceilDiv((long) count * width, Byte.SIZE) + PADDING);
   }
 
-  int count() {
+  void addTo(ReadAhead ahead) {
+ ahead.add(start, byteCount(count, width) - PADDING);
+ }
+
+ int count() {
     return count;
   }
 

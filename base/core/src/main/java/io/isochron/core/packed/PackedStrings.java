@@ -42,7 +42,9 @@ sealed interface PackedStrings permits PlainStrings, NumberStrings, DictionarySt
   /** Appends the strings {@code from} up to {@code to}. */
   void unpack(int from, int to, BytesVector out);
 
-  /** No string is longer. */
+  void addTo(ReadAhead ahead);
+
+ /** No string is longer. */
   int longest();
 
   BytesVector unpack();

@@ -94,6 +94,15 @@ public final class PackedVector {
     return presence.spread(values);
   }
 
+  void addTo(ReadAhead ahead) {
+    presence.addTo(ahead);
+    if (longs != null) {
+      longs.addTo(ahead);
+    } else if (strings != null) {
+      strings.addTo(ahead);
+    }
+  }
+
   Presence presence() {
     return presence;
   }

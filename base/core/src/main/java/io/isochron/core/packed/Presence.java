@@ -32,7 +32,11 @@ record Presence(int rows, int present, byte[] bitmap, int start) {
     }
   }
 
-  boolean isFull() {
+  void addTo(ReadAhead ahead) {
+ ahead.add(start, hasBitmap() ? rows / Byte.SIZE : 0);
+ }
+
+ boolean isFull() {
     return present == rows;
   }
 
