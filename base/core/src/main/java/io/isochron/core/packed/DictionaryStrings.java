@@ -29,12 +29,7 @@ final class DictionaryStrings implements PackedStrings {
   }
 
   @Override
- public void addTo(ReadAhead ahead) {
- codes.addTo(ahead);
- }
-
- @Override
- public int longest() {
+  public int longest() {
     return entries.longest();
   }
 

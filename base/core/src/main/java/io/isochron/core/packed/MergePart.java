@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** One input of a {@link PackedMerge}, and its part of the window in hand. */
 final class MergePart {
-  final ReadAhead readAhead;
+  final PackedBatch batch;
   final PackedVector[] columns;
 
   /** For each column, how many values that are not NULL lie before the window. */
@@ -19,11 +19,10 @@ final class MergePart {
   int present;
 
   MergePart(PackedBatch batch) {
-    
+    this.batch = batch;
     columns = new PackedVector[batch.ids().length];
     Arrays.setAll(columns, batch::column);
-    readAhead = batch.readAhead(columns);
- passed = new int[columns.length];
+    passed = new int[columns.length];
   }
 
   /** Passes over a column's values in the window, and returns the index of the first. */

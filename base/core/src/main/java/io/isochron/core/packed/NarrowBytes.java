@@ -103,11 +103,7 @@ final class NarrowBytes {
     return Long.reverseBytes(Bytes.prefix(data, from, to)) - base & present;
   }
 
-  void addTo(ReadAhead ahead) {
- ahead.add(start, lastWord);
- }
-
- int length() {
+  int length() {
     return length;
   }
 

@@ -63,12 +63,7 @@ final class NumberStrings implements PackedStrings {
   }
 
   @Override
- public void addTo(ReadAhead ahead) {
- numbers.addTo(ahead);
- }
-
- @Override
- public int longest() {
+  public int longest() {
     return length;
   }
 

@@ -19,8 +19,6 @@ import java.util.stream.IntStream;
  * trusted, so whoever stores or sends them must verify them first.
  */
 public final class PackedBatch {
-  
-
   private static final int CACHE_LINE_BYTES = 64;
 
   private final byte[] bytes;
@@ -139,17 +137,24 @@ public final class PackedBatch {
     return new Batch(1, ids, vectors);
   }
 
-  ReadAhead readAhead(PackedVector[] columns) {
-    ReadAhead ahead = new ReadAhead(bytes, rows);
-    for (PackedVector column : columns) {
-      column.addTo(ahead);
+  /**
+   * Loads about the bytes of some rows into the cache, all misses at once. The result means
+   * nothing.
+   */
+  int touch(int from, int to) {
+    int sum = 0;
+    for (int start : starts) {
+      sum += touch(start, from, to);
     }
-    return ahead;
+    return sum;
   }
 
-  /** Loads about the keys of some rows into the cache, all misses at once. The result means nothing. */
+  /** The same for their keys alone. */
   int touchKeys(int from, int to) {
-    int start = starts[indexOf(ColumnIds.KEY)];
+    return touch(starts[indexOf(ColumnIds.KEY)], from, to);
+  }
+
+  private int touch(int start, int from, int to) {
     long length = Bytes.getInt(bytes, start);
     int end = start + (int) (length * to / rows);
     int sum = bytes[end];

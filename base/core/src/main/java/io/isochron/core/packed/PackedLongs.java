@@ -102,11 +102,7 @@ final class PackedLongs {
     return Math.toIntExact(Math.ceilDiv((long) count * width, Byte.SIZE) + PADDING);
   }
 
-  void addTo(ReadAhead ahead) {
- ahead.add(start, byteCount(count, width) - PADDING);
- }
-
- int count() {
+  int count() {
     return count;
   }
 

@@ -158,7 +158,7 @@ public final class PackedMerge implements BatchCursor {
       if (part.from < part.to) {
         active.add(i);
         count += part.to - part.from;
-        touched += part.readAhead.upTo(part.to);
+        touched += part.batch.touch(part.from, part.to);
       }
     }
 

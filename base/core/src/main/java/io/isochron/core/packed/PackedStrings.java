@@ -42,9 +42,7 @@ sealed interface PackedStrings permits PlainStrings, NumberStrings, DictionarySt
   /** Appends the strings {@code from} up to {@code to}. */
   void unpack(int from, int to, BytesVector out);
 
-  void addTo(ReadAhead ahead);
-
- /** No string is longer. */
+  /** No string is longer. */
   int longest();
 
   BytesVector unpack();

@@ -94,15 +94,6 @@ public final class PackedVector {
     return presence.spread(values);
   }
 
-  void addTo(ReadAhead ahead) {
-    presence.addTo(ahead);
-    if (longs != null) {
-      longs.addTo(ahead);
-    } else if (strings != null) {
-      strings.addTo(ahead);
-    }
-  }
-
   Presence presence() {
     return presence;
   }

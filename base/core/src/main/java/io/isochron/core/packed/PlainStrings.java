@@ -91,16 +91,7 @@ final class PlainStrings implements PackedStrings {
   }
 
   @Override
- public void addTo(ReadAhead ahead) {
- lengths.addTo(ahead);
- text.addTo(ahead);
- if (marks != null) {
- marks.addTo(ahead);
- }
- }
-
- @Override
- public int longest() {
+  public int longest() {
     return prefix.length + (int) lengths.max();
   }
 

@@ -32,11 +32,7 @@ record Presence(int rows, int present, byte[] bitmap, int start) {
     }
   }
 
-  void addTo(ReadAhead ahead) {
- ahead.add(start, hasBitmap() ? rows / Byte.SIZE : 0);
- }
-
- boolean isFull() {
+  boolean isFull() {
     return present == rows;
   }
 
