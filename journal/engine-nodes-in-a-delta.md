@@ -41,7 +41,9 @@ warm delta from 1.9 s to 1.63, with the same read p99 now that no loop polls; th
 Twenty deltas in a row had a median of 2.0 s and a worst of 2.8. On a disk that throttles, no schedule can make forty alike except by slowing
 the first. Holding merges back during applies would flatter ten deltas and cost the twentieth, so it was not done. Forty were not run.
 
-Twice all reads stopped for about a second in a throttled delta. No safepoint lay near it, and the cause was not found.
+Once all reads stopped for 1.1 s in a throttled delta. No gateway, member or memory node had a safepoint over 18 ms in that run, and the cause was not found.
+
+The first load still takes 11 to 12 s, about 1.4 times a warm delta's time for each row. Thirteen JVMs compile their code meanwhile.
 
 ## Pauses
 
@@ -67,6 +69,8 @@ Runs of one build differed by half on a busy machine. Two builds in one process,
 | That, with a shorter way to hash a word, a smaller file buffer, and spans taken from the values without their NULLs | Row 0.87, analytic 0.86 | Kept |
 | All that, and a bitmap of the keys for stamping | Column 0.84 | Kept |
 | Short strings of one length scattered as words (the commit "Merge short strings of one length as words") | 1.01 | Removed |
+| Loading exactly the next bytes of each packed array into the cache, 64 to 2,048 at a time ("Read ahead in each array of a merge's inputs") | 0.97 to 1.04, with the cache warm or cold | Removed |
+| 8 chunks a shard, and 80, in place of 32 | Merge about 0.8, and 1.3 | The gateway's memory sets the number |
 | `-XX:FreqInlineSize=120 -XX:InlineSmallCode=1000` | A third less compiling, and code perhaps a tenth slower | Not taken |
 
 We had guessed 0.6. But no step is over a tenth of the whole: a row passes through some eighty loops of about a nanosecond each. In the cluster the gain shows only for the
