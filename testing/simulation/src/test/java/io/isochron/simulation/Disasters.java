@@ -1,5 +1,7 @@
 package io.isochron.simulation;
 
+import io.isochron.core.disk.Disk;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.machine.Entry;
@@ -150,7 +152,18 @@ final class Disasters {
     ledger.recovered(deltas(lost), deltas(kept.replica()), kept.state().gaps());
     cluster.referee.recovered(kept.state());
     cluster.log.restartFrom(kept.replica().snapshot(), term);
+    leaveFileOfLostTable();
     cluster.isCatalogLost = false;
+  }
+
+  /** Few runs create a table, archive it and lose both entries by themselves. */
+  private void leaveFileOfLostTable() {
+    Disk store = cluster.cold.disk.mount();
+    cluster.cold.disk.files().stream()
+        .filter(name -> name.endsWith(".parquet"))
+        .limit(1)
+        .map(name -> name.replaceFirst("_t\\d+_", "_t9999_"))
+        .forEach(name -> store.create(name).close());
   }
 
   private Request.Recover planted(Request.Recover real, CatalogState last) {
