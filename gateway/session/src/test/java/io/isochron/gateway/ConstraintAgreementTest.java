@@ -1,5 +1,9 @@
 package io.isochron.gateway;
 
+import org.junit.jupiter.params.provider.ValueSource;
+
+import org.junit.jupiter.params.ParameterizedTest;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,7 +28,7 @@ class ConstraintAgreementTest extends GatewayTest {
 
   @BeforeAll
   static void startPostgres() throws IOException, SQLException {
-    server = new PostgresServer();
+    server = PostgresServer.recent();
   }
 
   @AfterAll
@@ -32,11 +36,12 @@ class ConstraintAgreementTest extends GatewayTest {
     server.close();
   }
 
-  @Test
-  void eachStatementOfTheScriptGivesTheSameAnswer() throws IOException, SQLException {
+  @ParameterizedTest
+  @ValueSource(strings = {"constraints.sql", "posting.sql"})
+  void eachStatementOfTheScriptGivesTheSameAnswer(String file) throws IOException, SQLException {
     SoftAssertions all = new SoftAssertions();
     try (Connection postgres = inOwnSchema();
-        InputStream script = getClass().getResourceAsStream("constraints.sql")) {
+        InputStream script = getClass().getResourceAsStream(file)) {
       for (String line : new String(script.readAllBytes(), UTF_8).lines().toList()) {
         String sql = line.replace("public.", table + ".");
         if (!sql.isBlank() && !sql.startsWith("--")) {

@@ -80,6 +80,8 @@ public sealed interface Planned {
    *     Omitted columns and NOT NULL are left to the caller. If an UPDATE assigns to the key, the
    *     old key follows.
    * @param assigned the columns that an UPDATE may change
+   * @param actions what each clause of a MERGE does, but for those that do nothing. Its plan gives
+   *     whole rows, their old keys, and then the place of each row's clause in this list.
    * @param returning the names of the columns of RETURNING, which follow the others in the plan
    * @param returned in their place under ON CONFLICT, a plan that computes them from the rows that
    *     are written, which it reads as the system view {@link #WRITTEN}
@@ -93,7 +95,7 @@ public sealed interface Planned {
       Plan plan,
       Conflict conflict,
       Arbiters arbiters,
-      List<Column> assigned,
+      List<Column> assigned, List<Statement.Verb> actions,
       List<String> returning,
       @Nullable Plan returned,
       @Nullable Plan namedKeys,

@@ -1,5 +1,4 @@
 with x as (delete from stock returning *) select 1
-with x as (select 'a' as item) insert into stock select * from x
 select * from (select * from t for update) u
 select * from t for update skip locked
 select * into copied from t
@@ -26,9 +25,7 @@ select at at time zone interval '2 hours' from u
 select timezone(interval '2 hours', at::timestamp) from u
 select (array[1])[1:2]
 select array[array[1]]
-update stock set count = t.a from t
 update stock set (count, note) = (1, 'x')
-delete from stock using t
 declare c scroll cursor for select 1
 set transaction isolation level serializable
 create materialized view w as select 1

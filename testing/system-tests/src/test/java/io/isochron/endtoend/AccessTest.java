@@ -87,6 +87,9 @@ class AccessTest extends OnCluster {
       writer UPSERT INTO t VALUES (3, 30)
       writer UPDATE t SET n = 0 WHERE id = 1
       writer DELETE FROM t WHERE id = 2
+      writer MERGE INTO t USING common c ON c.id = t.id WHEN MATCHED THEN UPDATE SET n = 1
+      reader MERGE INTO common c USING t ON c.id = t.id WHEN MATCHED THEN DELETE
+      reader DELETE FROM common c USING t WHERE c.id = t.id
       writer EXPLAIN DELETE FROM t
       writer COPY t FROM STDIN
       writer BEGIN; LOCK TABLE t; COMMIT

@@ -36,7 +36,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
-/** INSERT, UPSERT, UPDATE, DELETE, TRUNCATE and LOCK TABLE. They block. */
+/** INSERT, UPSERT, UPDATE, DELETE, MERGE and LOCK TABLE. They block. */
 public final class Changes {
   private Changes() {}
 
@@ -203,6 +203,7 @@ public final class Changes {
             case INSERT, UPSERT -> "INSERT 0 " + rows;
             case UPDATE -> "UPDATE " + rows;
             case DELETE -> "DELETE " + rows;
+ case MERGE -> "MERGE " + rows;
           };
       return plan.columns().isEmpty()
           ? new Result.Completed(tag)
@@ -223,6 +224,7 @@ public final class Changes {
               : List.of(Right.INSERT);
       case UPSERT -> List.of(Right.INSERT, Right.UPDATE);
       case UPDATE -> List.of(Right.UPDATE);
+ case MERGE -> planned.actions().stream().map(it -> Right.valueOf(it.name())).toList();
       case DELETE -> List.of(statement.truncates() ? Right.TRUNCATE : Right.DELETE);
     };
   }
@@ -231,6 +233,11 @@ public final class Changes {
       SessionState session, CompiledPlan plan, Run run, TableWriter writer, Returned returned) {
     Planned.Change change = (Planned.Change) plan.planned();
     ChangeLayout layout = writer.layout(change.columns());
+    if (change.verb() == Statement.Verb.MERGE) {
+      MergeWriter merged = new MergeWriter(writer, layout, change.actions());
+      plan.query().run(run).drain(merged::write);
+      return;
+    }
     if (change.conflict() != Planned.Conflict.REFUSE) {
       try (Conflicts conflicts = new Conflicts(session, change, run, writer, layout)) {
         plan.query()
@@ -259,8 +266,7 @@ public final class Changes {
     BiConsumer<Rows, Batch> sink =
         switch (change.verb()) {
           case INSERT -> (_, batch) -> writer.insert(batch, layout);
-          case UPSERT, UPDATE ->
-              width == named
+          case UPSERT, UPDATE, MERGE -> width == named
                   ? (_, batch) -> writer.upsert(batch, layout, ChangeLayout.Locator.NOWHERE)
                   : (rows, batch) ->
                       writer.update(

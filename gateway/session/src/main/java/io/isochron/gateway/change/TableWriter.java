@@ -153,6 +153,16 @@ final class TableWriter {
     }
   }
 
+  /** For a statement that may send rows before the first whose key it looks up. */
+  void expectLookups() {
+    var _ = visible();
+  }
+
+  /** Whether this statement has met none of some keys before, and none comes twice. */
+  boolean claim(BytesVector offered) {
+    return IntStream.of(keys.number(offered)).allMatch(keys::add);
+  }
+
   void mayMixDeletes() {
     mixesDeletes = true;
   }

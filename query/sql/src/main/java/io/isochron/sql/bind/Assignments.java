@@ -1,5 +1,7 @@
 package io.isochron.sql.bind;
 
+import io.isochron.sql.statement.Statement;
+
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
@@ -56,6 +58,29 @@ final class Assignments {
   boolean isAlwaysGenerated(Column column) {
     ComputedDefault computed = table.schema().defaults().get(column.id());
     return computed != null && computed.identity() == ComputedDefault.Identity.ALWAYS;
+  }
+
+  /** Refuses a column that takes only its default. */
+  void requireInsertable(Column column) {
+    if (isAlwaysGenerated(column)) {
+      throw SqlState.GENERATED_ALWAYS
+          .error("cannot insert a non-DEFAULT value into column \"%s\"".formatted(column.name()))
+          .with(IsochronException.Field.HINT, "Use OVERRIDING SYSTEM VALUE to override.");
+    }
+  }
+
+  /** The columns for rows of some width. Without a list, those left over take their defaults. */
+  List<Column> targets(Statement.Verb verb, List<Column> named, int width) {
+    List<Column> all = named.isEmpty() ? table.schema().visibleColumns() : named;
+    if (width > all.size()) {
+      throw SqlState.SYNTAX_ERROR.error(
+          verb + " has more expressions than target columns");
+    }
+    if (width < named.size()) {
+      throw SqlState.SYNTAX_ERROR.error(
+          verb + " has more target columns than expressions");
+    }
+    return all.subList(0, width);
   }
 
   Expr assign(ExprBinder binder, SqlNode value, Column column) {

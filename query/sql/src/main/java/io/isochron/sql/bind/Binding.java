@@ -39,6 +39,9 @@ public final class Binding {
   private ZoneId zone;
   private boolean zoneInDoubt;
 
+  /** What every part of a change sees: the queries of its WITH clause. */
+  Scope changeScope = Scope.EMPTY;
+
   public Binding(Tables tables, ParameterTypes parameters, ZoneId zone) {
     this.tables = tables;
     workspace = new Workspace(tables::checkCancelled);

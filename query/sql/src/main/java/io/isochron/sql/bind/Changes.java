@@ -1,5 +1,11 @@
 package io.isochron.sql.bind;
 
+import static java.util.Objects.requireNonNull;
+
+import org.apache.calcite.sql.SqlSelect;
+
+import org.apache.calcite.sql.SqlWith;
+
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
@@ -32,7 +38,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlUpdate;
 import org.jspecify.annotations.Nullable;
 
-/** Plans INSERT, UPSERT, UPDATE and DELETE as queries for the rows or keys to write. */
+/** Plans INSERT, UPSERT, UPDATE, DELETE and MERGE as queries for the rows or keys to write. */
 public final class Changes {
   /** Whose value an INSERT sets aside in an identity column. */
   private enum Overriding {
@@ -49,6 +55,11 @@ public final class Changes {
   private String alias;
   private Planned.Arbiters arbiters = Planned.Arbiters.KEY;
   private List<Column> assigned = List.of();
+  private List<Statement.Verb> actions = List.of();
+
+  /** The tables after FROM or USING. */
+  private FromBinder.From others = FromBinder.From.NOTHING;
+
   private Overriding overriding = Overriding.NOTHING;
   private Planned.Conflict conflict = Planned.Conflict.REFUSE;
   private List<String> returning = List.of();
@@ -64,7 +75,7 @@ public final class Changes {
     table = stored;
     assignments = new Assignments(table, binding);
     alias = change.table().name();
-    text = ChangeText.of(change.source());
+    text = ChangeText.of(change);
     if (text.hasConflict() && change.verb() != Statement.Verb.INSERT) {
       throw text.conflict().syntaxError();
     }
@@ -80,11 +91,36 @@ public final class Changes {
 
   public static Planned.Change plan(Statement.Change change, Binding binding) {
     Changes changes = new Changes(change, binding);
+    if (!changes.text.hasWith()) {
+      return changes.plan(Scope.EMPTY);
+    }
+    QueryBinder queries = new QueryBinder(binding, binding.parse(changes.text.with()));
+    return queries.under((SqlWith) queries.syntax.root(), Scope.EMPTY, changes::plan);
+  }
+
+  private Planned.Change plan(Scope scope) {
+    binding.changeScope = scope;
+    // The plan records its names and parameters, so a query that it leaves unused is bound first.
+    for (Scope each = scope; each != null; each = each.outer()) {
+      each.queries().values().forEach(QueryBinder::use);
+    }
     return switch (change.verb()) {
-      case INSERT, UPSERT -> changes.insert();
-      case UPDATE -> changes.update();
-      case DELETE -> changes.delete();
+      case INSERT, UPSERT -> insert();
+      case UPDATE -> update();
+      case DELETE -> delete();
+      case MERGE -> merge();
     };
+  }
+
+  private Planned.Change merge() {
+    if (text.hasReturning()) {
+      throw SqlState.NOT_SUPPORTED.error("RETURNING in a MERGE is not supported");
+    }
+    showsRows();
+    Merge merge = new Merge(text.head(), table, assignments, binding);
+    Plan plan = binding.plan(binding.workspace().materialize(merge.rows(), Nodes::hasSubquery));
+    actions = merge.actions();
+    return planned(table.schema().columns(), plan, null);
   }
 
   private Planned.Change planned(List<Column> columns, Plan plan, @Nullable Plan namedKeys) {
@@ -95,8 +131,7 @@ public final class Changes {
         plan,
         conflict,
         arbiters,
-        assigned,
-        returning,
+        assigned, actions, returning,
         returned,
         namedKeys,
         binding.uses().currentReads(),
@@ -135,11 +170,9 @@ public final class Changes {
           overriding == Overriding.USER_VALUE && computed != null && computed.isIdentity();
       boolean isDefault =
           rows.stream().allMatch(row -> assignments.isComputed(row.get(place), column));
-      if (!isDefault && overriding == Overriding.NOTHING && assignments.isAlwaysGenerated(column)) {
-        throw SqlState.GENERATED_ALWAYS
-            .error("cannot insert a non-DEFAULT value into column \"%s\"".formatted(column.name()))
-            .with(IsochronException.Field.HINT, "Use OVERRIDING SYSTEM VALUE to override.");
-      }
+      if (!isDefault && overriding == Overriding.NOTHING ) {
+ assignments.requireInsertable(column);
+ }
       // To an UPSERT, leaving out a value means keeping it.
       if (!isOverridden
           && !(isDefault
@@ -168,20 +201,6 @@ public final class Changes {
     return planned(columns, new Plan.Values(ExprTrees.types(rows.getFirst()), rows), null);
   }
 
-  /** The columns for rows of some width. Without a list, those left over take their defaults. */
-  private List<Column> targets(List<Column> named, int width) {
-    List<Column> all = named.isEmpty() ? table.schema().visibleColumns() : named;
-    if (width > all.size()) {
-      throw SqlState.SYNTAX_ERROR.error(
-          change.verb() + " has more expressions than target columns");
-    }
-    if (width < named.size()) {
-      throw SqlState.SYNTAX_ERROR.error(
-          change.verb() + " has more target columns than expressions");
-    }
-    return all.subList(0, width);
-  }
-
   private Planned.Change insert() {
     Tokens tokens = text.head();
     List<Column> named = readHead(tokens);
@@ -191,7 +210,7 @@ public final class Changes {
             ? List.of(all.stream().map(assignments::defaultOf).toList())
             : new PlainRows(tokens, all, binding, assignments::defaultOf).read();
     if (rows != null) {
-      return insertValues(targets(named, rows.getFirst().size()), rows);
+      return insertValues(assignments.targets(change.verb(), named, rows.getFirst().size()), rows);
     }
     tokens = text.head();
     readHead(tokens);
@@ -202,8 +221,8 @@ public final class Changes {
     SqlNode source = queries.syntax.root();
     if (source.getKind() == SqlKind.VALUES) {
       List<List<SqlNode>> cells = queries.cells((SqlCall) source);
-      List<Column> columns = targets(named, cells.getFirst().size());
-      ExprBinder binder = new ExprBinder(queries, Scope.EMPTY, "VALUES");
+      List<Column> columns = assignments.targets(change.verb(), named, cells.getFirst().size());
+      ExprBinder binder = new ExprBinder(queries, binding.changeScope, "VALUES");
       List<List<Expr>> rows = new ArrayList<>();
       for (List<SqlNode> row : cells) {
         rows.add(zip(row, columns, (cell, column) -> assignments.assign(binder, cell, column)));
@@ -211,8 +230,8 @@ public final class Changes {
       }
       return insertValues(columns, rows);
     }
-    Relation query = queries.bind(source, Scope.EMPTY);
-    List<Column> columns = targets(named, query.values().size());
+    Relation query = queries.bind(source, binding.changeScope);
+    List<Column> columns = assignments.targets(change.verb(), named, query.values().size());
     List<Expr> values = zip(query.values(), columns, Constants::assign);
     binding.parameters().learn(values);
     List<Integer> places = counted(columns, List.of(values));
@@ -268,10 +287,9 @@ public final class Changes {
 
   /** The list of RETURNING, over whole rows whose values are all columns. */
   private Relation returning(Relation rows) {
-    Relation list =
-        SelectBinder.returning(
-            new QueryBinder(binding, binding.parse(text.returning())),
-            named(FromBinder.of(alias, visible(rows, table.schema()))));
+    QueryBinder queries = new QueryBinder(binding, binding.parse(text.returning()));
+    FromBinder.From all = withOthers(queries, named(FromBinder.of(alias, visible(rows, table.schema()))));
+    Relation list = SelectBinder.returning(queries, new FromBinder.From(rows.node(), all.ranges(), all.columns()));
     returning = list.names();
     return list;
   }
@@ -307,13 +325,38 @@ public final class Changes {
         named(
             new TableBinder(queries)
                 .stored(alias, TableRef.current(table.id(), table.name(), table.schema())));
-    Scope scope = Scope.EMPTY.inner(from.ranges(), from.columns());
+    if (text.hasOthers()) {
+      if (where != null) {
+        throw text.others().error(SqlState.SYNTAX_ERROR, "WHERE must follow the other tables");
+      }
+      return joined(from);
+    }
+    Scope scope = binding.changeScope.inner(from.ranges(), from.columns());
     List<Expr> conditions = new ExprBinder(queries, scope, "WHERE").conjuncts(where);
     if (where != null) {
       showsRows();
     }
     return new Target(
         whole(from, table.schema()).withNode(Node.filter(from.node(), conditions)), scope);
+  }
+
+  /** A row that several others match is changed once, by any one of them. */
+  private Target joined(FromBinder.From target) {
+    QueryBinder queries = new QueryBinder(binding, binding.parse(text.others()));
+    SqlSelect select = Merge.plainSelect(queries.syntax);
+    others = new FromBinder(queries, binding.changeScope).bind(requireNonNull(select.getFrom()));
+    FromBinder.From all = withOthers(queries, target);
+    Scope scope = binding.changeScope.inner(all.ranges(), all.columns());
+    Node matches =
+        Node.filter(all.node(), new ExprBinder(queries, scope, "WHERE").conjuncts(select.getWhere()));
+    showsRows();
+    List<Expr> key = List.copyOf(target.ranges().getFirst().key());
+    Node once = SelectBinder.firstOfEach(queries.workspace, matches, key, List.of());
+    return new Target(whole(target, table.schema()).withNode(once), scope);
+  }
+
+  private FromBinder.From withOthers(QueryBinder queries, FromBinder.From target) {
+    return new FromBinder(queries, Scope.EMPTY).join(Plan.JoinKind.INNER, target, others, List.of());
   }
 
   private FromBinder.From named(FromBinder.From rows) {
@@ -372,9 +415,7 @@ public final class Changes {
     Schema schema = table.schema();
     Plan plan = plan(rows, schema.keyColumns(), List.of());
     List<List<Expr>> named =
-        text.hasReturning()
-            ? null
-            : KeyValues.of(plan instanceof Plan.Project project ? project.input() : plan);
+        text.hasReturning() || text.hasOthers() ? null : KeyValues.of(plan instanceof Plan.Project project ? project.input() : plan);
     return planned(schema.keyColumns(), plan, named == null ? null : KeyValues.plan(named, schema));
   }
 }

@@ -172,7 +172,7 @@ final class OnConflict {
     }
     From both =
         new FromBinder(queries, Scope.EMPTY).join(Plan.JoinKind.LEFT, excluded, present, sameKey);
-    Scope scope = Scope.EMPTY.inner(both.ranges(), both.columns());
+    Scope scope = binding.changeScope.inner(both.ranges(), both.columns());
     Expr isNew = new Expr.IsNull(present.ranges().getFirst().key().getFirst());
     return outcome(
         update, queries, scope, proposed.withNode(both.node()).withValues(offered), before, isNew);
@@ -193,7 +193,7 @@ final class OnConflict {
     List<From> sides =
         List.of(FromBinder.of("excluded", offered), FromBinder.of(alias, offered.withValues(held)));
     Scope scope =
-        Scope.EMPTY.inner(
+        queries.binding.changeScope.inner(
             sides.stream().flatMap(it -> it.ranges().stream()).toList(),
             sides.stream().flatMap(it -> it.columns().stream()).toList());
     Expr isNew = new Expr.IsNull(held.get(columns.indexOf(table.schema().keyColumns().getFirst())));

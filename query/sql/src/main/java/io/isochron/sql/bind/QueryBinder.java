@@ -1,5 +1,7 @@
 package io.isochron.sql.bind;
 
+import java.util.function.Function;
+
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.plan.Expr;
@@ -138,6 +140,11 @@ final class QueryBinder {
   }
 
   private Relation with(SqlWith with, Ending ending, Scope outer) {
+    return under(with, outer, scope -> bind(with.body, ending, scope));
+  }
+
+  /** Binds something in the scope of a WITH clause's queries. */
+  <T> T under(SqlWith with, Scope outer, Function<Scope, T> binder) {
     Map<String, Scope.With> queries = new LinkedHashMap<>();
     boolean recursive = ((SqlWithItem) with.withList.getFirst()).recursive.booleanValue();
     Scope scope = recursive ? new Scope(outer, List.of(), List.of(), queries) : outer;
@@ -161,7 +168,7 @@ final class QueryBinder {
             use(query); // PostgreSQL types parameters by it before the query that reads it.
       }
     }
-    Relation body = bind(with.body, ending, scope);
+    T body = binder.apply(scope);
     for (Scope.With query : List.copyOf(queries.values()).reversed()) {
       if (!query.used) {
         Relation _ = use(query);

@@ -72,7 +72,7 @@ final class SelectBinder {
             .anyMatch(Objects::nonNull)) {
       throw queries.syntax.syntaxError(queries.syntax.root());
     }
-    SelectBinder list = new SelectBinder(queries, select, Scope.EMPTY, rows);
+    SelectBinder list = new SelectBinder(queries, select, queries.binding.changeScope, rows);
     ExprBinder binder = new ExprBinder(queries, list.scope, "RETURNING");
     return new Relation(
         rows.node(),
@@ -256,9 +256,13 @@ final class SelectBinder {
       throw SqlState.INVALID_COLUMN_REFERENCE.error(
           "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
     }
-    WindowCall call =
-        Functions.window("row_number", List.of(), Expr.Literal.TRUE, WindowCall.Frame.DEFAULT);
-    Expr.Input number = queries.workspace.newColumn(call.type());
+    return firstOfEach(queries.workspace, input, on, rest);
+  }
+
+  /** The first row, in some order, of each group. */
+  static Node firstOfEach(Workspace workspace, Node input, List<Expr> on, List<SortKey> rest) {
+    WindowCall call = Functions.window("row_number", List.of(), Expr.Literal.TRUE, WindowCall.Frame.DEFAULT);
+    Expr.Input number = workspace.newColumn(call.type());
     return Node.filter(
         new Node.Window(input, on, rest, List.of(new Definition<>(number, call))),
         List.of(Exprs.compare(Comparison.EQUAL, number, Expr.Literal.of(call.type(), 1))));

@@ -24,7 +24,8 @@ public sealed interface Statement {
     INSERT,
     UPSERT,
     UPDATE,
-    DELETE
+    DELETE,
+    MERGE
   }
 
   /** A statement that changes rows. One that {@code truncates} is the DELETE of a TRUNCATE. */

@@ -26,11 +26,12 @@ public final class Statements {
       Keywords.of(
           """
           alter call checkpoint cluster create do drop import listen
-          load merge notify prepare reassign refresh reindex security\
+          load notify prepare reassign refresh reindex security\
           """);
 
   private static final Set<String> QUERY = Set.of("select", "values", "with", "table", "(");
 
+  private static final Set<String> CHANGE = Keywords.of("insert upsert update delete merge");
   private static final Set<String> LOCKS = Keywords.of("update share no key");
 
   private final Tokens tokens;
@@ -99,6 +100,7 @@ public final class Statements {
       case UPSERT -> tokens.expect("upsert", "into");
       case UPDATE -> tokens.expect("update");
       case DELETE -> tokens.expect("delete", "from");
+      case MERGE -> tokens.expect("merge", "into");
     }
     tokens.accept("only");
     return tableName(tokens);
@@ -117,7 +119,7 @@ public final class Statements {
   }
 
   private Statement statement() {
-    Statement statement = tokens.peek().isAny(QUERY) ? perhapsLocking() : plannable();
+    Statement statement = atQuery() ? perhapsLocking() : plannable();
     if (statement == null) {
       statement = ConstraintClauses.setModes(tokens);
     }
@@ -197,15 +199,35 @@ public final class Statements {
 
   private Statement.@Nullable Plannable plannable() {
     Token first = tokens.peek();
-    if (first.isAny(QUERY)) {
+    if (atQuery()) {
       return query();
     }
+    skipWith(tokens);
     for (Verb verb : Verb.values()) {
-      if (first.is(verb.name().toLowerCase(Locale.ROOT))) {
+      if (tokens.at(verb.name().toLowerCase(Locale.ROOT))) {
         return new Statement.Change(verb, target(verb, tokens), rest(first.start()));
       }
     }
     return null;
+  }
+
+  private boolean atQuery() {
+    if (!tokens.at("with")) {
+      return tokens.peek().isAny(QUERY);
+    }
+    Tokens ahead = new Tokens(tokens.lexer().from(tokens.peek().start()));
+    skipWith(ahead);
+    return !ahead.peek().isAny(CHANGE);
+  }
+
+  /** Reads past a WITH clause, if one is next. */
+  public static void skipWith(Tokens tokens) {
+    boolean within = tokens.at("with");
+    for (int depth = 0; within && !tokens.atEnd(); ) {
+      Token token = tokens.next();
+      depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
+      within = depth > 0 || !token.is(")") || tokens.at(",") || tokens.at("as");
+    }
   }
 
   private Statement.Query query() {

@@ -30,13 +30,9 @@ final class Unsupported {
       case "current_time" -> "type time with time zone";
       case "(" -> when(last.equals("set"), "SET with a list of columns");
       case "from" ->
-          opener.equals("update")
-              ? "UPDATE with FROM, which a subquery can replace,"
-              : when(last.equals("select"), "an empty select list");
+           when(last.equals("select"), "an empty select list");
       case "using" ->
-          opener.equals("delete")
-              ? "DELETE with USING, which EXISTS can replace,"
-              : when(Lexer.isOperator(next), "ORDER BY with USING");
+           when(Lexer.isOperator(next), "ORDER BY with USING");
       case "any", "some", "all" ->
           when(
               next.is("(") && (last.endsWith("like") || last.startsWith("operator")),
@@ -69,7 +65,7 @@ final class Unsupported {
                   && (next.is("into")
                       || (tokens.peek(2).is("set") && next.isName())
                       || (word.equals("delete") && next.is("from"))),
-              "a change inside or after WITH");
+              "a change inside a query");
       default -> null;
     };
   }
