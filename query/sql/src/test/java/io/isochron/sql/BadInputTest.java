@@ -62,6 +62,7 @@ final class BadInputTest {
         words.addAll(at, piece);
       }
       String sql = String.join(" ", words);
+      database.cancelAfter(100_000); // A recursive query may have lost the condition that ends it.
       try {
         Template.of(sql);
         for (Statement statement : Statements.parse(sql)) {

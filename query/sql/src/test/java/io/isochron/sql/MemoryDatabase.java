@@ -42,6 +42,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -49,6 +50,8 @@ import java.util.stream.IntStream;
 final class MemoryDatabase implements Tables, QueryContext {
   /** A generated statement can rightly ask for billions of rows. */
   private static final int MOST_ROWS = 1_000_000;
+
+  private final AtomicLong checksLeft = new AtomicLong(Long.MAX_VALUE);
 
   /** So small that a few rows take every path that is meant for millions. */
   private static final Sizes TINY = new Sizes(300, 3);
@@ -242,7 +245,15 @@ final class MemoryDatabase implements Tables, QueryContext {
   }
 
   @Override
-  public void checkCancelled() {}
+  public void checkCancelled() {
+    if (checksLeft.decrementAndGet() < 0) {
+      throw SqlState.CANCELLED.error("cancelled");
+    }
+  }
+
+  void cancelAfter(long checks) {
+    checksLeft.set(checks);
+  }
 
   @Override
   public Resources newResources() {

@@ -1,7 +1,5 @@
 package io.isochron.simulation;
 
-import io.isochron.core.disk.Disk;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.machine.Entry;
@@ -13,6 +11,7 @@ import io.isochron.catalog.state.ColdClaims;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.wire.Followed;
+import io.isochron.core.disk.Disk;
 import io.isochron.core.run.Scheduler;
 import io.isochron.host.follow.FollowedLog;
 import io.isochron.rpc.Network;

@@ -203,7 +203,7 @@ public final class Changes {
             case INSERT, UPSERT -> "INSERT 0 " + rows;
             case UPDATE -> "UPDATE " + rows;
             case DELETE -> "DELETE " + rows;
- case MERGE -> "MERGE " + rows;
+            case MERGE -> "MERGE " + rows;
           };
       return plan.columns().isEmpty()
           ? new Result.Completed(tag)
@@ -224,7 +224,7 @@ public final class Changes {
               : List.of(Right.INSERT);
       case UPSERT -> List.of(Right.INSERT, Right.UPDATE);
       case UPDATE -> List.of(Right.UPDATE);
- case MERGE -> planned.actions().stream().map(it -> Right.valueOf(it.name())).toList();
+      case MERGE -> planned.actions().stream().map(it -> Right.valueOf(it.name())).toList();
       case DELETE -> List.of(statement.truncates() ? Right.TRUNCATE : Right.DELETE);
     };
   }
@@ -266,7 +266,8 @@ public final class Changes {
     BiConsumer<Rows, Batch> sink =
         switch (change.verb()) {
           case INSERT -> (_, batch) -> writer.insert(batch, layout);
-          case UPSERT, UPDATE, MERGE -> width == named
+          case UPSERT, UPDATE, MERGE ->
+              width == named
                   ? (_, batch) -> writer.upsert(batch, layout, ChangeLayout.Locator.NOWHERE)
                   : (rows, batch) ->
                       writer.update(

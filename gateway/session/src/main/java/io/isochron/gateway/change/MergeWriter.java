@@ -1,13 +1,12 @@
 package io.isochron.gateway.change;
 
-import io.isochron.executor.rows.Rows;
-
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Schema;
+import io.isochron.executor.rows.Rows;
 import io.isochron.sql.statement.Statement.Verb;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,7 +1,5 @@
 package io.isochron.sql.bind;
 
-import io.isochron.sql.statement.Statement;
-
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
@@ -10,6 +8,7 @@ import io.isochron.core.schema.Schema;
 import io.isochron.executor.plan.Expr;
 import io.isochron.sql.Tables;
 import io.isochron.sql.lex.Token;
+import io.isochron.sql.statement.Statement;
 import io.isochron.sql.syntax.Syntax;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -73,12 +72,10 @@ final class Assignments {
   List<Column> targets(Statement.Verb verb, List<Column> named, int width) {
     List<Column> all = named.isEmpty() ? table.schema().visibleColumns() : named;
     if (width > all.size()) {
-      throw SqlState.SYNTAX_ERROR.error(
-          verb + " has more expressions than target columns");
+      throw SqlState.SYNTAX_ERROR.error(verb + " has more expressions than target columns");
     }
     if (width < named.size()) {
-      throw SqlState.SYNTAX_ERROR.error(
-          verb + " has more target columns than expressions");
+      throw SqlState.SYNTAX_ERROR.error(verb + " has more target columns than expressions");
     }
     return all.subList(0, width);
   }

@@ -36,7 +36,8 @@ record ChangeText(Source source, int headAt, int othersAt, int conflictAt, int r
         () ->
             returning.getAsBoolean()
                 || tokens.at("on", "conflict") && tokens.peek(2).isAny(Set.of("(", "on", "do"));
-    int othersAt = skipTo(tokens, () -> conflict.getAsBoolean() || joins != null && tokens.at(joins));
+    int othersAt =
+        skipTo(tokens, () -> conflict.getAsBoolean() || joins != null && tokens.at(joins));
     return new ChangeText(
         source, headAt, othersAt, skipTo(tokens, conflict), skipTo(tokens, returning));
   }

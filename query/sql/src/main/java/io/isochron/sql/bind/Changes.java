@@ -2,11 +2,6 @@ package io.isochron.sql.bind;
 
 import static java.util.Objects.requireNonNull;
 
-import org.apache.calcite.sql.SqlSelect;
-
-import org.apache.calcite.sql.SqlWith;
-
-import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.ComputedDefault;
@@ -35,7 +30,9 @@ import org.apache.calcite.sql.SqlDelete;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUpdate;
+import org.apache.calcite.sql.SqlWith;
 import org.jspecify.annotations.Nullable;
 
 /** Plans INSERT, UPSERT, UPDATE, DELETE and MERGE as queries for the rows or keys to write. */
@@ -131,7 +128,9 @@ public final class Changes {
         plan,
         conflict,
         arbiters,
-        assigned, actions, returning,
+        assigned,
+        actions,
+        returning,
         returned,
         namedKeys,
         binding.uses().currentReads(),
@@ -170,9 +169,9 @@ public final class Changes {
           overriding == Overriding.USER_VALUE && computed != null && computed.isIdentity();
       boolean isDefault =
           rows.stream().allMatch(row -> assignments.isComputed(row.get(place), column));
-      if (!isDefault && overriding == Overriding.NOTHING ) {
- assignments.requireInsertable(column);
- }
+      if (!isDefault && overriding == Overriding.NOTHING) {
+        assignments.requireInsertable(column);
+      }
       // To an UPSERT, leaving out a value means keeping it.
       if (!isOverridden
           && !(isDefault
@@ -288,8 +287,11 @@ public final class Changes {
   /** The list of RETURNING, over whole rows whose values are all columns. */
   private Relation returning(Relation rows) {
     QueryBinder queries = new QueryBinder(binding, binding.parse(text.returning()));
-    FromBinder.From all = withOthers(queries, named(FromBinder.of(alias, visible(rows, table.schema()))));
-    Relation list = SelectBinder.returning(queries, new FromBinder.From(rows.node(), all.ranges(), all.columns()));
+    FromBinder.From all =
+        withOthers(queries, named(FromBinder.of(alias, visible(rows, table.schema()))));
+    Relation list =
+        SelectBinder.returning(
+            queries, new FromBinder.From(rows.node(), all.ranges(), all.columns()));
     returning = list.names();
     return list;
   }
@@ -348,7 +350,8 @@ public final class Changes {
     FromBinder.From all = withOthers(queries, target);
     Scope scope = binding.changeScope.inner(all.ranges(), all.columns());
     Node matches =
-        Node.filter(all.node(), new ExprBinder(queries, scope, "WHERE").conjuncts(select.getWhere()));
+        Node.filter(
+            all.node(), new ExprBinder(queries, scope, "WHERE").conjuncts(select.getWhere()));
     showsRows();
     List<Expr> key = List.copyOf(target.ranges().getFirst().key());
     Node once = SelectBinder.firstOfEach(queries.workspace, matches, key, List.of());
@@ -356,7 +359,8 @@ public final class Changes {
   }
 
   private FromBinder.From withOthers(QueryBinder queries, FromBinder.From target) {
-    return new FromBinder(queries, Scope.EMPTY).join(Plan.JoinKind.INNER, target, others, List.of());
+    return new FromBinder(queries, Scope.EMPTY)
+        .join(Plan.JoinKind.INNER, target, others, List.of());
   }
 
   private FromBinder.From named(FromBinder.From rows) {
@@ -415,7 +419,9 @@ public final class Changes {
     Schema schema = table.schema();
     Plan plan = plan(rows, schema.keyColumns(), List.of());
     List<List<Expr>> named =
-        text.hasReturning() || text.hasOthers() ? null : KeyValues.of(plan instanceof Plan.Project project ? project.input() : plan);
+        text.hasReturning() || text.hasOthers()
+            ? null
+            : KeyValues.of(plan instanceof Plan.Project project ? project.input() : plan);
     return planned(schema.keyColumns(), plan, named == null ? null : KeyValues.plan(named, schema));
   }
 }

@@ -1,20 +1,15 @@
 package io.isochron.sql.bind;
 
-import io.isochron.executor.plan.TableRef;
-
-import io.isochron.executor.plan.Plan;
-
-import io.isochron.executor.plan.Exprs;
-
-import io.isochron.executor.plan.Expr;
-
-import io.isochron.executor.plan.Comparison;
-
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.plan.Comparison;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.Exprs;
+import io.isochron.executor.plan.Plan;
+import io.isochron.executor.plan.TableRef;
 import io.isochron.sql.Tables;
 import io.isochron.sql.bind.FromBinder.From;
 import io.isochron.sql.lex.Token;
@@ -93,7 +88,8 @@ final class Merge {
     if (select.getWhere() != null) {
       throw queries.syntax.syntaxError(select.getWhere());
     }
-    From given = new FromBinder(queries, binding.changeScope).bind(requireNonNull(select.getFrom()));
+    From given =
+        new FromBinder(queries, binding.changeScope).bind(requireNonNull(select.getFrom()));
     Definition<Expr> mark = binding.workspace().define(Expr.Literal.TRUE);
     source = new From(Node.extend(given.node(), List.of(mark)), given.ranges(), given.columns());
     lacksSource = new Expr.IsNull(mark.column());
@@ -118,11 +114,14 @@ final class Merge {
       return select;
     }
     throw syntax.error(
-        SqlState.SYNTAX_ERROR, "a change takes no groups, order or limit; use a subquery", syntax.root());
+        SqlState.SYNTAX_ERROR,
+        "a change takes no groups, order or limit; use a subquery",
+        syntax.root());
   }
 
   private QueryBinder part(String prefix, int from, int to) {
-    return new QueryBinder(binding, binding.parse(new Tokens(tokens.lexer().part(prefix, from, to))));
+    return new QueryBinder(
+        binding, binding.parse(new Tokens(tokens.lexer().part(prefix, from, to))));
   }
 
   /** The text up to the next clause. */
@@ -137,7 +136,8 @@ final class Merge {
           case ONLY_SOURCE -> source;
           case ONLY_TARGET -> target;
         };
-    return new ExprBinder(queries, binding.changeScope.inner(seen.ranges(), seen.columns()), "MERGE");
+    return new ExprBinder(
+        queries, binding.changeScope.inner(seen.ranges(), seen.columns()), "MERGE");
   }
 
   private List<Expr> conjuncts(int from, int to, Match match) {
@@ -150,7 +150,8 @@ final class Merge {
     Match match = match();
     if (exhausted.contains(match)) {
       throw tokens.error(
-          SqlState.SYNTAX_ERROR, "unreachable WHEN clause specified after unconditional WHEN clause");
+          SqlState.SYNTAX_ERROR,
+          "unreachable WHEN clause specified after unconditional WHEN clause");
     }
     Expr lacksTarget = new Expr.IsNull(target.ranges().getFirst().key().getFirst());
     Expr condition =
@@ -161,8 +162,10 @@ final class Merge {
         };
     if (tokens.accept("and")) {
       List<Expr> further =
-          conjuncts(tokens.peek().start(), ChangeText.skipTo(tokens, () -> tokens.at("then")), match);
-      condition = new Expr.Case(List.of(condition), List.of(Exprs.and(further)), Expr.Literal.FALSE);
+          conjuncts(
+              tokens.peek().start(), ChangeText.skipTo(tokens, () -> tokens.at("then")), match);
+      condition =
+          new Expr.Case(List.of(condition), List.of(Exprs.and(further)), Expr.Literal.FALSE);
     } else {
       exhausted.add(match);
     }
@@ -230,7 +233,8 @@ final class Merge {
     }
     List<SqlNode> cells = queries.cells((SqlCall) values).getFirst();
     List<Column> columns =
-        assignments.targets(Verb.INSERT, names.stream().map(assignments::column).toList(), cells.size());
+        assignments.targets(
+            Verb.INSERT, names.stream().map(assignments::column).toList(), cells.size());
     ExprBinder binder = binder(queries, Match.ONLY_SOURCE);
     for (int i = 0; i < cells.size(); i++) {
       Column column = columns.get(i);
@@ -255,19 +259,24 @@ final class Merge {
         handled.contains(Match.ONLY_TARGET)
             ? inserts ? Plan.JoinKind.FULL : Plan.JoinKind.RIGHT
             : inserts ? Plan.JoinKind.LEFT : Plan.JoinKind.INNER;
-    Definition<Expr> choice = binding.workspace().define(new Expr.Case(conditions, choices, NO_ACTION));
+    Definition<Expr> choice =
+        binding.workspace().define(new Expr.Case(conditions, choices, NO_ACTION));
     Node chosen =
         Node.filter(
             Node.extend(joins.join(kind, source, target, on).node(), List.of(choice)),
             List.of(Exprs.compare(Comparison.GREATER, choice.column(), NO_ACTION)));
     List<Expr> isChosen =
         IntStream.range(0, actions.size())
-            .mapToObj(it -> Exprs.compare(Comparison.EQUAL, choice.column(), Expr.Literal.of(DataType.INTEGER, it)))
+            .mapToObj(
+                it ->
+                    Exprs.compare(
+                        Comparison.EQUAL, choice.column(), Expr.Literal.of(DataType.INTEGER, it)))
             .toList();
     List<Expr> values = new ArrayList<>();
     for (Expr old : before) {
       List<Expr> offered = results.stream().map(row -> row.get(values.size())).toList();
-      values.add(offered.stream().allMatch(old::equals) ? old : new Expr.Case(isChosen, offered, old));
+      values.add(
+          offered.stream().allMatch(old::equals) ? old : new Expr.Case(isChosen, offered, old));
     }
     values.addAll(target.ranges().getFirst().key());
     values.add(choice.column());

@@ -261,7 +261,8 @@ final class SelectBinder {
 
   /** The first row, in some order, of each group. */
   static Node firstOfEach(Workspace workspace, Node input, List<Expr> on, List<SortKey> rest) {
-    WindowCall call = Functions.window("row_number", List.of(), Expr.Literal.TRUE, WindowCall.Frame.DEFAULT);
+    WindowCall call =
+        Functions.window("row_number", List.of(), Expr.Literal.TRUE, WindowCall.Frame.DEFAULT);
     Expr.Input number = workspace.newColumn(call.type());
     return Node.filter(
         new Node.Window(input, on, rest, List.of(new Definition<>(number, call))),

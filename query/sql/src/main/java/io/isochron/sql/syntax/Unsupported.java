@@ -29,10 +29,8 @@ final class Unsupported {
       case "overlaps", "tablesample", "variadic" -> upper(word);
       case "current_time" -> "type time with time zone";
       case "(" -> when(last.equals("set"), "SET with a list of columns");
-      case "from" ->
-           when(last.equals("select"), "an empty select list");
-      case "using" ->
-           when(Lexer.isOperator(next), "ORDER BY with USING");
+      case "from" -> when(last.equals("select"), "an empty select list");
+      case "using" -> when(Lexer.isOperator(next), "ORDER BY with USING");
       case "any", "some", "all" ->
           when(
               next.is("(") && (last.endsWith("like") || last.startsWith("operator")),
