@@ -103,7 +103,7 @@ final class ScratchCluster implements AutoCloseable {
   }
 
   private void startHost(String role, Catalog catalog, Disk disk, long applyRowsPerSecond) {
-    engines.add(Roles.engine(role).open(disk.folder("engine"), ENGINE_BYTES));
+    engines.add(Roles.engine(role).openShared(disk.folder("engine"), ENGINE_BYTES));
     Host.start(
         HostSettings.standard(applyRowsPerSecond, 2, 2 * ENGINE_BYTES),
         catalog,

@@ -327,15 +327,18 @@ public final class Wiring {
     return new GatewayVitals(gateway.traffic());
   }
 
+  private Engine openEngine(Disk disk) {
+    if (Servers.areBehind(node.role())) {
+      return new Servers(file.secrets()).open(node, disk);
+    }
+    String host = node.rpc().address().host();
+    return config.withRole(Node.GATEWAY).stream().anyMatch(it -> it.rpc().address().host().equals(host))
+        ? Roles.engine(node.role()).openShared(disk, size.engineBytes())
+        : Roles.engine(node.role()).open(disk, size.engineBytes());
+  }
+
   private Vitals startHost(Catalog catalog, Network peers, Disk disk) {
-    Engine engine =
-        Servers.areBehind(node.role())
-            ? new Servers(file.secrets())
-                .open(node, WriteBackDisk.over(disk.folder("engine"), size.writeBackBytes()))
-            : Roles.engine(node.role())
-                .open(
-                    WriteBackDisk.over(disk.folder("engine"), size.writeBackBytes()),
-                    size.engineBytes());
+    Engine engine = openEngine(WriteBackDisk.over(disk.folder("engine"), size.writeBackBytes()));
     HostSettings settings =
         HostSettings.standard(node.applyRowsPerSecond(), writeThreads(), size.heapBytes());
     ColdStore cold =

@@ -78,6 +78,15 @@ public interface Copy extends AutoCloseable {
   }
 
   /**
+   * Where its rows at the applied delta lie in shared memory, or null if they do not. Does not block.
+   *
+   * @param known the reader's {@link MappedCopy#partIds}
+   */
+  default MappedCopy.@Nullable Layout layout(long[] known) {
+    return null;
+  }
+
+  /**
    * The versions that a scan asks for. The cursor gives its whole answer whatever is applied,
    * merged or dropped after this call returns. The caller closes it.
    */

@@ -1,5 +1,11 @@
 package io.isochron.engine;
 
+import io.isochron.core.error.SqlState;
+
+import java.lang.foreign.MemorySegment;
+
+import org.jspecify.annotations.Nullable;
+
 import io.isochron.core.disk.Disk;
 
 /** Makes an engine known to {@link java.util.ServiceLoader}. */
@@ -22,4 +28,19 @@ public interface EngineProvider {
    * @param memoryBytes how much memory it may keep, on and off the heap, over all its copies
    */
   Engine open(Disk disk, long memoryBytes);
+
+  /** The same beside a gateway, for which it may keep its rows so as to give a {@link Copy#layout}. */
+  default Engine openShared(Disk disk, long memoryBytes) {
+    return open(disk, memoryBytes);
+  }
+
+  /**
+   * Reads a copy of this engine from another process.
+   *
+   * @param earlier the copy whose parts were known when the layout was asked for
+   */
+  default MappedCopy map(
+      MemorySegment memory, MappedCopy.Layout layout, @Nullable MappedCopy earlier) {
+    throw SqlState.NOT_SUPPORTED.error("the engine " + name() + " shares no memory");
+  }
 }

@@ -1,5 +1,7 @@
 package io.isochron.nodeapi;
 
+import io.isochron.engine.MappedCopy;
+
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.run.Done;
 import io.isochron.core.schema.Schema;
@@ -18,6 +20,12 @@ import java.util.List;
 public final class ReadCalls {
   public static final Method<Lookup, Rows> LOOKUP =
       Method.of("lookup", Lane.LOOKUP, Lookup.class, Rows.class);
+
+  /** Where a copy's rows lie in its node's memory. Waits {@link #LAYOUT_PATIENCE} for an apply. */
+  public static final Method<LayoutOf, MappedCopy.Layout> LAYOUT =
+      Method.of("layout", Lane.BULK, LayoutOf.class, MappedCopy.Layout.class);
+
+  public static final Duration LAYOUT_PATIENCE = Duration.ofSeconds(2);
 
   /** Starts a scan, and waits for its first page as {@link #NEXT_PAGE} does. */
   public static final Method<OpenScan, Pages> OPEN_SCAN =
@@ -63,6 +71,8 @@ public final class ReadCalls {
    * @param nextBytes the size of the first row that did not fit, or 0
    */
   public record Rows(List<StoredRow> rows, int nextBytes) {}
+
+  public record LayoutOf(CopyId copy, long needed, long[] knownParts) {}
 
   public record OpenScan(CopyId copy, long needed, Scan scan, Program program) {}
 

@@ -232,7 +232,10 @@ final class SimCluster {
     Engine engine =
         plant.in(
             node.engine()
-                .open(WriteBackDisk.over(disk.folder("engine"), WRITE_BACK_BYTES), 256 << 20));
+                .openShared(WriteBackDisk.over(disk.folder("engine"), WRITE_BACK_BYTES), 256 << 20));
+    if (engine.memory().isPresent()) {
+      node.freeMemory = engine::close;
+    }
     HostSettings settings =
         new HostSettings(
             random.nextInt(4) == 0 ? 150 : 0,

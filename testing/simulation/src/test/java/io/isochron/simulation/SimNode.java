@@ -20,6 +20,7 @@ final class SimNode {
   final Node member;
   final SimDisk disk;
   SimProcess process;
+  Runnable freeMemory = () -> {};
   boolean paused;
   Duration clockError = Duration.ZERO;
 
@@ -76,6 +77,7 @@ final class SimNode {
   void crash(SimDisk.Crash kind) {
     if (process != null) {
       process.kill();
+      freeMemory.run();
     }
     disk.crash(kind);
   }

@@ -47,7 +47,9 @@ public final class Linux {
   private static final int READ_ONLY = 0;
   private static final int FADV_WILLNEED = 3;
   private static final int FADV_DONTNEED = 4;
+  private static final int MADV_REMOVE = 9;
   private static final int MADV_HUGEPAGE = 14;
+  private static final int MADV_POPULATE_WRITE = 23;
   private static final int CLOCK_MONOTONIC_RAW = 4;
   private static final int MFD_CLOEXEC = 1;
   private static final int PTHREAD_PROCESS_SHARED = 1;
@@ -109,6 +111,23 @@ public final class Linux {
     // Faulting the pages in from C holds up no safepoint.
     invoke(C.FILL, mapped, 0, bytes);
     return mapped.reinterpret(bytes, arena, memory -> call(C.UNMAP, memory, bytes));
+  }
+
+  /**
+   * Makes pages ready for writing, at half the cost of a fault for each. It takes them in steps,
+   * since no thread can map memory meanwhile.
+   */
+  static void populate(MemorySegment pages) {
+    call(C.ADVISE, pages, pages.byteSize(), MADV_HUGEPAGE);
+    long step = NativeMemory.HUGE_PAGE_BYTES / 4;
+    for (long at = 0; at < pages.byteSize(); at += step) {
+      call(C.ADVISE, pages.asSlice(at), Math.min(step, pages.byteSize() - at), MADV_POPULATE_WRITE);
+    }
+  }
+
+  /** Frees pages of shared memory, which then read as zeros in every process. */
+  static void discardShared(MemorySegment pages) {
+    call(C.ADVISE, pages, pages.byteSize(), MADV_REMOVE);
   }
 
   /** Frees those of a file's cached pages that are on disk. */

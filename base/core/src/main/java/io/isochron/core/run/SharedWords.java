@@ -26,7 +26,6 @@ import org.slf4j.LoggerFactory;
  * the process dies, and before it frees the process's ports and file locks.
  */
 public final class SharedWords {
-  private static final Logger LOG = LoggerFactory.getLogger(SharedWords.class);
   private static final VarHandle WORD = JAVA_LONG.varHandle();
   private static final long BYTES = 4096;
 
@@ -36,13 +35,6 @@ public final class SharedWords {
   private static final long MUTEX_WHILE_HELD = 64;
   private static final long FIRST_WORD = 72;
 
-  /** An open file of a process. Its random id tells it from any file on another machine. */
-  public record Name(long process, int descriptor, UUID id) {
-    private Path path() {
-      return Path.of("/proc", String.valueOf(process), "fd", String.valueOf(descriptor));
-    }
-  }
-
   private final MemorySegment page;
 
   private SharedWords(MemorySegment page) {
@@ -50,21 +42,8 @@ public final class SharedWords {
   }
 
   /** Empty unless the writer runs on this machine, as a process that this one may look at. */
-  public static Optional<SharedWords> open(Name name) {
-    try {
-      if (!Files.readSymbolicLink(name.path()).toString().contains(name.id.toString())) {
-        return Optional.empty();
-      }
-      try (FileChannel file = FileChannel.open(name.path(), READ)) {
-        // The descriptor may have been closed and used again before it was opened here.
-        return Files.readSymbolicLink(name.path()).toString().contains(name.id.toString())
-            ? Optional.of(new SharedWords(file.map(MapMode.READ_ONLY, 0, BYTES, Arena.ofAuto())))
-            : Optional.empty();
-      }
-    } catch (IOException e) {
-      LOG.debug("{} cannot be read from here: {}", name, e.toString());
-      return Optional.empty();
-    }
+  public static Optional<SharedWords> open(MemoryFile.Name name) {
+    return name.map(Arena.ofAuto()).map(SharedWords::new);
   }
 
   /** Words count from 0, and start as 0. */
@@ -83,35 +62,21 @@ public final class SharedWords {
 
   /** The writing end. */
   public static final class Writer implements AutoCloseable {
-    private final Name name;
+    private final MemoryFile file;
     private final MemorySegment page;
     private final CompletableFuture<Boolean> held = new CompletableFuture<>();
     private final CompletableFuture<Boolean> closing = new CompletableFuture<>();
     private final CompletableFuture<Boolean> released = new CompletableFuture<>();
 
-    private Writer(Name name, MemorySegment page) {
-      this.name = name;
-      this.page = page;
+    private Writer(MemoryFile file) {
+      this.file = file;
+      page = file.memory();
+      Thread.ofPlatform().daemon().name("shared-words").start(this::hold);
     }
 
     /** Empty where the system has no such memory or no such mutex. */
     public static Optional<Writer> create() {
-      UUID id = UUID.randomUUID();
-      int descriptor = Linux.IS_RUNNING ? Linux.createMemoryFile("isochron-" + id) : -1;
-      if (descriptor < 0) {
-        return Optional.empty();
-      }
-      Name name = new Name(ProcessHandle.current().pid(), descriptor, id);
-      try (FileChannel file =
-          FileChannel.open(Path.of("/proc/self/fd/" + descriptor), READ, WRITE)) {
-        Writer writer = new Writer(name, file.map(MapMode.READ_WRITE, 0, BYTES, Arena.ofAuto()));
-        Thread.ofPlatform().daemon().name("shared-words").start(writer::hold);
-        return writer.held.join() ? Optional.of(writer) : Optional.empty();
-      } catch (IOException e) {
-        LOG.debug("No memory can be shared: {}", e.toString());
-        Linux.close(descriptor);
-        return Optional.empty();
-      }
+      return MemoryFile.create(BYTES).map(Writer::new).filter(writer -> writer.held.join());
     }
 
     /** A mutex belongs to a thread, so one does nothing else. */
@@ -122,13 +87,13 @@ public final class SharedWords {
         closing.join();
         Linux.releaseMutex(page);
       }
-      Linux.close(name.descriptor);
+      file.close();
       held.complete(false);
       released.complete(true);
     }
 
-    public Name name() {
-      return name;
+    public MemoryFile.Name name() {
+      return file.name();
     }
 
     /** Once this returns, every reader sees at least this value. */

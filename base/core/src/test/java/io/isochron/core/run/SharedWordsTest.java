@@ -40,10 +40,10 @@ class SharedWordsTest {
   @Test
   void aNameFromAnotherMachineOpensNothingThoughItsNumbersMatch() {
     try (SharedWords.Writer writer = SharedWords.Writer.create().orElseThrow()) {
-      SharedWords.Name here = writer.name();
+      MemoryFile.Name here = writer.name();
       assertThat(
               SharedWords.open(
-                  new SharedWords.Name(here.process(), here.descriptor(), UUID.randomUUID())))
+                  new MemoryFile.Name(here.process(), here.descriptor(), UUID.randomUUID())))
           .isEmpty();
     }
   }
@@ -69,7 +69,7 @@ class SharedWordsTest {
               .split(" ", -1);
       SharedWords words =
           SharedWords.open(
-                  new SharedWords.Name(
+                  new MemoryFile.Name(
                       child.pid(), Integer.parseInt(said[1]), UUID.fromString(said[2])))
               .orElseThrow();
       assertThat(words.get(1)).isEqualTo(42);

@@ -2,6 +2,7 @@ package io.isochron.catalog.client;
 
 import io.isochron.catalog.wire.Beacon;
 import io.isochron.catalog.wire.Standing;
+import io.isochron.core.run.MemoryFile;
 import io.isochron.core.run.SharedWords;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +33,7 @@ final class Beacons {
     }
   }
 
-  private record Tried(SharedWords.Name name, Optional<Beacon.View> view) {}
+  private record Tried(MemoryFile.Name name, Optional<Beacon.View> view) {}
 
   private final Map<String, Tried> byMember = new ConcurrentHashMap<>();
 
@@ -52,7 +53,7 @@ final class Beacons {
   }
 
   private Optional<Beacon.View> viewOf(Standing answer) {
-    SharedWords.Name name = answer.beacon();
+    MemoryFile.Name name = answer.beacon();
     if (name == null) {
       return Optional.empty();
     }

@@ -1,5 +1,6 @@
 package io.isochron.catalog.wire;
 
+import io.isochron.core.run.MemoryFile;
 import io.isochron.core.run.SharedWords;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,7 @@ public final class Beacon implements AutoCloseable {
     return IS_OFF ? NONE : new Beacon(SharedWords.Writer.create().orElse(null));
   }
 
-  public SharedWords.@Nullable Name name() {
+  public MemoryFile.@Nullable Name name() {
     return words == null ? null : words.name();
   }
 

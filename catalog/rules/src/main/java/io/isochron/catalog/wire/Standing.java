@@ -1,5 +1,6 @@
 package io.isochron.catalog.wire;
 
+import io.isochron.core.run.MemoryFile;
 import io.isochron.core.run.SharedWords;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -21,7 +22,7 @@ public record Standing(
     @Nullable Lead lead,
     long stateIndex,
     long readIndex,
-    SharedWords.@Nullable Name beacon) {
+    MemoryFile.@Nullable Name beacon) {
 
   /** A leader's commit index, and the latest voters in its log. */
   public record Lead(long committed, Electorate voters) {}

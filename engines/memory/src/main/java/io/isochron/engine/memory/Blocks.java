@@ -1,5 +1,9 @@
 package io.isochron.engine.memory;
 
+import java.security.SecureRandom;
+
+import java.lang.invoke.VarHandle;
+
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.SqlState;
 import java.lang.foreign.MemorySegment;
@@ -14,8 +18,22 @@ import java.util.function.BooleanSupplier;
  */
 final class Blocks {
   private static final int MOST_HEAP_BYTES = 2 << 10;
-  private static final ValueLayout.OfLong WORD =
+  static final ValueLayout.OfLong WORD =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+  /** No client can guess a stamp, and so none can write a row that passes for one. */
+  private static final SecureRandom STAMPS = new SecureRandom();
+
+  /**
+   * Where another process finds the bytes.
+   *
+   * @param inline the bytes themselves, if there are no blocks
+   */
+  record Place(int blockBits, int[] blocks, long stampAt, byte[] inline) {
+    boolean isInline() {
+      return blocks.length == 0;
+    }
+  }
 
   private final OffHeap memory;
   private BooleanSupplier makeRoom;
@@ -24,6 +42,9 @@ final class Blocks {
   private int count;
   private long size;
   private long chargedBytes;
+
+  /** Names finished bytes in shared memory, and is their last word until they are freed. */
+  private long stamp;
 
   /** If the budget has no room, it calls {@code makeRoom} until that says there is none to make. */
   Blocks(OffHeap memory, BooleanSupplier makeRoom) {
@@ -101,7 +122,27 @@ final class Blocks {
 
   /** Ends the appending, and lets go of whatever {@code makeRoom} refers to. */
   void finish() {
+    long drawn = memory.shared == null ? 0 : STAMPS.nextLong() | 1;
+    if (areShared()) {
+      byte[] last = new byte[((int) -size & Long.BYTES - 1) + Long.BYTES];
+      Bytes.setLong(last, last.length - Long.BYTES, drawn);
+      append(last, 0, last.length);
+    }
+    stamp = drawn;
     makeRoom = () -> false;
+  }
+
+  /** Whether other processes read these bytes in place. */
+  boolean areShared() {
+    return memory.shared != null && count > 0;
+  }
+
+  long stamp() {
+    return stamp;
+  }
+
+  Place place() {
+    return new Place(memory.blockBits, Arrays.copyOf(blocks, count), size - Long.BYTES, few);
   }
 
   /** Eight bytes that lie within one cache line. */
@@ -140,6 +181,11 @@ final class Blocks {
   }
 
   void free() {
+    if (stamp != 0 && areShared()) {
+      int last = blocks[count - 1];
+      memory.slabOf(last).set(WORD, offset(last, size - Long.BYTES), 0);
+      VarHandle.fullFence();
+    }
     memory.giveBack(blocks, count);
     memory.tryCharge(-chargedBytes);
     count = 0;

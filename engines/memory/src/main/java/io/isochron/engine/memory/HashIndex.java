@@ -17,9 +17,9 @@ import java.util.Arrays;
  *
  * @param rowsAt where the rows begin among the run's bytes
  * @param places for each frame, where its rows begin after that, above where it is in the next
- * @param frames the {@link FlatFrame}s
+ * @param frames the {@link FlatFrame}s. In shared memory they also follow the buckets.
  */
-record HashIndex(long rowsAt, long bucketsAt, int buckets, long[] places, byte[] frames) {
+record HashIndex(long rowsAt, long bucketsAt, int buckets, long[] places, int frameBytes, byte[] frames) {
   static final int BUCKET_BYTES = 64;
 
   private static final int OFFSET_BITS = 22;
@@ -38,7 +38,7 @@ record HashIndex(long rowsAt, long bucketsAt, int buckets, long[] places, byte[]
 
   long nextBucket(long bucket) {
     long next = bucket + BUCKET_BYTES;
-    return next == bucketsAt + (long) BUCKET_BYTES * buckets ? bucketsAt : next;
+    return next == framesAt() ? bucketsAt : next;
   }
 
   /** A bit for each slot that may be of a hash, given a bucket's first two words. */
@@ -59,7 +59,7 @@ record HashIndex(long rowsAt, long bucketsAt, int buckets, long[] places, byte[]
   }
 
   /** The offset of a candidate's row, or -1 if the rest of its tag is not that of the hash. */
-  static int offset(Blocks bytes, long bucket, int slot, long hash) {
+  static int offset(HashedRun bytes, long bucket, int slot, long hash) {
     // The last three bytes of a word, which so lies within the bucket.
     int rest = (int) (bytes.word(bucket + restAt(slot) + REST_BYTES - Long.BYTES) >>> 40);
     return rest >>> OFFSET_BITS == tag(hash) >>> Byte.SIZE ? rest & OFFSET_MASK : -1;
@@ -69,12 +69,33 @@ record HashIndex(long rowsAt, long bucketsAt, int buckets, long[] places, byte[]
     return BUCKET_SLOTS + REST_BYTES * slot;
   }
 
-  FlatFrame frameOf(int offset) {
+  /** The number of a row's frame. */
+  int frameOf(int offset) {
     int found = 0;
     for (int left = places.length; left > 1; left -= left / 2) {
       found += left / 2 & ~(offset - (int) (places[found + left / 2] >>> Integer.SIZE) >> 31);
     }
-    return new FlatFrame(frames, (int) places[found]);
+    return found;
+  }
+
+  FlatFrame frame(int number) {
+    return new FlatFrame(frames, frameStart(number));
+  }
+
+  int frameStart(int number) {
+    return (int) places[number];
+  }
+
+  int frameLength(int number) {
+    return (number + 1 < places.length ? frameStart(number + 1) : frameBytes) - frameStart(number);
+  }
+
+  long framesAt() {
+    return bucketsAt + (long) BUCKET_BYTES * buckets;
+  }
+
+  HashIndex withoutFrames() {
+    return new HashIndex(rowsAt, bucketsAt, buckets, places, frameBytes, Bytes.EMPTY);
   }
 
   /** Its low byte is never zero. It leaves out the top six bits, which a shard's keys share. */
@@ -145,8 +166,12 @@ record HashIndex(long rowsAt, long bucketsAt, int buckets, long[] places, byte[]
               bytes.size(),
               buckets,
               Arrays.copyOf(places.values(), places.size()),
+              frames.size(),
               frames.toArray());
       bytes.append(table, 0, BUCKET_BYTES * buckets);
+      if (bytes.areShared()) {
+        bytes.append(frames.array(), 0, frames.size());
+      }
       frames.truncate(0);
       places.truncate(0);
       keys.truncate(0);

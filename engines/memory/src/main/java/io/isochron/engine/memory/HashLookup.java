@@ -1,5 +1,7 @@
 package io.isochron.engine.memory;
 
+import java.util.function.IntFunction;
+
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.bytes.ByteSink;
@@ -20,10 +22,12 @@ final class HashLookup {
   private final ByteSink buffer = new ByteSink(192);
   private byte[] row = new byte[GLANCE_BYTES + Frame.SLACK];
 
-  private final List<Run> runs;
+  private final int runCount;
+  private final IntFunction<HashedRun> runs;
 
-  HashLookup(List<Run> oldestFirst, long delta) {
+  HashLookup(int runCount, IntFunction<HashedRun> oldestFirst, long delta) {
     this.delta = delta;
+    this.runCount = runCount;
     runs = oldestFirst;
   }
 
@@ -35,13 +39,14 @@ final class HashLookup {
     return Arrays.asList(rows);
   }
 
-  private StoredRow find(byte[] key) {
+  StoredRow find(byte[] key) {
     long hash = Hash.of(key);
-    long prefix = ResidentRun.prefix(key);
-    for (int i = runs.size() - 1; i >= 0; i--) {
-      ResidentRun run = (ResidentRun) runs.get(i);
+    long prefix = RunIndex.prefix(key);
+    for (int i = runCount - 1; i >= 0; i--) {
+      HashedRun run = runs.apply(i);
+      RunIndex index = run.index();
       StoredRow found =
-          run.minFrom > delta ? null : find(run, run.indexOf(key, prefix, delta), key, hash);
+          index.minFrom() > delta ? null : find(run, index.indexOf(key, prefix, delta), key, hash);
       if (found != null) {
         return found;
       }
@@ -49,15 +54,14 @@ final class HashLookup {
     return StoredRow.ABSENT;
   }
 
-  private @Nullable StoredRow find(ResidentRun run, HashIndex index, byte[] key, long hash) {
-    Blocks bytes = run.bytes;
+  private @Nullable StoredRow find(HashedRun run, HashIndex index, byte[] key, long hash) {
     for (long bucket = index.firstBucket(hash); ; bucket = index.nextBucket(bucket)) {
-      long low = bytes.word(bucket);
-      long high = bytes.word(bucket + Long.BYTES);
+      long low = run.word(bucket);
+      long high = run.word(bucket + Long.BYTES);
       for (int slots = HashIndex.candidates(low, high, hash); slots != 0; slots &= slots - 1) {
-        int offset = HashIndex.offset(bytes, bucket, Integer.numberOfTrailingZeros(slots), hash);
+        int offset = HashIndex.offset(run, bucket, Integer.numberOfTrailingZeros(slots), hash);
         if (offset >= 0) {
-          FlatFrame frame = load(bytes, index, offset);
+          FlatFrame frame = load(run, index, offset);
           int body = frame.bodyIfKey(row, key, buffer);
           if (body >= 0) {
             // The index has only the key's newest entry.
@@ -72,13 +76,13 @@ final class HashLookup {
   }
 
   /** Reads into {@link #row}. The buckets follow the rows, so there is always enough to read. */
-  private FlatFrame load(Blocks bytes, HashIndex index, int offset) {
-    bytes.read(index.rowsAt() + offset, row, 0, GLANCE_BYTES);
-    FlatFrame frame = index.frameOf(offset);
+  private FlatFrame load(HashedRun run, HashIndex index, int offset) {
+    run.read(index.rowsAt() + offset, row, GLANCE_BYTES);
+    FlatFrame frame = run.frame(index, index.frameOf(offset));
     int size = frame.rowBytes(row);
     if (size > GLANCE_BYTES) {
       row = row.length >= size + Frame.SLACK ? row : new byte[size + Frame.SLACK];
-      bytes.read(index.rowsAt() + offset, row, 0, size);
+      run.read(index.rowsAt() + offset, row, size);
     }
     return frame;
   }

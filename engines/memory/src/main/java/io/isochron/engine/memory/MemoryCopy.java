@@ -1,5 +1,9 @@
 package io.isochron.engine.memory;
 
+import org.jspecify.annotations.Nullable;
+
+import io.isochron.engine.MappedCopy;
+
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
@@ -154,6 +158,12 @@ final class MemoryCopy implements Copy {
   @Override
   public boolean looksUpInMemory(long delta) {
     return resident.isWholeAt(delta);
+  }
+
+  @Override
+  public MappedCopy.@Nullable Layout layout(long[] known) {
+    long applied = runs.applied();
+    return resident.layout(applied, known);
   }
 
   @Override

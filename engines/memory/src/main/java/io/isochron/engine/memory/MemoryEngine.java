@@ -1,5 +1,11 @@
 package io.isochron.engine.memory;
 
+import java.lang.foreign.MemorySegment;
+
+import io.isochron.engine.MappedCopy;
+
+import org.jspecify.annotations.Nullable;
+
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.disk.Disk;
 import io.isochron.engine.Copy;
@@ -24,11 +30,11 @@ public final class MemoryEngine extends FolderEngine {
   private final RunCopy.Design design;
   private final Residents residents;
 
-  private MemoryEngine(Disk disk, long memoryBytes) {
+  private MemoryEngine(Disk disk, long memoryBytes, boolean shared) {
     super(disk);
     long heapBytes = memoryBytes / 32;
     design = new RunCopy.Design(new RunMemory(heapBytes), PAGING, POLICY);
-    residents = new Residents(memoryBytes - heapBytes, heapBytes / 4);
+    residents = new Residents(new OffHeap(memoryBytes - heapBytes, shared), heapBytes / 4);
   }
 
   @Override
@@ -76,7 +82,18 @@ public final class MemoryEngine extends FolderEngine {
 
     @Override
     public Engine open(Disk disk, long memoryBytes) {
-      return new MemoryEngine(disk, memoryBytes);
+      return new MemoryEngine(disk, memoryBytes, false);
+    }
+
+    @Override
+    public Engine openShared(Disk disk, long memoryBytes) {
+      return new MemoryEngine(disk, memoryBytes, true);
+    }
+
+    @Override
+    public MappedCopy map(
+        MemorySegment memory, MappedCopy.Layout layout, @Nullable MappedCopy earlier) {
+      return MappedRuns.of(memory, layout, (MappedRuns) earlier);
     }
   }
 }

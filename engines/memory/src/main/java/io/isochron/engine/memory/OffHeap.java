@@ -1,5 +1,9 @@
 package io.isochron.engine.memory;
 
+import java.util.concurrent.ConcurrentHashMap;
+
+import io.isochron.core.run.MemoryFile;
+
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.run.NativeMemory;
@@ -28,12 +32,22 @@ final class OffHeap {
   /** A budget has at least this many blocks, since each run wastes half of one. */
   private static final int LEAST_BLOCKS = 1 << 17;
 
+  /** Threads that find no free block at the same moment each add a slab. */
+  private static final long MOST_SPARE_SLABS = 1024;
+
   /** A block's size, as a power of two. */
   final int blockBits;
 
   private final long budget;
+
+  /** Holds every block at the place of its number. Null if no other process is to read them. */
+  final @Nullable MemoryFile shared;
+
+  /** The slabs that exist, or are being made or given back. */
+  private final BitSet numbered = new BitSet();
+
   private volatile @Nullable MemorySegment[] slabs = new MemorySegment[0];
-  private final Map<Integer, Arena> arenas = new HashMap<>();
+  private final Map<Integer, Arena> arenas = new ConcurrentHashMap<>();
   private final BitSet free = new BitSet();
   private int freeCount;
   private boolean closed;
@@ -41,10 +55,16 @@ final class OffHeap {
   /** The blocks that are taken, and what their runs keep on the heap. */
   private volatile long usedBytes;
 
-  OffHeap(long budget) {
+  OffHeap(long budget, boolean isShared) {
     this.budget = budget;
     int blockBytes = Math.clamp(budget / LEAST_BLOCKS, LEAST_BLOCK_BYTES, MOST_BLOCK_BYTES);
     blockBits = Integer.numberOfTrailingZeros(Integer.highestOneBit(blockBytes));
+    long mostBytes = budget + MOST_SPARE_SLABS * slabBytes();
+    shared = isShared ? MemoryFile.create(mostBytes).orElse(null) : null;
+  }
+
+  private long slabBytes() {
+    return (long) SLAB_BLOCKS << blockBits;
   }
 
   long budget() {
@@ -104,10 +124,16 @@ final class OffHeap {
   @SuppressWarnings("MustBeClosedChecker") // The arena is closed when its slab is given back.
   private void addSlab() {
     Arena arena = Arena.ofShared();
-    MemorySegment slab = NativeMemory.allocate((long) SLAB_BLOCKS << blockBits, arena);
+    int number;
     synchronized (this) {
-      int number = Arrays.asList(slabs).indexOf(null);
-      number = number < 0 ? slabs.length : number;
+      number = numbered.nextClearBit(0);
+      numbered.set(number);
+    }
+    MemorySegment slab =
+        shared == null
+            ? NativeMemory.allocate(slabBytes(), arena)
+            : shared.commit(number * slabBytes(), slabBytes(), arena);
+    synchronized (this) {
       @Nullable MemorySegment[] all = Arrays.copyOf(slabs, Math.max(slabs.length, number + 1));
       all[number] = slab;
       slabs = all;
@@ -133,12 +159,16 @@ final class OffHeap {
 
   /** Gives empty slabs back to the system, while more are idle than the next writes may need. */
   void trim() {
-    for (Arena arena; (arena = removeSpareSlab()) != null; ) {
-      arena.close();
+    for (int number; (number = removeSpareSlab()) >= 0; ) {
+      requireNonNull(arenas.remove(number)).close();
+      synchronized (this) {
+        numbered.clear(number); // Only now, since closing wipes the pages at that number.
+      }
     }
   }
 
-  private synchronized @Nullable Arena removeSpareSlab() {
+  /** Its number, or -1. */
+  private synchronized int removeSpareSlab() {
     long kept = closed ? 0 : (usedBytes / 4 >> blockBits) + SLAB_BLOCKS;
     for (int number = slabs.length - 1; number >= 0 && freeCount - SLAB_BLOCKS >= kept; number--) {
       int first = number * SLAB_BLOCKS;
@@ -146,15 +176,18 @@ final class OffHeap {
         free.clear(first, first + SLAB_BLOCKS);
         freeCount -= SLAB_BLOCKS;
         slabs[number] = null;
-        return arenas.remove(number);
+        return number;
       }
     }
-    return null;
+    return -1;
   }
 
   /** Frees the idle slabs, and from now on each slab as it empties. */
   synchronized void close() {
     closed = true;
     trim();
+    if (shared != null) {
+      shared.close();
+    }
   }
 }

@@ -1,5 +1,9 @@
 package io.isochron.engine.memory;
 
+import io.isochron.core.run.MemoryFile;
+
+import io.isochron.engine.MappedCopy;
+
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
@@ -179,7 +183,24 @@ final class ResidentRows {
    * Rows that were current at a delta. One that is absent may have been forgotten. Null if evicted.
    */
   @Nullable List<StoredRow> lookup(long delta, BytesVector keys) {
-    return tree.read(runs -> new HashLookup(runs.current(), delta).of(keys));
+    return tree.read(
+        runs -> {
+          List<Run> current = runs.current();
+          return new HashLookup(current.size(), i -> (ResidentRun) current.get(i), delta).of(keys);
+        });
+  }
+
+  /** Null unless every row of that delta is in shared memory. */
+  MappedCopy.@Nullable Layout layout(long delta, long[] known) {
+    MemoryFile shared = residents.memory.shared;
+    if (shared == null) {
+      return null;
+    }
+    byte[] parts = tree.read(runs -> MappedRuns.describe(runs.current(), known));
+    // A merge forgets its deltas before it takes effect.
+    return parts != null && isWholeAt(delta)
+        ? new MappedCopy.Layout(shared.name(), delta, parts)
+        : null;
   }
 
   /** Null if some of its versions are not here. */

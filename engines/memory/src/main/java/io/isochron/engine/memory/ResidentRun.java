@@ -1,5 +1,7 @@
 package io.isochron.engine.memory;
 
+import io.isochron.engine.rows.packing.FlatFrame;
+
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.disk.BlockRef;
 import io.isochron.core.run.BufferPool;
@@ -19,51 +21,39 @@ import org.jspecify.annotations.Nullable;
 /**
  * A run in native memory. Lookups go by {@link HashIndex}, and ranges of keys by its small pages.
  */
-final class ResidentRun extends Run {
+final class ResidentRun extends Run implements HashedRun {
   private static final int PAGE_BYTES = 4 << 10;
   private static final int OBJECT_BYTES = 768;
 
   final Blocks bytes;
 
-  /** As in the footer, which a lookup would have to fetch. */
-  final long minFrom;
-
   private final List<Section> sections;
-
-  /** The first key of each index, and the {@link #prefix} of each. */
-  private final BlockIndex ranges;
-
-  private final long[] prefixes;
-  private final HashIndex[] indexes;
+  private final RunIndex index;
 
   private ResidentRun(Footer footer, Builder built) {
     super(footer);
     bytes = built.bytes;
-    minFrom = footer.minFrom();
     sections = built.sections;
-    ranges = built.ranges.take();
-    indexes = built.indexes.toArray(HashIndex[]::new);
-    prefixes = new long[indexes.length];
-    Arrays.setAll(prefixes, i -> prefix(ranges.key(i)));
+    index = RunIndex.of(footer.minFrom(), built.ranges.take(), built.indexes);
   }
 
   long memoryBytes() {
     return bytes.memoryBytes();
   }
 
-  /** A key's first 63 bits, so that the sign of a difference compares two. */
-  static long prefix(byte[] key) {
-    return Bytes.prefix(key, 0, key.length) >>> 1;
+  @Override
+  public RunIndex index() {
+    return index;
   }
 
-  /** The index that has a key's last entry at or before a delta, if any has. */
-  HashIndex indexOf(byte[] key, long prefix, long delta) {
-    int found = 0;
-    for (int left = prefixes.length; left > 1; left -= left / 2) {
-      found += left / 2 & ~(int) (prefix - prefixes[found + left / 2] >> 63);
-    }
-    boolean sure = found == 0 || prefixes[found] != prefix;
-    return indexes[sure ? found : Math.max(0, ranges.floor(key, delta))];
+  @Override
+  public long word(long position) {
+    return bytes.word(position);
+  }
+
+  @Override
+  public FlatFrame frame(HashIndex of, int number) {
+    return of.frame(number);
   }
 
   @Override
@@ -74,6 +64,11 @@ final class ResidentRun extends Run {
   @Override
   protected Section section(int index, boolean worthKeeping) {
     return sections.get(index);
+  }
+
+  @Override
+  public void read(long position, byte[] into, int length) {
+    bytes.read(position, into, 0, length);
   }
 
   @Override

@@ -23,9 +23,9 @@ final class Residents {
   private final Set<ResidentRows> all = new LinkedHashSet<>();
   private int copies;
 
-  Residents(long budget, long spareHeapBytes) {
+  Residents(OffHeap memory, long spareHeapBytes) {
     indexBuilders = new BufferPool<>(spareHeapBytes);
-    memory = new OffHeap(budget);
+    this.memory = memory;
   }
 
   /** Makes a place for the current rows of a copy. */

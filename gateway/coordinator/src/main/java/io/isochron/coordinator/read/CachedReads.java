@@ -1,5 +1,7 @@
 package io.isochron.coordinator.read;
 
+import io.isochron.nodeapi.Peers;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -47,15 +49,17 @@ public final class CachedReads {
   private final Catalog catalog;
   private final Scheduler scheduler;
   private final ChangedKeys changes = new ChangedKeys();
+  private final LocalCopies local;
   private final RowCache<StoredRow> byKey;
   private final RowCache<Optional<List<KeyedRow>>> byRange;
   private final AtomicBoolean refreshDue = new AtomicBoolean();
 
   /** Keeps at most so many bytes. */
-  CachedReads(Reads reads, Catalog catalog, Network network, Scheduler scheduler, long bytes) {
+  CachedReads(Reads reads, Peers peers, Network network, long bytes) {
     this.reads = reads;
-    this.catalog = catalog;
-    this.scheduler = scheduler;
+    catalog = peers.catalog();
+    scheduler = peers.scheduler();
+    local = new LocalCopies(peers);
     byKey =
         new RowCache<>(
             bytes / 3 * 2, row -> row.values().length, changes, scheduler, this::refreshSoon);
@@ -63,6 +67,7 @@ public final class CachedReads {
     network.serve(
         HealthCalls.CLEAR_CACHE,
         _ -> {
+          local.clear();
           byKey.clear();
           byRange.clear();
           return completedFuture(Done.DONE);
@@ -75,13 +80,25 @@ public final class CachedReads {
     if (bypasses(table, delta, options)) {
       return reads.lookup(table, delta, key, options);
     }
+    int shard = table.sharding().of(key);
+    StoredRow stored = local.find(table, shard, delta, key, changes);
+    if (stored != null) {
+      StoredRow row = Backfill.fill(stored, table.backfillsAt(delta));
+      if (row.values().length <= ReplyRoom.LIGHT.mostBytes()) {
+        return completedFuture(row);
+      }
+    }
     return byKey.get(
         table,
         delta,
         key,
-        List.of(table.sharding().of(key)),
+        List.of(shard),
         ChangedKeys.slotOf(table, key),
-        () -> reads.lookup(table, delta, key, options));
+        () -> {
+          CompletableFuture<StoredRow> row = reads.lookup(table, delta, key, options);
+          local.missed(table, shard, delta);
+          return row;
+        });
   }
 
   /**
@@ -146,6 +163,7 @@ public final class CachedReads {
    */
   private void refresh() {
     CatalogState state = catalog.state();
+    local.keepOnly(state.tables().keySet());
     changes.keepOnly(state.tables().keySet());
     outdated(state)
         .forEach(

@@ -1,5 +1,9 @@
 package io.isochron.host.read;
 
+import io.isochron.core.error.SqlState;
+
+import io.isochron.engine.MappedCopy;
+
 import io.isochron.catalog.Catalog;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.run.Scheduler;
@@ -43,6 +47,22 @@ public final class LookupServer {
     new RangeServer(catalog, scheduler, copies, views).serve(network);
     network.serve(
         ReadCalls.LOOKUP, request -> views.onceHeardOf(request.needed(), () -> lookUp(request)));
+    network.serve(
+        ReadCalls.LAYOUT,
+        request ->
+            views.onceHeardOf(request.needed(), () -> scheduler.spawn(() -> layout(request))));
+  }
+
+  private MappedCopy.Layout layout(ReadCalls.LayoutOf request) {
+    copies.awaitApplied(
+        request.copy(), request.needed(), scheduler.deadline(ReadCalls.LAYOUT_PATIENCE));
+    try (CopyHandle handle = copies.acquire(request.copy())) {
+      MappedCopy.Layout layout = handle.copy().layout(request.knownParts());
+      if (layout == null || layout.delta() < request.needed()) {
+        throw SqlState.UNAVAILABLE.error("its copy does not have that change in shared memory");
+      }
+      return layout;
+    }
   }
 
   private CompletableFuture<ReadCalls.Rows> lookUp(ReadCalls.Lookup request) {

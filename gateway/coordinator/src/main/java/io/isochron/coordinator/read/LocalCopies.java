@@ -1,0 +1,150 @@
+package io.isochron.coordinator.read;
+
+import io.isochron.core.error.SqlState;
+
+import java.lang.foreign.MemorySegment;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.state.Change;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Shard;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.StoredRow;
+import io.isochron.core.run.Futures;
+import io.isochron.engine.CopyId;
+import io.isochron.engine.EngineProvider;
+import io.isochron.engine.MappedCopy;
+import io.isochron.nodeapi.Peers;
+import io.isochron.nodeapi.ReadCalls;
+import io.isochron.nodeapi.Route;
+import java.util.List;
+import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks keys up in the memory engine's copies on this machine, without waking their nodes. For each
+ * shard that is read often it fetches the copy's layout, which serves every key that has not
+ * changed since. Thread-safe.
+ */
+final class LocalCopies {
+  private static final String ENGINE = Route.FOR_KEYS.getFirst();
+
+  /** A layout is fetched once so many lookups have gone to a node for want of it... */
+  private static final int FEWEST_MISSES = 8;
+
+  /** ...or, doubling up to this many, as long as there has been none to have. */
+  private static final int MOST_MISSES = 2048;
+
+  private record View(MappedCopy copy, long delta, long fetchedAt) {}
+
+  private static final class Local {
+    volatile @Nullable View view;
+
+    /** The thread that brings it to zero fetches, and has the fields below until it is reset. */
+    final AtomicInteger missesLeft = new AtomicInteger(FEWEST_MISSES);
+
+    int patience = FEWEST_MISSES;
+    int turn;
+  }
+
+  private final Peers peers;
+  private final Mappings mappings;
+  private final Map<CopyId, Local> shards = new ConcurrentHashMap<>();
+  private final @Nullable EngineProvider engine =
+      ServiceLoader.load(EngineProvider.class).stream()
+          .map(ServiceLoader.Provider::get)
+          .filter(provider -> provider.name().equals(ENGINE))
+          .findFirst()
+          .orElse(null);
+
+  LocalCopies(Peers peers) {
+    this.peers = peers;
+    mappings = new Mappings(peers.scheduler());
+  }
+
+  /** A key's stored row at a delta, or null if a node must be asked. */
+  @Nullable StoredRow find(Table table, int shard, long delta, byte[] key, ChangedKeys changes) {
+    Local local = shards.get(new CopyId(table.id(), shard));
+    View view = local == null ? null : local.view;
+    return view != null
+            && view.delta <= delta
+            && peers.scheduler().nanoTime() - view.fetchedAt < RowCache.LONGEST_KEPT.toNanos()
+            && changes.areUnchanged(table, shard, ChangedKeys.slotOf(table, key), view.delta, delta)
+        ? view.copy.find(key)
+        : null;
+  }
+
+  /** Notes that a lookup goes to a node. */
+  void missed(Table table, int shard, long delta) {
+    if (engine == null || !table.copies().contains(ENGINE)) {
+      return;
+    }
+    CopyId id = new CopyId(table.id(), shard);
+    Local local = shards.computeIfAbsent(id, _ -> new Local());
+    View view = local.view;
+    if ((view == null || view.delta <= delta) && local.missesLeft.decrementAndGet() == 0) {
+      fetch(id, lastStaged(table.shards().get(shard)), local);
+    }
+  }
+
+  /** {@link ChangedKeys} knows the keys of the changes after this one. */
+  private static long lastStaged(Shard shard) {
+    for (Change change : shard.pending().reversed()) {
+      if (change.rows() == null) {
+        return change.delta();
+      }
+    }
+    return shard.released();
+  }
+
+  private void fetch(CopyId id, long needed, Local local) {
+    List<Node> holders = Peers.holders(peers.catalog().state(), id);
+    holders.removeIf(node -> !node.role().equals(ENGINE) || !node.up());
+    if (holders.isEmpty()) {
+      local.missesLeft.set(local.patience);
+      return;
+    }
+    Node node = holders.get(Math.floorMod(local.turn, holders.size()));
+    View before = local.view;
+    MappedCopy earlier = before == null ? null : before.copy;
+    long began = peers.scheduler().nanoTime();
+    ReadCalls.LayoutOf request =
+        new ReadCalls.LayoutOf(id, needed, earlier == null ? new long[0] : earlier.partIds());
+    Futures.when(
+        peers
+            .call(node, ReadCalls.LAYOUT, request, ReadCalls.LAYOUT_PATIENCE.multipliedBy(5))
+            .thenApply(layout -> peers.scheduler().contain(() -> view(layout, earlier, began))),
+        view -> {
+          local.view = view;
+          local.patience = FEWEST_MISSES;
+          local.missesLeft.set(local.patience);
+        },
+        _ -> {
+          local.turn++;
+          local.patience = Math.min(2 * local.patience, MOST_MISSES);
+          local.missesLeft.set(local.patience);
+        });
+  }
+
+  private View view(MappedCopy.Layout layout, @Nullable MappedCopy earlier, long fetchedAt) {
+    MemorySegment memory =
+        mappings
+            .of(layout.memory())
+            .orElseThrow(() -> SqlState.UNAVAILABLE.error("the copy is on another machine"));
+    return new View(requireNonNull(engine).map(memory, layout, earlier), layout.delta(), fetchedAt);
+  }
+
+  /** Forgets the shards of all other tables. */
+  void keepOnly(Set<Integer> tables) {
+    shards.keySet().removeIf(shard -> !tables.contains(shard.table()));
+  }
+
+  void clear() {
+    shards.clear();
+  }
+}
