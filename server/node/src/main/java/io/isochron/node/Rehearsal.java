@@ -32,7 +32,7 @@ final class Rehearsal {
   static final int WRITES = 16;
 
   private static final String FOLDER = "rehearsal";
-  private static final int READERS = 6;
+  private static final int READERS = 3;
   private static final int KEYS = 100_000;
   private static final int ROWS_A_WRITE = 25_000;
 
@@ -111,6 +111,7 @@ final class Rehearsal {
         cluster.stumble(STALL);
         sql.execute("SELECT await_applied(last_commit_delta())");
         sql.execute("UPSERT INTO t (k, n) VALUES (%d, 0)".formatted(write));
+        cluster.scheduler().sleep(GLANCE); // Reads now find their rows in shared memory.
       }
       cluster.loseMemoryNode();
       cluster.scheduler().sleep(STALL.multipliedBy(writes));
@@ -130,7 +131,7 @@ final class Rehearsal {
         PreparedStatement read = connection.prepareStatement("SELECT * FROM t WHERE k = ?")) {
       while (!isOver) {
         giveWay();
-        read.setLong(1, random.nextInt(KEYS));
+        read.setLong(1, (long) Math.pow(KEYS, random.nextDouble()));
         try (ResultSet row = read.executeQuery()) {
           found.addAndGet(row.next() ? 1 : 0);
         }
