@@ -1,5 +1,11 @@
 package io.isochron.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+
+import org.junit.jupiter.params.ParameterizedTest;
+
+import java.util.function.Predicate;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.coordinator.read.ReadOptions;
@@ -111,21 +117,52 @@ class CachedReadsTest {
   }
 
   @Test
-  void whatAFaultyCopyAnsweredIsForgottenWhenItIsFenced() {
+  void aCopyOnThisMachineIsReadInPlaceExceptForKeysThatItHasYetToChange() {
     Scene.play(
         SimCluster.ENGINES,
         scene -> {
-          scene.restart(scene.holder("memory"), new Scene.Setup(256 << 20, 0, Plant.BLIND_INDEX));
+          scene.sharesMemory = true;
+          scene.restart(scene.holder("memory"), Scene.Setup.USUAL);
           scene.clock.sleep(Duration.ofSeconds(5));
-          List<String> keys = KEYS.subList(0, 10);
+          countLookups(scene);
+          for (int round = 0; round < 3; round++) {
+            long staged = scene.upsert(KEYS, 100);
+            for (String key : KEYS.subList(0, 100)) {
+              assertThat(versionOf(scene, key, staged)).isEqualTo(staged);
+              scene.clock.sleep(Duration.ofMillis(100));
+            }
+            long small = scene.upsert(KEYS.subList(100, 101), 10);
+            lookups.set(0);
+
+            for (int i = 100; i < KEYS.size(); i++) {
+              assertThat(versionOf(scene, KEYS.get(i), small)).isEqualTo(i == 100 ? small : staged);
+            }
+            assertThat(lookups).hasValue(1);
+            assertThat(versionOf(scene, KEYS.getLast(), staged - 1)).isLessThan(staged);
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatAFaultyCopyAnsweredIsForgottenWhenItIsFenced(boolean inPlace) {
+    Scene.play(
+        SimCluster.ENGINES,
+        scene -> {
+          scene.sharesMemory = inPlace;
+          scene.restart(
+              scene.holder("memory"), new Scene.Setup(256 << 20, 0, Plant.SHARED_STORAGE_BUG));
+          scene.clock.sleep(Duration.ofSeconds(5));
+          List<String> keys = KEYS.subList(0, 30);
           long delta = scene.upsert(keys, 10);
           scene.awaitApplied();
-          assertThat(keys.stream().map(key -> versionOf(scene, key, delta))).contains(0L);
+          Predicate<String> isWhole = key -> read(scene, key, delta, ANY_ENGINE).values().length > 10;
+          assertThat(keys.stream().filter(isWhole).count()).isLessThan(keys.size());
 
           scene.await(() -> scene.table().shards().getFirst().released() == delta);
           scene.progress.scrub(scene.table().id(), List.of(0));
 
-          assertThat(keys.stream().map(key -> versionOf(scene, key, delta))).containsOnly(delta);
+          assertThat(keys).allMatch(isWhole);
         });
   }
 }

@@ -58,7 +58,7 @@ final class Reader {
             ? state.lastDelta()
             : anyDelta(state, Math.max(table.createdAt(), table.floor()), state.lastDelta());
     String engine = random.nextBoolean() ? null : sessions.any(table.engines());
-    if (engine == null) {
+    for (int read = 0; engine == null && read < 3; read++) {
       lookUpCached(gateway, table, delta);
     }
     if (random.nextInt(6) == 0) {
@@ -119,9 +119,9 @@ final class Reader {
     return found;
   }
 
-  /** Reads one of a few keys, so that the gateway often has it from before some change. */
+  /** Half the keys are hot, and so often cached. The others get their shards read in place. */
   private void lookUpCached(SimNode.Gateway gateway, Table table, long delta) {
-    List<String> key = List.of(Rows.KEYS.get(cachedReads++ % HOT_KEYS));
+    List<String> key = List.of(Rows.KEYS.get(++cachedReads / 2 % (cachedReads % 2 == 0 ? HOT_KEYS : Rows.KEYS.size())));
     ReadOptions options = new ReadOptions(null, Sessions.MAX_WAIT);
     CachedReads cache = gateway.reads().cached();
     StoredRow row =

@@ -115,6 +115,9 @@ final class Scene {
   /** For the nodes that start from now on. */
   Duration verifyPause = Duration.ofHours(1);
 
+  /** The same. */
+  boolean sharesMemory;
+
   private final Network wire;
   private final SimWorld world;
   private final UnaryOperator<String> zones;
@@ -246,7 +249,10 @@ final class Scene {
         () -> {
           Disk disk = node.disk.mount();
           Engine engine =
-              setup.plant.in(node.engine().open(disk.folder("engine"), setup.memoryBytes));
+              setup.plant.in(
+                  sharesMemory
+                      ? node.engine().openShared(disk.folder("engine"), setup.memoryBytes)
+                      : node.engine().open(disk.folder("engine"), setup.memoryBytes));
           StageLimits limits = new StageLimits(64 << 20, 64 << 20, 1 << 20, 0);
           HostSettings settings =
               new HostSettings(

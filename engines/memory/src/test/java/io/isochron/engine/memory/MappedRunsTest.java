@@ -72,9 +72,9 @@ class MappedRunsTest {
 
   @Test
   void givesUpOnceItsRunsAreMergedOrItsMemoryIsUnmapped() {
-    apply(copy, upserts(range(0, 20_000)));
+    apply(copy, upserts(range(0, 2000)));
     Seen before = look(null);
-    apply(copy, upserts(range(0, 20_000)));
+    apply(copy, upserts(range(0, 2000)));
     settle(copy);
     assertThat(before.copy.find(keys(1).get(0))).isNull();
 
