@@ -332,7 +332,8 @@ public final class Wiring {
       return new Servers(file.secrets()).open(node, disk);
     }
     String host = node.rpc().address().host();
-    return config.withRole(Node.GATEWAY).stream().anyMatch(it -> it.rpc().address().host().equals(host))
+    return config.withRole(Node.GATEWAY).stream()
+            .anyMatch(it -> it.rpc().address().host().equals(host))
         ? Roles.engine(node.role()).openShared(disk, size.engineBytes())
         : Roles.engine(node.role()).open(disk, size.engineBytes());
   }

@@ -78,7 +78,8 @@ public interface Copy extends AutoCloseable {
   }
 
   /**
-   * Where its rows at the applied delta lie in shared memory, or null if they do not. Does not block.
+   * Where its rows at the applied delta lie in shared memory, or null if they do not. Does not
+   * block.
    *
    * @param known the reader's {@link MappedCopy#partIds}
    */

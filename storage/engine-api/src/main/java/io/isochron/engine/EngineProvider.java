@@ -1,12 +1,9 @@
 package io.isochron.engine;
 
-import io.isochron.core.error.SqlState;
-
-import java.lang.foreign.MemorySegment;
-
-import org.jspecify.annotations.Nullable;
-
 import io.isochron.core.disk.Disk;
+import io.isochron.core.error.SqlState;
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
 /** Makes an engine known to {@link java.util.ServiceLoader}. */
 public interface EngineProvider {
@@ -29,7 +26,9 @@ public interface EngineProvider {
    */
   Engine open(Disk disk, long memoryBytes);
 
-  /** The same beside a gateway, for which it may keep its rows so as to give a {@link Copy#layout}. */
+  /**
+   * The same beside a gateway, for which it may keep its rows so as to give a {@link Copy#layout}.
+   */
   default Engine openShared(Disk disk, long memoryBytes) {
     return open(disk, memoryBytes);
   }

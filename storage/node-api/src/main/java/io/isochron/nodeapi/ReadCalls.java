@@ -1,11 +1,10 @@
 package io.isochron.nodeapi;
 
-import io.isochron.engine.MappedCopy;
-
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.run.Done;
 import io.isochron.core.schema.Schema;
 import io.isochron.engine.CopyId;
+import io.isochron.engine.MappedCopy;
 import io.isochron.engine.Scan;
 import io.isochron.engine.fragment.Page;
 import io.isochron.rpc.Lane;

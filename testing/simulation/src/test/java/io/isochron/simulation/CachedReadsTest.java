@@ -1,11 +1,5 @@
 package io.isochron.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-
-import org.junit.jupiter.params.ParameterizedTest;
-
-import java.util.function.Predicate;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.coordinator.read.ReadOptions;
@@ -15,7 +9,10 @@ import io.isochron.nodeapi.ReadCalls;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a gateway answers by itself, and when it asks an engine. All keys are of one shard. */
 class CachedReadsTest {
@@ -156,7 +153,8 @@ class CachedReadsTest {
           List<String> keys = KEYS.subList(0, 30);
           long delta = scene.upsert(keys, 10);
           scene.awaitApplied();
-          Predicate<String> isWhole = key -> read(scene, key, delta, ANY_ENGINE).values().length > 10;
+          Predicate<String> isWhole =
+              key -> read(scene, key, delta, ANY_ENGINE).values().length > 10;
           assertThat(keys.stream().filter(isWhole).count()).isLessThan(keys.size());
 
           scene.await(() -> scene.table().shards().getFirst().released() == delta);

@@ -121,7 +121,10 @@ final class Reader {
 
   /** Half the keys are hot, and so often cached. The others get their shards read in place. */
   private void lookUpCached(SimNode.Gateway gateway, Table table, long delta) {
-    List<String> key = List.of(Rows.KEYS.get(++cachedReads / 2 % (cachedReads % 2 == 0 ? HOT_KEYS : Rows.KEYS.size())));
+    List<String> key =
+        List.of(
+            Rows.KEYS.get(
+                ++cachedReads / 2 % (cachedReads % 2 == 0 ? HOT_KEYS : Rows.KEYS.size())));
     ReadOptions options = new ReadOptions(null, Sessions.MAX_WAIT);
     CachedReads cache = gateway.reads().cached();
     StoredRow row =

@@ -232,7 +232,8 @@ final class SimCluster {
     Engine engine =
         plant.in(
             node.engine()
-                .openShared(WriteBackDisk.over(disk.folder("engine"), WRITE_BACK_BYTES), 256 << 20));
+                .openShared(
+                    WriteBackDisk.over(disk.folder("engine"), WRITE_BACK_BYTES), 256 << 20));
     if (engine.memory().isPresent()) {
       node.freeMemory = engine::close;
     }

@@ -1,7 +1,6 @@
 package io.isochron.catalog.wire;
 
 import io.isochron.core.run.MemoryFile;
-import io.isochron.core.run.SharedWords;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

@@ -1,14 +1,12 @@
 package io.isochron.engine.memory;
 
-import java.security.SecureRandom;
-
-import java.lang.invoke.VarHandle;
-
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.SqlState;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 

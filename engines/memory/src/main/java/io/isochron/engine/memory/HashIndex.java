@@ -19,7 +19,8 @@ import java.util.Arrays;
  * @param places for each frame, where its rows begin after that, above where it is in the next
  * @param frames the {@link FlatFrame}s. In shared memory they also follow the buckets.
  */
-record HashIndex(long rowsAt, long bucketsAt, int buckets, long[] places, int frameBytes, byte[] frames) {
+record HashIndex(
+    long rowsAt, long bucketsAt, int buckets, long[] places, int frameBytes, byte[] frames) {
   static final int BUCKET_BYTES = 64;
 
   private static final int OFFSET_BITS = 22;

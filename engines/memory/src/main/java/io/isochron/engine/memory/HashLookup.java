@@ -1,16 +1,14 @@
 package io.isochron.engine.memory;
 
-import java.util.function.IntFunction;
-
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.Hash;
-import io.isochron.engine.rows.Run;
 import io.isochron.engine.rows.packing.FlatFrame;
 import io.isochron.engine.rows.packing.Frame;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up keys by their hashes in a copy's resident runs, newest first. One thread. */

@@ -1,9 +1,5 @@
 package io.isochron.engine.memory;
 
-import org.jspecify.annotations.Nullable;
-
-import io.isochron.engine.MappedCopy;
-
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
@@ -11,6 +7,7 @@ import io.isochron.core.batch.StoredRow;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.schema.Schema;
 import io.isochron.engine.Copy;
+import io.isochron.engine.MappedCopy;
 import io.isochron.engine.Scan;
 import io.isochron.engine.rows.MergePolicy;
 import io.isochron.engine.rows.Merges;
@@ -20,6 +17,7 @@ import io.isochron.engine.rows.Runs;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A copy whose recent deltas are {@link ResidentRows}. Each delta is also written as a run, so a

@@ -1,23 +1,20 @@
 package io.isochron.engine.memory;
 
-import java.lang.foreign.MemorySegment;
-
-import io.isochron.engine.MappedCopy;
-
-import org.jspecify.annotations.Nullable;
-
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.disk.Disk;
 import io.isochron.engine.Copy;
 import io.isochron.engine.Engine;
 import io.isochron.engine.EngineProvider;
+import io.isochron.engine.MappedCopy;
 import io.isochron.engine.Snapshot;
 import io.isochron.engine.files.FolderEngine;
 import io.isochron.engine.rows.MergePolicy;
 import io.isochron.engine.rows.Paging;
 import io.isochron.engine.rows.RunCopy;
 import io.isochron.engine.rows.RunMemory;
+import java.lang.foreign.MemorySegment;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps its copies' current rows outside the heap, within one budget. */
 public final class MemoryEngine extends FolderEngine {

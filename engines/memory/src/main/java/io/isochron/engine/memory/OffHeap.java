@@ -1,18 +1,15 @@
 package io.isochron.engine.memory;
 
-import java.util.concurrent.ConcurrentHashMap;
-
-import io.isochron.core.run.MemoryFile;
-
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.core.run.MemoryFile;
 import io.isochron.core.run.NativeMemory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**

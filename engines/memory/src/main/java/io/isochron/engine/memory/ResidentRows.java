@@ -1,15 +1,13 @@
 package io.isochron.engine.memory;
 
-import io.isochron.core.run.MemoryFile;
-
-import io.isochron.engine.MappedCopy;
-
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.MemoryFile;
+import io.isochron.engine.MappedCopy;
 import io.isochron.engine.Scan;
 import io.isochron.engine.rows.MergePolicy;
 import io.isochron.engine.rows.Merges;

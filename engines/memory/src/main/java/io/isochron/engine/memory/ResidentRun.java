@@ -1,8 +1,5 @@
 package io.isochron.engine.memory;
 
-import io.isochron.engine.rows.packing.FlatFrame;
-
-import io.isochron.core.bytes.Bytes;
 import io.isochron.core.disk.BlockRef;
 import io.isochron.core.run.BufferPool;
 import io.isochron.engine.rows.BlockIndex;
@@ -11,9 +8,9 @@ import io.isochron.engine.rows.Paging;
 import io.isochron.engine.rows.Run;
 import io.isochron.engine.rows.RunWriter;
 import io.isochron.engine.rows.Section;
+import io.isochron.engine.rows.packing.FlatFrame;
 import io.isochron.engine.rows.packing.PackedRows;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,5 @@
 package io.isochron.coordinator.read;
 
-import io.isochron.nodeapi.Peers;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -20,6 +18,7 @@ import io.isochron.core.schema.Backfill;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
 import io.isochron.nodeapi.HealthCalls;
+import io.isochron.nodeapi.Peers;
 import io.isochron.rpc.Network;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,9 +1,5 @@
 package io.isochron.coordinator.read;
 
-import io.isochron.core.error.SqlState;
-
-import java.lang.foreign.MemorySegment;
-
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.Change;
@@ -11,6 +7,7 @@ import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.StoredRow;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.EngineProvider;
@@ -18,6 +15,7 @@ import io.isochron.engine.MappedCopy;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.ReadCalls;
 import io.isochron.nodeapi.Route;
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;

@@ -1,12 +1,10 @@
 package io.isochron.host.read;
 
-import io.isochron.core.error.SqlState;
-
-import io.isochron.engine.MappedCopy;
-
 import io.isochron.catalog.Catalog;
 import io.isochron.core.batch.StoredRow;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Scheduler;
+import io.isochron.engine.MappedCopy;
 import io.isochron.host.cold.ColdHistory;
 import io.isochron.host.copy.Copies;
 import io.isochron.host.copy.CopyHandle;
