@@ -116,12 +116,12 @@ final class LullCollector {
   }
 
   private void collect() {
+    long began = nanoTime.getAsLong();
     for (int tick = 0;
         tick < MOST_TICKS_TO_STOP && collecting.getQueueLength() < backgroundTasks.getAsInt();
         tick++) {
       LockSupport.parkNanos(TICK.toNanos());
     }
-    long began = nanoTime.getAsLong();
     heap.collect();
     leastUsed = heap.usedBytes();
     nextAt = began + DUTY * (nanoTime.getAsLong() - began);
