@@ -25,4 +25,8 @@ public sealed interface ColumnChange {
   record Drop(String name, boolean cascade) implements ColumnChange {}
 
   record Rename(String from, String to) implements ColumnChange {}
+
+  /** Gives a column a type in which its values lie as before, or changes whether it takes NULL. */
+  record Redefine(String name, DataType type, boolean notNull, @Nullable String defaultValue)
+      implements ColumnChange {}
 }

@@ -281,6 +281,12 @@ public sealed interface Command {
    */
   record RebuildTable(int table, Schema schema, boolean cascade) implements Definition {}
 
+  /** Gives a table another name in its schema, from the write's delta on. */
+  record RenameTable(int table, String name) implements Definition {}
+
+  /** Creates, changes or drops the enum type of a name. */
+  record ChangeType(String name, TypeChange change) implements Definition {}
+
   record CreateSequence(String name, Sequence.Options options, Sequence.@Nullable Owner ownedBy)
       implements Definition {}
 

@@ -172,7 +172,8 @@ class ReleasesTest {
         Map.of(),
         ClientSessions.NONE,
         ClockDoubts.NONE,
-        Sequences.NONE);
+        Sequences.NONE,
+        Map.of());
   }
 
   private static Node node(String name) {

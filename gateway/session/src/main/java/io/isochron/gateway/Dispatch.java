@@ -15,6 +15,7 @@ import io.isochron.gateway.change.SequenceDefinitions;
 import io.isochron.gateway.change.TablesFromQueries;
 import io.isochron.gateway.change.Tags;
 import io.isochron.gateway.change.Truncation;
+import io.isochron.gateway.change.TypeDefinitions;
 import io.isochron.gateway.change.Undo;
 import io.isochron.gateway.change.UserDefinitions;
 import io.isochron.gateway.change.ViewDefinitions;
@@ -157,6 +158,8 @@ final class Dispatch {
           define(last, () -> IndexDefinitions.create(session, create));
       case Statement.CreateUniqueIndex create ->
           define(last, () -> IndexDefinitions.create(session, create));
+      case Statement.OfTypes(var definition) ->
+          define(last, () -> TypeDefinitions.run(session, definition));
       case Statement.OfSequences(var definition) ->
           define(last, () -> SequenceDefinitions.run(session, definition));
       case Statement.SetConstraints set -> blocking(() -> Checks.setModes(session, set, inBlock));

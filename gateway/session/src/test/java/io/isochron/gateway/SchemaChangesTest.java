@@ -146,7 +146,7 @@ class SchemaChangesTest extends GatewayTest {
         .isEqualTo("7 days,1000 deltas");
   }
 
-  private static String asOf(long delta) {
+  static String asOf(long delta) {
     return " FOR SYSTEM_TIME AS OF DELTA " + delta + " ";
   }
 }

@@ -31,11 +31,14 @@ class TypesAgreementTest extends GatewayTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"scalars", "json", "arrays"})
+  @ValueSource(strings = {"scalars", "json", "arrays", "enums", "evolution"})
   void eachStatementGivesTheSameAnswerOnEachEngine(String script) throws IOException, SQLException {
     List<String> differences = new ArrayList<>();
     try (InputStream text = getClass().getResourceAsStream("types/" + script + ".sql");
         Connection postgres = server.connect()) {
+      for (Connection each : List.of(postgres, two.connection())) {
+        new Sql(each, "of_" + script).run("CREATE SCHEMA #; SET search_path = #");
+      }
       for (String line : new String(text.readAllBytes(), UTF_8).lines().toList()) {
         if (line.isBlank() || line.startsWith("--")) {
           continue;
@@ -58,7 +61,11 @@ class TypesAgreementTest extends GatewayTest {
     assertThat(String.join("", differences)).isEmpty();
   }
 
-  private static Answer inOrder(String sql, Answer answer) {
+  /** The driver calls a type serial if it can trace the column to a sequence. */
+  private static Answer inOrder(String sql, Answer given) {
+    List<String> columns =
+        given.columns().stream().map(it -> it.replace("bigserial", "int8")).toList();
+    Answer answer = new Answer(columns, given.rows(), given.state());
     return sql.matches(".* order by [^)]*") ? answer : answer.sorted();
   }
 }

@@ -34,13 +34,29 @@ public interface Tables {
    * @param arguments those of the period
    * @param written whether it is named as what a change writes to, and not in order to be read
    * @param view the one whose query names it, or null if the statement itself does
+   * @param ofType whether it is the name of a type, and not of a table
    */
   record Reference(
       TableName name,
       TableRef.Period period,
       List<Operand> arguments,
       boolean written,
-      @Nullable String view) {
+      @Nullable String view,
+      boolean ofType) {
+    public Reference(
+        TableName name,
+        TableRef.Period period,
+        List<Operand> arguments,
+        boolean written,
+        @Nullable String view) {
+      this(name, period, arguments, written, view, false);
+    }
+
+    public static Reference type(List<String> path, @Nullable String view) {
+      TableName name = new TableName(path.size() > 1 ? path.getFirst() : null, path.getLast());
+      return new Reference(name, TableRef.Period.CURRENT, List.of(), false, view, true);
+    }
+
     public boolean hasParameter() {
       return arguments.stream().anyMatch(Operand.Parameter.class::isInstance);
     }
@@ -76,6 +92,9 @@ public interface Tables {
   }
 
   record Stored(int id, String name, Schema schema) implements Relation {}
+
+  /** An enum. */
+  record Type(String name, DataType type) implements Relation {}
 
   /**
    * A query under a name.

@@ -199,6 +199,9 @@ final class MemoryDatabase implements Tables, QueryContext {
 
   @Override
   public Relation resolve(Reference reference) {
+    if (reference.ofType()) {
+      throw SqlState.UNDEFINED_OBJECT.error("type " + reference.name() + " does not exist");
+    }
     if (reference.name().equals(new TableName("sys", "deltas"))) {
       return new SystemView(
           "sys.deltas", List.of(new Column(0, "delta", DataType.BIGINT, true, null)));

@@ -19,6 +19,7 @@ import io.isochron.engine.fragment.PageCursor;
 import io.isochron.executor.ShardFragments;
 import io.isochron.executor.context.OpenTable;
 import io.isochron.executor.rows.Rows;
+import io.isochron.sql.lex.UserTypes;
 import io.isochron.sql.statement.ColumnDefinition;
 import io.isochron.sql.statement.DefaultDefinition;
 import io.isochron.sql.statement.Statement;
@@ -53,7 +54,7 @@ final class MemoryTable {
   MemoryTable(int id, Statement.CreateTable create) {
     List<Column> columns = new ArrayList<>();
     for (ColumnDefinition it : create.columns()) {
-      int columnId = ColumnIds.of(columns.size(), it.type().holdsBytes());
+      int columnId = ColumnIds.of(columns.size(), UserTypes.NONE.resolve(it.type()).holdsBytes());
       String constant =
           it.byDefault() instanceof DefaultDefinition.Expression given
               ? given.source().tokens().value()

@@ -31,8 +31,7 @@ set transaction isolation level serializable
 create materialized view w as select 1
 create table x (a interval primary key)
 create table x (a double precision primary key)
-alter table t alter column a type bigint
-alter table t rename to other
+create type pair as (a int, b int)
 select date '2027-01-01' + '3'::interval day
 select cast('3' as interval hour to minute)
 select 'HAM-RTM' like any (array['HAM%', 'ANR%'])

@@ -120,7 +120,13 @@ class AccessTest extends OnCluster {
       keeper DROP VIEW v
       keeper ALTER TABLE t ADD COLUMN extra INT
       keeper ALTER TABLE t RENAME COLUMN extra TO more
+      keeper ALTER TABLE t ALTER more TYPE BIGINT
+      keeper ALTER TABLE t ALTER more DROP NOT NULL
       keeper ALTER TABLE t DROP COLUMN more
+      keeper CREATE TYPE mood AS ENUM ('calm')
+      keeper ALTER TYPE mood ADD VALUE 'cross'
+      keeper DROP TYPE mood
+      keeper BEGIN; ALTER TABLE t RENAME TO u; ALTER TABLE u RENAME TO t; COMMIT
       keeper ALTER TABLE t SET (engines = 'row,column,memory', hot_history = '7 days')
       keeper ALTER TABLE t RESET (hot_history)
       keeper ALTER TABLE t ARCHIVE HISTORY BEFORE DELTA #

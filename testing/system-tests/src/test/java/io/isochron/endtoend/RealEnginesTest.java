@@ -165,6 +165,35 @@ class RealEnginesTest extends OnCluster {
   }
 
   @Test
+  void eachServerWidensItsColumnsAndFollowsARename() throws SQLException {
+    first.connection().unwrap(PGConnection.class).setPrepareThreshold(0);
+    first.run(
+        "CREATE TYPE size AS ENUM ('small')",
+        "CREATE TABLE narrow (k VARCHAR(2) PRIMARY KEY, n SMALLINT, d DECIMAL(5,2), c CHAR(2), r REAL, a INTEGER[], s size)"
+            + IN_THEM);
+    long before =
+        first.commit(
+            "INSERT INTO narrow SELECT i, -i, 0.25, 'a', 0.1, ARRAY[i], 'small' FROM generate_series(1, 12) i");
+    String old = "SELECT * FROM narrow FOR SYSTEM_TIME AS OF DELTA " + before + " ORDER BY k";
+    List<String> expected = rowsOfEach(old);
+    first.run(
+        "ALTER TYPE size ADD VALUE 'large'",
+        "ALTER TABLE narrow ALTER k TYPE TEXT, ALTER n TYPE BIGINT, ALTER d TYPE DECIMAL(18,2), ALTER c TYPE TEXT, ALTER r TYPE FLOAT8, ALTER a TYPE BIGINT[]",
+        "ALTER TABLE narrow RENAME TO wide");
+    long after =
+        first.commit(
+            "UPSERT INTO wide SELECT i * i * i, 5000000000, 1e15, 'long ', 0.1, '{5000000000}', 'large' FROM generate_series(1, 9) i");
+    assertThat(rowsOfEach("SELECT * FROM wide ORDER BY k"))
+        .hasSize(19)
+        .contains(
+            "125,5000000000,1000000000000000.00,long ,0.1,{5000000000},large",
+            "2,-2,0.25,a,0.10000000149011612,{2},small");
+    assertThat(rowsOfEach(old)).isEqualTo(expected);
+    new OwnUsers(postgres, clickHouse, tarantool)
+        .awaitRows(first.rows("SELECT k, n, c, s FROM wide"), "wide", after, "k", "n", "c", "s");
+  }
+
+  @Test
   void eachServersOwnUsersReadATableAtAnyDeltaThatItHolds() throws SQLException {
     OwnUsers users = new OwnUsers(postgres, clickHouse, tarantool);
     first.run(

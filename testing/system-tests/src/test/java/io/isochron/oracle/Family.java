@@ -91,6 +91,13 @@ enum Family {
     return this == NUM ? "numeric" : this == CHR ? "bpchar" : types.getFirst();
   }
 
+  /**
+   * The widest type of the family in which a column's values still look alike if they are equal.
+   */
+  String wider(String type) {
+    return this == NUM ? type.replaceFirst("\\d+", "38") : this == CHR ? types.getLast() : widest();
+  }
+
   /** Whether values that are equal can look different, as 1.0 and 1.00 or 0 and -0 do. */
   boolean isLoose() {
     return this == NUM || this == CHR || isLoose(widest());

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -105,6 +106,9 @@ public final class Round {
       }
     }
     for (int version = 0; version < VERSIONS; version++) {
+      if (version > 0) {
+        widenSomeColumns(dice.any(all));
+      }
       for (int i = 0; i < CHANGES_BETWEEN_VERSIONS; i++) {
         RandomTable table = dice.any(all);
         change(
@@ -121,6 +125,14 @@ public final class Round {
           ours,
           "alter table %s archive history before delta %s".formatted(table.name(), deltas.get(1)));
     }
+  }
+
+  private void widenSomeColumns(RandomTable table) {
+    both(
+        dice.some(4, () -> dice.any(table.columns())).stream()
+            .distinct()
+            .map(it -> " alter %s type %s".formatted(it.name(), it.family().wider(it.type())))
+            .collect(Collectors.joining(",", "alter table " + table.name(), "")));
   }
 
   /** Runs changes as one transaction or one statement, undone if the databases part ways. */

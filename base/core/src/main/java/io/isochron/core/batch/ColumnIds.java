@@ -35,6 +35,11 @@ public final class ColumnIds {
     return FIRST_VALUE + 2 * nth + (holdsBytes ? 1 : 0);
   }
 
+  /** The inverse of {@link #of}. */
+  public static int nth(int id) {
+    return (id - FIRST_VALUE) / 2;
+  }
+
   public static boolean holdsBytes(int id) {
     return (id & 1) == 1;
   }

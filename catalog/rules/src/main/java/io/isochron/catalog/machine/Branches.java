@@ -45,7 +45,7 @@ public final class Branches {
 
   /** The first event of one of these kinds gives its kind to the write's delta. */
   private static final Set<String> KINDS_OF_DELTAS =
-      Set.of("create_table", "drop_table", "purge_table", "alter_table");
+      Set.of("create_table", "drop_table", "purge_table", "alter_table", "alter_type");
 
   private static final Codec<Edits> EDITS = Codec.of(Edits.class);
 
@@ -305,7 +305,7 @@ public final class Branches {
                 place(draft, draft.table(id), table);
               }
               if (edit.fate() != Edits.Fate.KEPT || edit.columns() != null) {
-                names.add(table.name());
+                names.add(edit.fate() == Edits.Fate.KEPT ? edit.name() : table.name());
               }
             });
     branch.edits().users().values().forEach(user -> dateFromCommit(draft, user));

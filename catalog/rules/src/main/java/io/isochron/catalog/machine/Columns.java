@@ -9,6 +9,7 @@ import io.isochron.core.bytes.Codec;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Backfill;
 import io.isochron.core.schema.Column;
+import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +59,17 @@ final class Columns {
         Column column = droppable(table, name);
         columns.remove(column);
         backfills.removeIf(backfill -> backfill.column() == column.id());
+      }
+      case ColumnChange.Redefine(
+              String name,
+              DataType type,
+              boolean notNull,
+              String defaultValue) -> {
+        Column old = table.column(name);
+        if (!type.equals(old.type())) {
+          Views.requireUnused(draft, table, old);
+        }
+        columns.set(columns.indexOf(old), new Column(old.id(), name, type, notNull, defaultValue));
       }
       case ColumnChange.Rename(String from, String to) -> {
         Column old = table.column(from);

@@ -44,8 +44,15 @@ final class Deeds {
               one("alter_table", table(before, it.table()), words(it.change()));
           case Command.ChangeConstraints it ->
               one("alter_table", table(before, it.table()), Constraints.words(it.change()));
+          case Command.RenameTable it ->
+              one("alter_table", it.name(), "rename from " + table(before, it.table()));
+          case Command.ChangeType it -> Stream.of(EnumTypes.deed(it));
           case Command.RebuildTable it ->
-              one("alter_table", table(before, it.table()), "change the primary key");
+              one(
+                  "alter_table",
+                  table(before, it.table()),
+                  Rebuilds.words(
+                      requireNonNull(before.tables().get(it.table())).schema(), it.schema()));
           case Command.CreateSequence it ->
               one("create_sequence", it.name(), "from " + it.options().start());
           case Command.AlterSequence it ->
@@ -187,6 +194,8 @@ final class Deeds {
   private static String words(ColumnChange change) {
     return switch (change) {
       case ColumnChange.Add add -> "add column " + add.name() + " " + add.type();
+      case ColumnChange.Redefine it ->
+          "alter column " + it.name() + " to " + it.type() + (it.notNull() ? " not null" : "");
       case ColumnChange.Drop drop -> "drop column " + drop.name();
       case ColumnChange.Rename rename -> "rename column " + rename.from() + " to " + rename.to();
     };

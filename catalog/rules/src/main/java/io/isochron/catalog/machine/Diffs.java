@@ -46,7 +46,8 @@ final class Diffs {
       }
     }
     for (int id : removed(committed.tables(), wanted.tables())) {
-      tables.put(id, new TableEdit(Fate.PURGED, null, List.of(), List.of(), null, null, false, 0));
+      tables.put(
+          id, new TableEdit(Fate.PURGED, "", null, List.of(), List.of(), null, null, false, 0));
     }
     return new Edits(
         delta,
@@ -55,6 +56,8 @@ final class Diffs {
         removed(committed.views(), wanted.views()),
         changed(committed.sequences().byName(), wanted.sequences().byName()),
         removed(committed.sequences().byName(), wanted.sequences().byName()),
+        changed(committed.types(), wanted.types()),
+        removed(committed.types(), wanted.types()),
         changed(committed.tags(), wanted.tags()),
         removed(committed.tags(), wanted.tags()),
         changed(committed.access().users(), wanted.access().users()),
@@ -86,6 +89,7 @@ final class Diffs {
     TableHistory history = table.history();
     return new TableEdit(
         delta != 0 && table.droppedAt() == delta ? Fate.DROPPED : Fate.KEPT,
+        table.name(),
         columns.since() == delta ? columns : null,
         table.copies(),
         table.indexes(),
@@ -126,6 +130,7 @@ final class Diffs {
                 .minusAll(edits.droppedSequences())
                 .plusAll(edits.sequences()));
     draft.comments = draft.comments.minusAll(edits.droppedComments()).plusAll(edits.comments());
+    draft.types = draft.types.minusAll(edits.droppedTypes()).plusAll(edits.types());
     draft.tags = draft.tags.minusAll(edits.droppedTags());
     for (Tag tag : edits.tags().values()) {
       boolean ofOwnDelta = edits.makeDelta() && tag.delta() == edits.delta();
@@ -162,7 +167,7 @@ final class Diffs {
       table = table.withColumns(columns.renumbered(delta));
     }
     table =
-        table
+        Renames.named(draft, table, edit.name())
             .withCopies(edit.copies())
             .withIndexes(edit.indexes())
             .withHistory(

@@ -20,6 +20,7 @@ import io.isochron.catalog.state.Sequences;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.Tag;
 import io.isochron.catalog.state.User;
+import io.isochron.catalog.state.UserType;
 import io.isochron.catalog.state.View;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.error.Failure;
@@ -81,6 +82,7 @@ final class Draft {
   @Nullable ColdClaims coldClaims;
   Backlog backlog;
   Sequences sequences;
+  PSortedMap<String, UserType> types;
 
   /** The number that the entry's command asks for, if any. */
   long answer;
@@ -133,6 +135,7 @@ final class Draft {
     tags = persistent(state.tags());
     views = persistent(state.views());
     sequences = state.sequences();
+    types = persistent(state.types());
     access = state.access();
     comments = persistent(state.comments());
     sessions = state.sessions();
@@ -350,6 +353,7 @@ final class Draft {
         comments,
         sessions,
         before.clocks(),
-        sequences);
+        sequences,
+        types);
   }
 }

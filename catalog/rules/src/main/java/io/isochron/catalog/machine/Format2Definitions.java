@@ -344,6 +344,9 @@ final class Format2Definitions {
               .map(RELATION::of);
       case Command.CreateView it -> Stream.of(RELATION.of(it.view().name()));
       case Command.ChangeConstraints it -> relation(state, it.table());
+      case Command.RenameTable it ->
+          Stream.concat(relation(state, it.table()), Stream.of(RELATION.of(it.name())));
+      case Command.ChangeType it -> Stream.of(RELATION.of(it.name()));
       case Command.RebuildTable it -> relation(state, it.table());
       case Command.CreateSequence it -> Stream.of(RELATION.of(it.name()));
       case Command.AlterSequence it -> Stream.of(RELATION.of(it.name()));

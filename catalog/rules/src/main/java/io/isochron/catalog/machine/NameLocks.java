@@ -53,6 +53,7 @@ public final class NameLocks {
     needed.addTables();
     needed.addViews();
     needed.addSequences();
+    needed.addTypes();
     needed.addTags();
     needed.addUsers();
     needed.addGrants();
@@ -134,6 +135,8 @@ public final class NameLocks {
       Table old = before.tables().get(table.id());
       if (old == null || Diffs.isReshaped(old, table)) {
         add(RELATION, table.name(), EXCLUSIVE);
+        add(RELATION, (old == null ? table : old).name(), EXCLUSIVE);
+        EnumTypes.usedBy(table).forEach(type -> add(RELATION, type.name(), USE));
       } else if (Diffs.hasOtherOptions(old, table)) {
         add(RELATION, table.name(), ALTER);
       } else {
@@ -170,6 +173,13 @@ public final class NameLocks {
         add(RELATION, after.nameOf(Securable.table(sequence.ownedBy().table())), USE);
       }
     }
+  }
+
+  private void addTypes() {
+    Diffs.removed(before.types(), after.types()).forEach(name -> add(RELATION, name, EXCLUSIVE));
+    Diffs.changed(before.types(), after.types())
+        .keySet()
+        .forEach(name -> add(RELATION, name, EXCLUSIVE));
   }
 
   private void addViews() {

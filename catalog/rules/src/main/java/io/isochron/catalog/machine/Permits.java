@@ -41,6 +41,11 @@ final class Permits {
           rights.require(Right.OWNER, draft.table(key.parent()));
         }
       }
+      case Command.RenameTable it -> {
+        rights.require(Right.OWNER, draft.table(it.table()));
+        rights.requireCreatable(it.name());
+      }
+      case Command.ChangeType it -> EnumTypes.requirePermitted(draft, rights, it);
       case Command.RebuildTable it -> rights.require(Right.OWNER, draft.table(it.table()));
       case Command.CreateSequence it -> rights.requireCreatable(it.name());
       case Command.AlterSequence it -> rights.require(Right.OWNER, it.known().securable());

@@ -1,6 +1,8 @@
 package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.Index;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
@@ -8,11 +10,15 @@ import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.View;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.schema.Column;
+import io.isochron.core.schema.Schema;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 
 /**
- * Gives a table another key. The engines store rows by their keys, so a new table succeeds the old
- * one under its name, and the old one keeps the earlier deltas.
+ * Gives a table another key, or a column values that lie differently. No engine changes a stored
+ * row, so a new table succeeds the old one under its name, and the old one keeps the earlier
+ * deltas.
  */
 final class Rebuilds {
   private Rebuilds() {}
@@ -20,6 +26,8 @@ final class Rebuilds {
   static void rebuild(Draft draft, Command.RebuildTable command) {
     Table old = draft.livingTable(command.table());
     Writes.requireUnlocked(draft, old);
+    retyped(old.schema(), command.schema())
+        .forEach(it -> Views.requireUnused(draft, old, old.column(it.name())));
     long delta = draft.nextDelta();
     draft.put(old.droppedBy(delta));
     TableHistory history = old.history();
@@ -37,13 +45,90 @@ final class Rebuilds {
     int highest = command.schema().columns().stream().mapToInt(Column::id).max().orElseThrow();
     int idsUsed = Math.max(old.idsUsed(), (highest - ColumnIds.FIRST_VALUE) / 2 + 1);
     Table.Columns columns = new Table.Columns(delta, command.schema(), List.of(), idsUsed);
-    draft.put(draft.table(id).withIndexes(old.indexes()).withColumns(columns));
+    IntUnaryOperator renumbered =
+        column ->
+            command
+                .schema()
+                .column(old.schema().column(column).name())
+                .map(Column::id)
+                .orElse(column);
+    List<Index> indexes = old.indexes().stream().map(it -> it.withColumns(renumbered)).toList();
+    // A table that this same write has made leaves nothing behind.
+    int predecessor = old.createdAt() == delta ? old.origin().predecessor() : old.id();
+    draft.put(draft.table(id).succeeding(predecessor).withIndexes(indexes).withColumns(columns));
     Ownership.put(draft, Securable.table(id), draft.access.on(Securable.table(old.id())));
-    Dependents.move(draft, old.id(), id, column -> column);
+    Dependents.move(draft, old.id(), id, renumbered);
     for (View view : draft.views.values()) {
       if (view.allTables().anyMatch(read -> read == old.id())) {
         draft.views = draft.views.plus(view.name(), view.following(old, id));
       }
+    }
+  }
+
+  private static Stream<Column> retyped(Schema old, Schema now) {
+    return now.columns().stream()
+        .filter(
+            it ->
+                old.column(it.name())
+                    .filter(was -> was.id() != it.id() || !was.type().equals(it.type()))
+                    .isPresent());
+  }
+
+  /** For {@code sys.events}. */
+  static String words(Schema old, Schema now) {
+    return retyped(old, now)
+        .map(it -> "rewrite column " + it.name() + " as " + it.type())
+        .findAny()
+        .orElse("change the primary key");
+  }
+
+  /**
+   * To users, a table's predecessors are its own history. So they share its rights and its fate.
+   */
+  static void extendToPredecessors(Draft draft, Boot sender, Command.Definition command) {
+    switch (command) {
+      case Command.Grant grant -> grant.things().forEach(thing -> shareRights(draft, thing));
+      case Command.SetOwner set -> shareRights(draft, set.thing());
+      case Command.DropTable drop when drop.purge() ->
+          predecessors(draft, drop.table())
+              .forEach(
+                  it ->
+                      Rules.run(
+                          draft,
+                          sender,
+                          new Command.DropTable(it.id(), true, drop.cascade(), drop.user(), null)));
+      case Command.RaiseFloor raise ->
+          predecessors(draft, raise.table())
+              .forEach(
+                  it ->
+                      Retention.raiseFloor(
+                          draft,
+                          new Command.RaiseFloor(
+                              it.id(), Math.min(raise.floor(), it.droppedAt()))));
+      case Command.SetPolicies set ->
+          predecessors(draft, set.table())
+              .forEach(
+                  it ->
+                      draft.put(
+                          it.withHistory(
+                              withPoliciesOf(draft.table(set.table()).history(), it.history()))));
+      default -> {}
+    }
+  }
+
+  private static TableHistory withPoliciesOf(TableHistory model, TableHistory history) {
+    return history.withPolicies(model.hotFor(), model.retainFor(), model.passesTags());
+  }
+
+  private static List<Table> predecessors(Draft draft, int id) {
+    Table table = draft.before.tables().get(id);
+    return table == null ? List.of() : draft.before.predecessors(table);
+  }
+
+  private static void shareRights(Draft draft, Securable thing) {
+    if (thing.kind() == Securable.Kind.TABLE) {
+      predecessors(draft, thing.id())
+          .forEach(it -> Ownership.put(draft, Securable.table(it.id()), draft.access.on(thing)));
     }
   }
 }

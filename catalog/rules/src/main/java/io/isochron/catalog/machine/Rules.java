@@ -72,6 +72,8 @@ public final class Rules {
         Permits.require(draft, as);
         run(draft, sender, as.command());
         Dependents.follow(draft, as.command());
+        Rebuilds.extendToPredecessors(draft, sender, as.command());
+        EnumTypes.requireCurrent(draft);
         Ownership.adopt(draft, as);
         Comments.follow(draft, as.command());
         Deeds.of(as, draft).forEach(deed -> draft.recorder.add(as.user(), deed));
@@ -113,6 +115,8 @@ public final class Rules {
       case Command.DropTable drop -> Tables.drop(draft, drop);
       case Command.ChangeColumns change -> Columns.change(draft, change);
       case Command.ChangeConstraints change -> Constraints.change(draft, change);
+      case Command.RenameTable rename -> Renames.rename(draft, rename);
+      case Command.ChangeType change -> EnumTypes.change(draft, change);
       case Command.RebuildTable rebuild -> Rebuilds.rebuild(draft, rebuild);
       case Command.CreateSequence create -> SequenceRules.create(draft, create);
       case Command.AlterSequence alter -> SequenceRules.alter(draft, alter);

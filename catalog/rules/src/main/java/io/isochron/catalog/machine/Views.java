@@ -167,9 +167,20 @@ final class Views {
         && change.change() instanceof ColumnChange.Drop(String name, boolean cascade)) {
       for (View view : readers(draft, change.table())) {
         Table table = draft.table(change.table());
-        if (view.used().getOrDefault(table.name(), List.of()).contains(table.column(name).id())) {
+        if (view.uses(table, table.column(name))) {
           dropDependent(draft, "column \"" + name + '"', view, cascade);
         }
+      }
+    }
+  }
+
+  /** Refuses to change the type of a column that a view names. */
+  static void requireUnused(Draft draft, Table table, Column column) {
+    for (View view : draft.views.values()) {
+      if (view.uses(table, column)) {
+        throw SqlState.NOT_SUPPORTED.error(
+            "cannot alter type of column \"%s\", which view \"%s\" uses; drop that view and create it again, in the same transaction"
+                .formatted(column.name(), view.name()));
       }
     }
   }

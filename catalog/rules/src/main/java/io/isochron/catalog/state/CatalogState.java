@@ -4,6 +4,7 @@ import io.isochron.core.bytes.Since;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Constraint;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index that entry's place in the log; entries that change nothing make no new state
  * @param stampedAt the latest time on any entry so far; later commits are stamped later
- * @param tableIds for each name, the tables that have had it, oldest first
+ * @param tableIds for each name, the tables whose last name it is or was
  * @param stages for each committed write whose stage is still needed, how many shards need it
  * @param recoveries for each recovery of the catalog, oldest first, the last delta that it kept
  * @param decidedAt the index of the last entry in which a supervisor released stages or moved
@@ -47,7 +48,8 @@ public record CatalogState(
     @Since(3) Map<Securable, List<Comment>> comments,
     @Since(3) ClientSessions sessions,
     @Since(3) ClockDoubts clocks,
-    @Since(3) Sequences sequences) {
+    @Since(3) Sequences sequences,
+    @Since(3) Map<String, UserType> types) {
 
   public CatalogState {
     if (backlog.bytes().isEmpty() && !stages.isEmpty()) {
@@ -83,17 +85,33 @@ public record CatalogState(
           Map.of(),
           ClientSessions.NONE,
           ClockDoubts.NONE,
-          Sequences.NONE);
+          Sequences.NONE,
+          Map.of());
 
   /** The table that had this name at a delta. */
   public Optional<Table> table(String name, long delta) {
     for (int id : tableIds.getOrDefault(name, List.of())) {
       Table table = tables.get(id);
-      if (table != null && table.existsAt(delta)) {
+      if (table != null && table.existsAt(delta) && table.nameAt(delta).equals(name)) {
         return Optional.of(table);
       }
     }
-    return Optional.empty();
+    return delta >= lastDelta
+        ? Optional.empty()
+        : tables.values().stream()
+            .filter(it -> it.existsAt(delta) && it.nameAt(delta).equals(name))
+            .findAny();
+  }
+
+  /** The tables that one was rebuilt from, newest first. */
+  public List<Table> predecessors(Table table) {
+    List<Table> found = new ArrayList<>();
+    for (Table next = tables.get(table.origin().predecessor());
+        next != null;
+        next = tables.get(next.origin().predecessor())) {
+      found.add(next);
+    }
+    return found;
   }
 
   /**
@@ -146,7 +164,8 @@ public record CatalogState(
         other.comments,
         sessions,
         clocks,
-        other.sequences);
+        other.sequences,
+        other.types);
   }
 
   public CatalogState withClocks(ClockDoubts doubts) {
@@ -173,7 +192,8 @@ public record CatalogState(
         comments,
         sessions,
         doubts,
-        sequences);
+        sequences,
+        types);
   }
 
   /** The table that has an index of this name. */
@@ -215,7 +235,8 @@ public record CatalogState(
     return Stream.of(
             tables.values().stream().filter(it -> it.droppedAt() == 0).map(Table::name),
             views.keySet().stream(),
-            sequences.byName().keySet().stream())
+            sequences.byName().keySet().stream(),
+            types.keySet().stream())
         .flatMap(names -> names);
   }
 
@@ -295,6 +316,15 @@ public record CatalogState(
       throw SqlState.INVALID_PARAMETER.error(
           "delta %d does not exist; the latest is %d".formatted(delta, lastDelta));
     }
+  }
+
+  /** The enum type of this name, or an error. */
+  public UserType type(String name) {
+    UserType type = types.get(name);
+    if (type == null) {
+      throw SqlState.UNDEFINED_OBJECT.error("type \"%s\" does not exist".formatted(name));
+    }
+    return type;
   }
 
   /** The tag of this name, or an error. */

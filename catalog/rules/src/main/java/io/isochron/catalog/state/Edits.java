@@ -18,6 +18,8 @@ public record Edits(
     List<String> droppedViews,
     Map<String, Sequence> sequences,
     List<String> droppedSequences,
+    Map<String, UserType> types,
+    List<String> droppedTypes,
     Map<String, Tag> tags,
     List<String> droppedTags,
     Map<String, User> users,
@@ -30,7 +32,7 @@ public record Edits(
   public static final Edits NONE =
       new Edits(
           0, Map.of(), Map.of(), List.of(), Map.of(), List.of(), Map.of(), List.of(), Map.of(),
-          List.of(), Map.of(), List.of(), Map.of(), List.of(), Map.of());
+          List.of(), Map.of(), List.of(), Map.of(), List.of(), Map.of(), List.of(), Map.of());
 
   /** Whether a table outlives the commit. */
   public enum Fate {
@@ -47,6 +49,7 @@ public record Edits(
    */
   public record TableEdit(
       Fate fate,
+      String name,
       Table.@Nullable Columns columns,
       List<String> copies,
       List<Index> indexes,

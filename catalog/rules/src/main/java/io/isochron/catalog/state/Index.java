@@ -2,6 +2,7 @@ package io.isochron.catalog.state;
 
 import io.isochron.core.schema.IndexKey;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /** A secondary index of a table, over columns that are known by their ids. */
@@ -10,6 +11,10 @@ public record Index(String name, List<Integer> columns) {
   public static final String ENGINE = "row";
 
   public static final int MOST_A_TABLE = 32;
+
+  public Index withColumns(IntUnaryOperator ids) {
+    return new Index(name, columns.stream().map(ids::applyAsInt).toList());
+  }
 
   /** It finds rows by all its columns, and also by the first alone. */
   Stream<IndexKey> keys() {

@@ -41,8 +41,8 @@ public record Table(
     long lockedBy,
     TableHistory history,
     List<Shard> shards,
-    @Since(2) List<Index> indexes) {
-
+    @Since(2) List<Index> indexes,
+    @Since(3) Origin origin) {
   /** A table with no index. */
   public Table(
       int id,
@@ -54,7 +54,18 @@ public record Table(
       long lockedBy,
       TableHistory history,
       List<Shard> shards) {
-    this(id, name, schemas, copies, droppedAt, lastDelta, lockedBy, history, shards, List.of());
+    this(
+        id,
+        name,
+        schemas,
+        copies,
+        droppedAt,
+        lastDelta,
+        lockedBy,
+        history,
+        shards,
+        List.of(),
+        Origin.NONE);
   }
 
   /**
@@ -139,6 +150,15 @@ public record Table(
             () ->
                 SqlState.UNDEFINED_COLUMN.error(
                     "column \"%s\" of relation \"%s\" does not exist".formatted(columnName, name)));
+  }
+
+  public String nameAt(long delta) {
+    for (Origin.FormerName former : origin.formerNames()) {
+      if (delta < former.until()) {
+        return former.name();
+      }
+    }
+    return name;
   }
 
   public Schema schemaAt(long delta) {
@@ -257,12 +277,14 @@ public record Table(
 
   public Table withIndexes(List<Index> changed) {
     return new Table(
-        id, name, schemas, copies, droppedAt, lastDelta, lockedBy, history, shards, changed);
+        id, name, schemas, copies, droppedAt, lastDelta, lockedBy, history, shards, changed,
+        origin);
   }
 
   public Table withHistory(TableHistory changed) {
     return new Table(
-        id, name, schemas, copies, droppedAt, lastDelta, lockedBy, changed, shards, indexes);
+        id, name, schemas, copies, droppedAt, lastDelta, lockedBy, changed, shards, indexes,
+        origin);
   }
 
   /**
@@ -276,43 +298,82 @@ public record Table(
             .toList();
     List<Integer> ids = columns.schema().columns().stream().map(Column::id).toList();
     List<Index> kept = indexes.stream().filter(it -> ids.containsAll(it.columns())).toList();
-    return new Table(id, name, all, copies, droppedAt, delta, lockedBy, history, shards, kept);
+    return new Table(
+        id, name, all, copies, droppedAt, delta, lockedBy, history, shards, kept, origin);
   }
 
   /** As it would be had it been created with these columns, by their delta. */
   public Table withOnlyColumns(Columns columns) {
     long delta = columns.since();
     return new Table(
-        id, name, List.of(columns), copies, droppedAt, delta, lockedBy, history, shards, indexes);
+        id,
+        name,
+        List.of(columns),
+        copies,
+        droppedAt,
+        delta,
+        lockedBy,
+        history,
+        shards,
+        indexes,
+        origin);
   }
 
   /** As it would be had its columns not changed after a delta. It has no index. */
   public Table withColumnsUpTo(long delta) {
     List<Columns> known = schemas.subList(0, schemas.indexOf(columnsAt(delta)) + 1);
-    return new Table(id, name, known, copies, droppedAt, lastDelta, lockedBy, history, shards);
+    return new Table(
+        id, name, known, copies, droppedAt, lastDelta, lockedBy, history, shards, List.of(),
+        origin);
+  }
+
+  /** Under another name from a delta on. */
+  public Table renamedBy(long delta, String changed) {
+    Origin before = createdAt() == delta ? origin : origin.leaving(name, delta);
+    return new Table(
+        id, changed, schemas, copies, droppedAt, lastDelta, lockedBy, history, shards, indexes,
+        before);
+  }
+
+  public Table succeeding(int predecessor) {
+    return new Table(
+        id,
+        name,
+        schemas,
+        copies,
+        droppedAt,
+        lastDelta,
+        lockedBy,
+        history,
+        shards,
+        indexes,
+        new Origin(predecessor, origin.formerNames()));
   }
 
   public Table withCopies(List<String> changed) {
     return new Table(
-        id, name, schemas, changed, droppedAt, lastDelta, lockedBy, history, shards, indexes);
+        id, name, schemas, changed, droppedAt, lastDelta, lockedBy, history, shards, indexes,
+        origin);
   }
 
   public Table withLock(long write) {
     return new Table(
-        id, name, schemas, copies, droppedAt, lastDelta, write, history, shards, indexes);
+        id, name, schemas, copies, droppedAt, lastDelta, write, history, shards, indexes, origin);
   }
 
   public Table withShards(List<Shard> changed) {
     return new Table(
-        id, name, schemas, copies, droppedAt, lastDelta, lockedBy, history, changed, indexes);
+        id, name, schemas, copies, droppedAt, lastDelta, lockedBy, history, changed, indexes,
+        origin);
   }
 
   public Table changedBy(long delta) {
     return new Table(
-        id, name, schemas, copies, droppedAt, delta, lockedBy, history, shards, indexes);
+        id, name, schemas, copies, droppedAt, delta, lockedBy, history, shards, indexes, origin);
   }
 
   public Table droppedBy(long delta) {
-    return new Table(id, name, schemas, copies, delta, delta, lockedBy, history, shards);
+    return new Table(
+        id, name, schemas, copies, delta, delta, lockedBy, history, shards, List.of(), origin);
   }
 }

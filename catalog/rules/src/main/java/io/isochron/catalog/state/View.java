@@ -69,6 +69,15 @@ public record View(
         Map.of());
   }
 
+  /** Whether its query names a column of a table, whatever either is called now. */
+  public boolean uses(Table table, Column column) {
+    return tables.entrySet().stream()
+        .anyMatch(
+            it ->
+                it.getValue() == table.id()
+                    && used.getOrDefault(it.getKey(), List.of()).contains(column.id()));
+  }
+
   /** The columns that its query means by one of its tables. */
   public Schema schemaOf(Table table) {
     return schemas.getOrDefault(table.id(), table.schemaAt(madeAt));

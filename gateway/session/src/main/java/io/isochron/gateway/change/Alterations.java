@@ -68,7 +68,10 @@ public final class Alterations {
       case Alteration.AddColumn _,
           Alteration.OfConstraints _,
           Alteration.DropColumn _,
-          Alteration.RenameColumn _ ->
+          Alteration.RenameColumn _,
+          Alteration.RenameTable _,
+          Alteration.SetType _,
+          Alteration.SetNotNull _ ->
           session.definitions().takeLabel();
       case Alteration.ArchiveHistory _ -> requireAlone(session.transaction());
       default -> {}
@@ -98,7 +101,7 @@ public final class Alterations {
           new ConstraintDefinitions(HeldTable.take(session, table)).run(change);
       case Alteration.AddColumn(ColumnDefinition column, var constraints, boolean ifNotExists) -> {
         if (!ifNotExists || !has(column.name())) {
-          add(column);
+          add(column.resolved(session.searchPath().types(view.state())));
           new ConstraintDefinitions(HeldTable.take(session, table)).addAll(constraints);
         }
       }
@@ -109,6 +112,15 @@ public final class Alterations {
       }
       case Alteration.RenameColumn(String from, String to) ->
           change(new ColumnChange.Rename(from, to));
+      case Alteration.RenameTable(String name) -> {
+        HeldTable held = HeldTable.take(session, table);
+        IndexDefinitions.requireFree(held.state(), held.beside(name));
+        held.submit(new Command.RenameTable(table.id(), held.beside(name)));
+      }
+      case Alteration.SetType set ->
+          new Retyping(HeldTable.take(session, table), set.column()).setType(set);
+      case Alteration.SetNotNull(String column, boolean notNull) ->
+          new Retyping(HeldTable.take(session, table), column).setNotNull(notNull);
       case Alteration.SetOwner(String owner) ->
           Granting.setOwner(session, view.state(), Securable.table(table.id()), owner);
       case Alteration.SetOptions(Map<String, String> options) -> changeOptions(options, List.of());

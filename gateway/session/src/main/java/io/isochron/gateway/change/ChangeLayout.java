@@ -321,6 +321,17 @@ public final class ChangeLayout implements WholeRows {
         : changes;
   }
 
+  /** Refuses old rows that lack a value which their column has since come to need. */
+  Batch requireNotNull(Batch changes) {
+    for (Column column : named) {
+      if (column.notNull() && !keyColumns.contains(column)) {
+        requireValues(
+            column, changes.column(column.id()), changes.longs(ColumnIds.OP), Locator.NOWHERE);
+      }
+    }
+    return changes;
+  }
+
   /** A key as {@code (a, b)=(1, x)}. */
   String describe(byte[] key, ZoneId zone) {
     Vector[] parts = codec.decode(BytesVector.of(key));

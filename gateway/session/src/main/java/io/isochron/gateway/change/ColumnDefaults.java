@@ -49,7 +49,8 @@ final class ColumnDefaults {
             source,
             column,
             session.settings().zone(),
-            name -> VolatileCalls.sequenceNamed(session, state, name).id());
+            name -> VolatileCalls.sequenceNamed(session, state, name).id(),
+            session.searchPath().types(state));
     Expr value = StoredExpressions.value(stored, column);
     if (ExprTrees.walk(value).anyMatch(Expr.SessionCall.class::isInstance)) {
       return new ConstraintChange.SetDefault(

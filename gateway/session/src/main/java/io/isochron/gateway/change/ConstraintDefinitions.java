@@ -124,7 +124,12 @@ final class ConstraintDefinitions {
   static StoredExpression predicate(
       Source source, String table, Schema schema, SessionState session) {
     StoredExpression where =
-        StoredExpressions.defineCondition(source, table, schema, session.settings().zone());
+        StoredExpressions.defineCondition(
+            source,
+            table,
+            schema,
+            session.settings().zone(),
+            session.searchPath().types(session.fresh()));
     List<DataType> types = Expressions.types(Expressions.columns(schema, where.columns().values()));
     if (ExprTrees.walk(StoredExpressions.condition(where, types))
         .anyMatch(Expr.SessionCall.class::isInstance)) {
@@ -191,10 +196,11 @@ final class ConstraintDefinitions {
         given.validated());
   }
 
-  private static void requireComparable(String constraint, Column own, Column referred) {
+  static void requireComparable(String constraint, Column own, Column referred) {
     DataType.Kind from = own.type().kind();
     DataType.Kind to = referred.type().kind();
-    if (!Types.convertsImplicitly(from, to) && !(Types.isInteger(from) && Types.isInteger(to))) {
+    if (Types.comparable(own.type(), referred.type()).isEmpty()
+        || !Types.convertsImplicitly(from, to) && !(Types.isInteger(from) && Types.isInteger(to))) {
       throw SqlState.TYPE_MISMATCH
           .error("foreign key constraint \"%s\" cannot be implemented".formatted(constraint))
           .with(
@@ -251,7 +257,11 @@ final class ConstraintDefinitions {
 
   private StoredExpression condition(Source source) {
     return StoredExpressions.defineCondition(
-        source, held.bareName(), held.schema(), session.settings().zone());
+        source,
+        held.bareName(),
+        held.schema(),
+        session.settings().zone(),
+        session.searchPath().types(held.state()));
   }
 
   private static List<Integer> ids(Table table, List<String> names) {

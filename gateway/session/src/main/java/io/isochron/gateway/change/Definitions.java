@@ -54,7 +54,8 @@ public final class Definitions {
     String name = session.searchPath().place(state, statement.table());
     Map<String, Column> columns = new LinkedHashMap<>();
     Map<ColumnDefinition, ConstraintChange.SetDefault> computed = new LinkedHashMap<>();
-    for (ColumnDefinition given : statement.columns()) {
+    for (ColumnDefinition written : statement.columns()) {
+      ColumnDefinition given = written.resolved(session.searchPath().types(state));
       int id = ColumnIds.of(columns.size(), given.type().holdsBytes());
       ConstraintChange.SetDefault defined = ColumnDefaults.define(session, state, given);
       columns.put(

@@ -3,6 +3,7 @@ package io.isochron.gateway.change;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.TypeChange;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
@@ -90,6 +91,9 @@ public final class SchemaDefinitions {
     if (!sequences.isEmpty()) {
       commands.add(new Command.DropSequences(sequences, true));
     }
+    state.types().keySet().stream()
+        .filter(isInside)
+        .forEach(it -> commands.add(new Command.ChangeType(it, new TypeChange.Drop())));
     session.definitions().lockToDrop(tables, view);
     return commands;
   }

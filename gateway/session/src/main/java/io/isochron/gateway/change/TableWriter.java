@@ -451,16 +451,20 @@ final class TableWriter {
    * changed it, as they lack that.
    */
   TableAccess since(long delta) {
-    overlay.requireUnshared(table());
-    if (overlay.mayHaveChanged(table().id())) {
-      throw SqlState.NOT_SUPPORTED.error(
-          "this write has already changed \"" + table().name() + "\"; restore or revert first");
-    }
+    requireUnchanged();
     // A policy may have raised the floor since the statement began, but has deleted nothing held.
     if (delta < table().history().kept()) {
       table().requireRetained(delta);
     }
     return new TableAccess(session, table(), delta, committed.last(), committed.options());
+  }
+
+  void requireUnchanged() {
+    overlay.requireUnshared(table());
+    if (overlay.mayHaveChanged(table().id())) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "this write has already changed \"" + table().name() + "\"; restore or revert first");
+    }
   }
 
   /** Deletes keys that may have no row. The lookup serves only to count those that do. */

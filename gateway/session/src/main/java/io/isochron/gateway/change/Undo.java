@@ -34,13 +34,13 @@ import io.isochron.pgwire.ResultColumn;
 import io.isochron.sql.statement.Operand;
 import io.isochron.sql.statement.Statement;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** RESTORE TABLE and REVERT DELTA: ordinary writes, whose changes come from history. They block. */
@@ -77,15 +77,20 @@ public final class Undo {
   public static Result restore(SessionState session, Statement.Restore statement) {
     Undo undo = new Undo(session);
     long delta = undo.snapshot.deltaOf(statement.delta());
-    Table table = undo.stillLiving(session.searchPath().find(undo.state, statement.table()), delta);
+    List<Table> lineage =
+        undo.lineage(session.searchPath().find(undo.state, statement.table()), delta);
+    Table table = lineage.getFirst();
     if (statement.delta() instanceof Operand.Tag(String tag)
-        && !undo.state.tag(tag).tables().contains(table.id())) {
+        && !undo.state.tag(tag).tables().contains(lineage.getLast().id())) {
       throw SqlState.INVALID_PARAMETER.error(
           "tag \"%s\" is not for table \"%s\"; see sys.tags, or restore TO DELTA"
               .formatted(tag, table.name()));
     }
-    try (var _ = session.cluster().reads().holdHistory(Stream.of(table))) {
-      long rows = undo.stage(table, delta, Long.MAX_VALUE);
+    try (var _ = session.cluster().reads().holdHistory(lineage.stream())) {
+      long rows =
+          lineage.size() == 1
+              ? undo.stage(table, delta, Long.MAX_VALUE)
+              : undo.stageAcross(lineage, delta);
       undo.finish("restore_table", table.name(), "to delta " + delta);
       return new Result.Completed("RESTORE " + rows);
     }
@@ -153,15 +158,38 @@ public final class Undo {
     return state.table(name, delta).isEmpty() && state.table(name, delta - 1).isPresent();
   }
 
-  private Table stillLiving(String name, long delta) {
-    Table table = ReadRules.table(state, name, delta);
+  /** The table that has or had a name, and its predecessors back to the one that has a delta. */
+  private List<Table> lineage(String name, long delta) {
+    List<Table> lineage = new ArrayList<>();
+    state
+        .table(name, state.lastDelta())
+        .ifPresent(
+            table -> {
+              lineage.add(table);
+              lineage.addAll(state.predecessors(table));
+            });
+    lineage.removeIf(table -> table.droppedAt() != 0 && table.droppedAt() <= delta);
+    if (lineage.isEmpty() || !lineage.getLast().existsAt(delta)) {
+      return List.of(stillLiving(name, delta));
+    }
+    requireRights(lineage.getFirst());
+    lineage.getLast().requireRetained(delta);
+    return lineage;
+  }
+
+  private void requireRights(Table table) {
     snapshot.requireReadable(table);
     for (Right right : List.of(Right.INSERT, Right.UPDATE, Right.DELETE)) {
       session.rights(state).require(right, table);
     }
+  }
+
+  private Table stillLiving(String name, long delta) {
+    Table table = ReadRules.table(state, name, delta);
+    requireRights(table);
     if (table.droppedAt() != 0) {
       throw SqlState.UNDEFINED_TABLE.error(
-          "the table \"%s\" of delta %d was dropped by delta %d; copy its rows into a new one"
+          "the table \"%s\" of delta %d was dropped or rebuilt by delta %d; copy its rows into a new one"
               .formatted(name, delta, table.droppedAt()));
     }
     return table;
@@ -171,24 +199,43 @@ public final class Undo {
    * Undoes a table's deltas after one and up to another, and returns how many rows that changes.
    */
   private long stage(Table table, long after, long through) {
+    return write(table, writer -> stage(writer, after, through));
+  }
+
+  private long stageAcross(List<Table> lineage, long delta) {
+    return write(
+        lineage.getFirst(),
+        writer -> {
+          writer.requireUnchanged();
+          new RebuiltRestore(session, writer.table(), lineage.subList(1, lineage.size()), delta)
+              .stage(writer);
+        });
+  }
+
+  private void stage(TableWriter writer, long after, long through) {
+    TableAccess history = writer.since(after);
+    Schema then = history.table().schemaAt(after);
+    requireNoneReplaced(history.table(), then, after);
+    int[] kept = ColumnIds.union(then.valueIds(), ColumnIds.KEY, ColumnIds.OP);
+    ChangeLayout layout = writer.layout(sharedColumns(history.table().schema(), then));
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      if (history.table().shards().get(shard).neededFor(through) > after) {
+        stage(
+            new Part(history, shard, through),
+            changes ->
+                layout.inPieces(
+                    changes.project(kept),
+                    ChangeLayout.Locator.NOWHERE,
+                    (piece, _) -> writer.add(layout.asNewRows(layout.requireNotNull(piece)))));
+      }
+    }
+  }
+
+  /** Takes a table, and returns how many rows the changes are to. */
+  private long write(Table table, Consumer<TableWriter> changes) {
     TableWriter writer = new TableWriter(session, SearchPath.qualified(state, table.name()), state);
     try {
-      TableAccess history = writer.since(after);
-      Schema then = history.table().schemaAt(after);
-      requireNoneReplaced(history.table(), then, after);
-      int[] kept = ColumnIds.union(then.valueIds(), ColumnIds.KEY, ColumnIds.OP);
-      ChangeLayout layout = writer.layout(sharedColumns(history.table().schema(), then));
-      for (int shard = 0; shard < Shards.COUNT; shard++) {
-        if (history.table().shards().get(shard).neededFor(through) > after) {
-          stage(
-              new Part(history, shard, through),
-              changes ->
-                  layout.inPieces(
-                      changes.project(kept),
-                      ChangeLayout.Locator.NOWHERE,
-                      (piece, _) -> writer.add(layout.asNewRows(piece))));
-        }
-      }
+      changes.accept(writer);
       // The old rows are to come back as they were, so no foreign key takes its action.
       writer.finishUnchecked().forEach(gone -> gone.leaveAllToCheck(session));
       return writer.rows();
@@ -218,17 +265,21 @@ public final class Undo {
     for (Column column : table.schema().columns()) {
       boolean isNewer = then.columns().stream().noneMatch(old -> old.id() == column.id());
       if (isNewer && then.column(column.name()).isPresent()) {
-        throw SqlState.NOT_SUPPORTED
-            .error(
-                "column \"%s\" of \"%s\" has been replaced since delta %d, so its values would be lost"
-                    .formatted(column.name(), table.name(), delta))
-            .with(
-                IsochronException.Field.HINT,
-                ("Write the old rows back with UPSERT INTO ... SELECT ... FOR SYSTEM_TIME AS OF DELTA"
-                        + " %d. To give the column its default instead, rename it first.")
-                    .formatted(delta));
+        throw replaced(table, column, delta);
       }
     }
+  }
+
+  static IsochronException replaced(Table table, Column column, long delta) {
+    return SqlState.NOT_SUPPORTED
+        .error(
+            "column \"%s\" of \"%s\" has been replaced since delta %d, so its values would be lost"
+                .formatted(column.name(), table.name(), delta))
+        .with(
+            IsochronException.Field.HINT,
+            ("Write the old rows back with UPSERT INTO ... SELECT ... FOR SYSTEM_TIME AS OF DELTA"
+                    + " %d. To give the column its default instead, rename it first.")
+                .formatted(delta));
   }
 
   private static List<Column> sharedColumns(Schema today, Schema then) {

@@ -124,6 +124,18 @@ public final class LatestRows implements AutoCloseable {
     return run(plan, Map.of(), this::overlaid);
   }
 
+  /** Reads one table at a delta, and the others without the write's changes. */
+  public RowCursor run(Plan plan, Table past, long delta) {
+    ReadOptions anyEngine = new ReadOptions(null, session.settings().maxWait());
+    return run(
+        plan,
+        Map.of(),
+        table ->
+            table.id() == past.id()
+                ? new TableAccess(session, past, delta, delta, anyEngine)
+                : committed(table));
+  }
+
   private RowCursor run(
       Plan plan, Map<String, Supplier<RowCursor>> views, Function<Table, OpenTable> tables) {
     return run(Query.prepare(plan), Parameters.NONE, views, tables);

@@ -259,7 +259,7 @@ public final class Queries {
             Checksums.ofShards(
                 new TableRef(
                     table.id(),
-                    table.name(),
+                    name,
                     table.schemaAt(delta),
                     TableRef.Period.AS_OF_DELTA,
                     List.of(Expr.Literal.of(DataType.BIGINT, delta)))));

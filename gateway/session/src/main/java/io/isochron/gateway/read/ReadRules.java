@@ -5,6 +5,7 @@ import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.sql.statement.TableName;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -40,7 +41,8 @@ public final class ReadRules {
   /** The tables that have had a stored name and are not purged, oldest first. */
   public static Stream<Table> everNamed(CatalogState state, String name) {
     return state.tableIds().getOrDefault(name, List.of()).stream()
-        .flatMap(id -> Stream.ofNullable(state.tables().get(id)));
+        .flatMap(id -> Stream.ofNullable(state.tables().get(id)))
+        .sorted(Comparator.comparing(table -> table.droppedAt() == 0));
   }
 
   static IsochronException isView(TableName name) {

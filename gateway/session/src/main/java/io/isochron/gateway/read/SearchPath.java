@@ -6,6 +6,8 @@ import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
 import io.isochron.core.error.SqlState;
+import io.isochron.sql.Tables;
+import io.isochron.sql.lex.UserTypes;
 import io.isochron.sql.statement.TableName;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +68,14 @@ public record SearchPath(List<String> listed, String user, String database) {
         .filter(it -> !it.equals(Securable.SCHEMA))
         .ifPresent(it -> state.rights(user).require(Right.USAGE, it));
     return inSchema(state, schema, name.name());
+  }
+
+  /** The types that a definition's names mean. */
+  public UserTypes types(CatalogState state) {
+    return path ->
+        state
+            .type(find(state, Tables.Reference.type(path, null).name(), state.types()::containsKey))
+            .type();
   }
 
   /** With an empty path, a schema that holds nothing of a user's. */

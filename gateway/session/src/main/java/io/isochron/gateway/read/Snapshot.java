@@ -31,6 +31,7 @@ import io.isochron.sql.statement.TableName;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -271,6 +272,14 @@ public final class Snapshot implements Tables {
 
   @Override
   public Relation resolve(Reference reference) {
+    if (reference.ofType()) {
+      requireLatest();
+      String name =
+          holder(reference) == null
+              ? session.searchPath().find(state(), reference.name(), state().types()::containsKey)
+              : storedName(reference);
+      return new Type(name, state().type(name).type());
+    }
     Relation builtIn = BuiltIns.find(reference.name());
     if (builtIn != null) {
       session.searchPath().requireOwnDatabase(reference.name());
@@ -298,7 +307,7 @@ public final class Snapshot implements Tables {
     Span span = span(reference);
     requireSameTable(reference, span);
     require(reference, Securable.table(span.table.id()));
-    return new Stored(span.table.id(), span.table.name(), span.table.schemaAt(span.last));
+    return new Stored(span.table.id(), name, span.table.schemaAt(span.last));
   }
 
   /** In a view, a name stays in the schema in which its writer found it. */
@@ -309,7 +318,18 @@ public final class Snapshot implements Tables {
       return session.searchPath().find(state(), name);
     }
     String home = holder.homes().getOrDefault(name.name(), Namespace.PUBLIC);
-    return SearchPath.inSchema(state(), requireNonNullElse(name.schema(), home), name.name());
+    String written =
+        SearchPath.inSchema(state(), requireNonNullElse(name.schema(), home), name.name());
+    Integer id = holder.tables().get(written);
+    return reference.isLatest() && id != null ? nameOf(id) : written;
+  }
+
+  /** What a table is called at the statement's delta. */
+  private String nameOf(int id) {
+    Table table = requireNonNull(state().tables().get(id));
+    return table.origin().formerNames().isEmpty() || readsAltered(table.name())
+        ? table.name()
+        : table.nameAt(delta());
   }
 
   /** The user's view whose query holds a reference, if one does. */
@@ -463,7 +483,7 @@ public final class Snapshot implements Tables {
         .forEach(
             (name, id) ->
                 seen.put(
-                    name,
+                    nameOf(id),
                     new Stored(id, name, view.schemaOf(requireNonNull(state().tables().get(id))))));
     view.views()
         .forEach(
@@ -494,10 +514,12 @@ public final class Snapshot implements Tables {
   /** Each set of columns of each table that has had a name, newest first. */
   private List<Span> everMeant(String name) {
     List<Span> all =
-        ReadRules.everNamed(state(), name)
+        state().tables().values().stream()
             .flatMap(
                 table ->
                     table.schemas().stream().map(it -> new Span(table, it.since(), it.since())))
+            .filter(span -> span.table.nameAt(span.last).equals(name))
+            .sorted(Comparator.comparingLong(Span::last))
             .toList();
     if (all.isEmpty()) {
       throw ReadRules.undefined(name);

@@ -1,14 +1,17 @@
 package io.isochron.sql.bind;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.StoredExpression;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Plan;
 import io.isochron.sql.Tables;
 import io.isochron.sql.lex.Tokens;
+import io.isochron.sql.lex.UserTypes;
 import io.isochron.sql.logical.Nodes;
 import io.isochron.sql.logical.Relation;
 import io.isochron.sql.logical.Workspace;
@@ -38,6 +41,7 @@ public final class Binding {
   private @Nullable String view;
   private ZoneId zone;
   private boolean zoneInDoubt;
+  private @Nullable UserTypes ownTypes;
 
   /** What every part of a change sees: the queries of its WITH clause. */
   Scope changeScope = Scope.EMPTY;
@@ -70,6 +74,12 @@ public final class Binding {
     return resolved.computeIfAbsent(reference, tables::resolve);
   }
 
+  DataType type(List<String> path) {
+    return ownTypes != null
+        ? ownTypes.find(path)
+        : ((Tables.Type) resolve(Tables.Reference.type(path, view))).type();
+  }
+
   Map<Tables.Reference, Tables.Relation> resolved() {
     return Collections.unmodifiableMap(resolved);
   }
@@ -91,7 +101,7 @@ public final class Binding {
   }
 
   Syntax parse(Tokens tokens) {
-    return new Syntax(tokens, tables::checkCancelled);
+    return new Syntax(tokens.knowing(this::type), tables::checkCancelled);
   }
 
   /** Counts one more use of a view, before its text is parsed. */
@@ -109,14 +119,24 @@ public final class Binding {
     return volatileCalls;
   }
 
-  /** Binds a text that was written in another time zone. */
-  <T> T inZone(ZoneId inner, Supplier<T> binder) {
+  /** Has the names of types mean these, and not what they mean in the catalog. */
+  Binding knowing(UserTypes types) {
+    ownTypes = types;
+    return this;
+  }
+
+  /**
+   * Binds an expression of a table's, in the time zone and with the types that its writer meant.
+   */
+  <T> T inStored(StoredExpression stored, Supplier<T> binder) {
     ZoneId outer = zone;
-    zone = inner;
+    zone = ZoneId.of(stored.zone());
+    ownTypes = path -> requireNonNull(stored.types().get(String.join(".", path)));
     try {
       return binder.get();
     } finally {
       zone = outer;
+      ownTypes = null;
     }
   }
 

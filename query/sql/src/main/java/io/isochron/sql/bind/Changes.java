@@ -260,7 +260,9 @@ public final class Changes {
     if (!text.hasConflict()) {
       return planned(columns, plan(rows, columns, List.of()), null);
     }
-    OnConflict clause = new OnConflict(text.conflict(), table, change.table().name(), assignments);
+    OnConflict clause =
+        new OnConflict(
+            text.conflict().knowing(binding::type), table, change.table().name(), assignments);
     conflict = clause.doesNothing() ? Planned.Conflict.SKIP : Planned.Conflict.UPDATE;
     if (conflict == Planned.Conflict.UPDATE) {
       showsRows();

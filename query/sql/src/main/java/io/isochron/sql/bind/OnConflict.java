@@ -96,7 +96,8 @@ final class OnConflict {
       Source where = Source.ofExpression(tokens, Set.of("do"));
       promised.addAll(
           conjuncts(
-              StoredExpressions.defineCondition(where, bareName, table.schema(), ZoneOffset.UTC)));
+              StoredExpressions.defineCondition(
+                  where, bareName, table.schema(), ZoneOffset.UTC, tokens.userTypes())));
     }
     onKey = ids.equals(Set.copyOf(table.schema().keyIds()));
     // Of several that fit, one over all the rows meets every conflict that the others do.

@@ -33,7 +33,7 @@ final class PlainRows {
 
   PlainRows(Tokens tokens, List<Column> columns, Binding binding, Function<Column, Expr> defaults) {
     this.defaults = defaults;
-    this.tokens = tokens;
+    this.tokens = tokens.knowing(binding::type);
     this.columns = columns;
     this.binding = binding;
   }

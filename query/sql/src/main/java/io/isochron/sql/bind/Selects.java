@@ -29,11 +29,12 @@ public final class Selects {
     Relation query = new QueryBinder(binding, syntax).bindTyped(syntax.root(), Scope.EMPTY);
     Plan plan = binding.plan(query);
     // A point read checks only its table, and so would miss a change to a view.
-    boolean viaView = binding.resolved().values().stream().anyMatch(Tables.View.class::isInstance);
+    boolean namesOthers =
+        !binding.resolved().values().stream().allMatch(Tables.Stored.class::isInstance);
     return new Planned.Select(
         plan,
         query.names(),
-        viaView ? null : pointRead(plan),
+        namesOthers ? null : pointRead(plan),
         binding.uses().currentReads(),
         binding.parameterTypes(),
         binding.resolved());

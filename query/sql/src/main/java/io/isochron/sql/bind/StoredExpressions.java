@@ -15,6 +15,7 @@ import io.isochron.sql.Tables;
 import io.isochron.sql.VolatileFunction;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
+import io.isochron.sql.lex.UserTypes;
 import io.isochron.sql.statement.Source;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -39,13 +40,15 @@ public final class StoredExpressions {
    * @param sequences gives the id of the sequence that a literal names
    */
   public static StoredExpression defineDefault(
-      Source source, Column column, ZoneId zone, ToIntFunction<String> sequences) {
+      Source source, Column column, ZoneId zone, ToIntFunction<String> sequences, UserTypes types) {
     requirePlain(source, "DEFAULT expression");
     Map<String, Integer> ids = new TreeMap<>();
     sequenceNames(source.text()).forEach(it -> ids.put(it.text(), sequences.applyAsInt(it.text())));
-    StoredExpression stored = new StoredExpression(source.text(), zone.getId(), Map.of(), ids);
+    Map<String, DataType> named = new TreeMap<>();
+    StoredExpression stored =
+        new StoredExpression(source.text(), zone.getId(), Map.of(), ids, named);
     try {
-      var _ = value(stored, column);
+      var _ = value(stored, column, alone(zone, named, types));
     } catch (IsochronException e) {
       throw e.state() == SqlState.UNDEFINED_COLUMN
           ? SqlState.NOT_SUPPORTED.error("cannot use column reference in DEFAULT expression", e)
@@ -56,10 +59,11 @@ public final class StoredExpressions {
 
   /** Checks a condition on a table's rows, and gives it as it is kept. */
   public static StoredExpression defineCondition(
-      Source source, String table, Schema schema, ZoneId zone) {
+      Source source, String table, Schema schema, ZoneId zone, UserTypes types) {
     requirePlain(source, "a constraint or an index");
     String text = unqualified(source.text(), table);
-    Binding binding = alone(zone);
+    Map<String, DataType> named = new TreeMap<>();
+    Binding binding = alone(zone, named, types);
     FromBinder.From rows = rows(schema.visibleColumns(), binding);
     binding.uses().watch(new Tables.Stored(0, table, schema), rows.columns());
     var _ = Exprs.condition(bind(text, rows, "check constraints", binding), "CHECK");
@@ -69,7 +73,19 @@ public final class StoredExpressions {
         .byTable()
         .getOrDefault(table, List.of())
         .forEach(id -> ids.put(schema.column(id).name(), id));
-    return new StoredExpression(text, zone.getId(), ids, Map.of());
+    return new StoredExpression(text, zone.getId(), ids, Map.of(), named);
+  }
+
+  /** The USING of a change of type, over a table's columns in their order. */
+  public static Expr conversion(
+      Source source, String table, Schema schema, ZoneId zone, UserTypes types) {
+    requirePlain(source, "transform expression");
+    Binding binding = alone(zone, new TreeMap<>(), types);
+    return bind(
+        unqualified(source.text(), table),
+        rows(schema.visibleColumns(), binding),
+        "transform expressions",
+        binding);
   }
 
   /** A condition over the columns that it reads, in the order in which it lists them. */
@@ -80,14 +96,14 @@ public final class StoredExpressions {
         .forEach(
             (name, id) ->
                 columns.add(new Column(id, name, types.get(columns.size()), false, null)));
-    Binding binding = alone(ZoneId.of(stored.zone()));
+    Binding binding = alone(stored);
     return Exprs.condition(
         bind(stored.text(), rows(columns, binding), "check constraints", binding), "CHECK");
   }
 
   /** A default, as a value of its column. */
   public static Expr value(StoredExpression stored, Column column) {
-    return value(stored, column, alone(ZoneId.of(stored.zone())));
+    return value(stored, column, alone(stored));
   }
 
   /** What a column takes if a statement leaves it out, or gives it DEFAULT. */
@@ -95,9 +111,8 @@ public final class StoredExpressions {
     ComputedDefault computed = schema.defaults().get(column.id());
     return computed == null
         ? Constants.assign(Exprs.untyped(column.defaultValue()), column)
-        : binding.inZone(
-            ZoneId.of(computed.expression().zone()),
-            () -> value(computed.expression(), column, binding));
+        : binding.inStored(
+            computed.expression(), () -> value(computed.expression(), column, binding));
   }
 
   private static Expr value(StoredExpression stored, Column column, Binding binding) {
@@ -148,12 +163,18 @@ public final class StoredExpressions {
         });
   }
 
-  private static Binding alone(ZoneId zone) {
+  private static Binding alone(StoredExpression stored) {
+    return alone(ZoneId.of(stored.zone()), new TreeMap<>(stored.types()), UserTypes.NONE);
+  }
+
+  /** A binding with no tables. It finds a type among the named ones, or else adds it to those. */
+  private static Binding alone(ZoneId zone, Map<String, DataType> named, UserTypes others) {
     Tables none =
         _ -> {
           throw new IllegalStateException("a stored expression reads no table");
         };
-    return new Binding(none, new ParameterTypes(List.of(), false), zone);
+    return new Binding(none, new ParameterTypes(List.of(), false), zone)
+        .knowing(path -> named.computeIfAbsent(String.join(".", path), _ -> others.find(path)));
   }
 
   /** In a new binding, the columns are numbered from 0. */

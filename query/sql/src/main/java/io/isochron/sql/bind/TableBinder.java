@@ -221,6 +221,7 @@ final class TableBinder {
                   FromBinder.of(
                       name.name(),
                       queries.workspace.materialize(Views.bind(view, queries.binding))));
+          case Tables.Type _ -> throw new IllegalStateException("a table's name has meant a type");
           case Tables.SystemView _, Tables.View _ ->
               throw SqlState.NOT_SUPPORTED.error(
                   "view "

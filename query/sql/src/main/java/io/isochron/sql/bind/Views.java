@@ -3,8 +3,8 @@ package io.isochron.sql.bind;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Widening;
 import io.isochron.executor.plan.Expr;
-import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Exprs;
 import io.isochron.sql.Tables;
 import io.isochron.sql.bind.FromBinder.From;
@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a view's query in place of its name. */
@@ -27,16 +28,18 @@ final class Views {
   static Relation bind(Tables.View view, Binding binding) {
     binding.expand(view);
     QueryBinder queries =
-        new QueryBinder(binding, binding.parse(new Source(view.query(), 0).tokens()), view.seen());
+        new QueryBinder(
+            binding,
+            binding.inView(view, () -> binding.parse(new Source(view.query(), 0).tokens())),
+            view.seen());
     Relation query =
         binding.inView(view, () -> queries.bindTyped(queries.syntax.root(), Scope.EMPTY));
     if (view.columns().isEmpty()) {
       return query;
     }
     query = withStoredColumns(query, view.columns());
-    query = view.zone() == null ? withMomentsAsStored(query, view.columns()) : query;
-    if (!ExprTrees.types(query.values())
-        .equals(view.columns().stream().map(Column::type).toList())) {
+    query = withTypesAsStored(query, view);
+    if (!hasTypes(query.values(), view.columns())) {
       throw SqlState.UNDEFINED_COLUMN.error(
           "view \"%s\" needs columns that its tables did not have at this delta"
               .formatted(view.name()));
@@ -49,12 +52,34 @@ final class Views {
         shown.values());
   }
 
-  /** In format 1, NULLIF of a date or a timestamp had the wider type of its two arguments. */
-  private static Relation withMomentsAsStored(Relation query, List<Column> columns) {
+  /** An enum may have gained labels since the view was made. */
+  private static boolean hasTypes(List<Expr> values, List<Column> columns) {
+    return values.size() == columns.size()
+        && IntStream.range(0, values.size())
+            .allMatch(
+                i ->
+                    values.get(i).type().equals(columns.get(i).type())
+                        || values
+                            .get(i)
+                            .type()
+                            .scalar()
+                            .isSameEnum(columns.get(i).type().scalar()));
+  }
+
+  /**
+   * At an older delta, a column may be narrower. And in format 1, NULLIF of a date or a timestamp
+   * had the wider type of its two arguments.
+   */
+  private static Relation withTypesAsStored(Relation query, Tables.View view) {
+    List<Column> columns = view.columns();
     List<Expr> values = new ArrayList<>(query.values());
     for (int i = 0; i < Math.min(values.size(), columns.size()); i++) {
       DataType stored = columns.get(i).type();
-      if (MOMENTS.contains(stored) && MOMENTS.contains(values.get(i).type())) {
+      DataType now = values.get(i).type();
+      if (!now.equals(stored)
+          && !now.scalar().isSameEnum(stored.scalar())
+          && (Widening.keepsValues(now, stored)
+              || view.zone() == null && MOMENTS.contains(stored) && MOMENTS.contains(now))) {
         values.set(i, Exprs.cast(values.get(i), stored));
       }
     }

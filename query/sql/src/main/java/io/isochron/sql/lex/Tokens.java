@@ -11,10 +11,21 @@ import java.util.function.Supplier;
 /** A reader's place in a statement, with as much look-ahead as it asks for. */
 public final class Tokens {
   private final Lexer lexer;
+  private UserTypes userTypes = UserTypes.NONE;
   private final List<Token> ahead = new ArrayList<>();
 
   public Tokens(Lexer lexer) {
     this.lexer = lexer;
+  }
+
+  /** Lets the rest of the text name these types too. */
+  public Tokens knowing(UserTypes types) {
+    userTypes = types;
+    return this;
+  }
+
+  public UserTypes userTypes() {
+    return userTypes;
   }
 
   public Lexer lexer() {

@@ -1,8 +1,10 @@
 package io.isochron.sql.lex;
 
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.value.ValueOrder;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,9 +96,13 @@ public final class TypeNames {
     return tokens.peek(close).is(")") ? close : 0;
   }
 
-  /** Reads a type that a table can store. */
+  /**
+   * Reads a type in a definition. Whoever runs that must {@linkplain UserTypes#resolve resolve} it.
+   */
   public static DataType readForColumn(Tokens tokens) {
-    return read(tokens);
+    DataType type = read(tokens.knowing(UserTypes.LATER));
+    tokens.knowing(UserTypes.NONE);
+    return type;
   }
 
   /** Equal values must have equal bytes, since those decide a row's shard. */
@@ -158,13 +164,26 @@ public final class TypeNames {
     }
     String name = tokens.peek().text();
     DataType type = PLAIN.get(name);
-    if (type == null) {
-      throw UNSUPPORTED.contains(name)
-          ? tokens.unsupported("type " + name)
-          : tokens.error(SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist");
+    if (tokens.peek(1).is(".") || type == null && !UNSUPPORTED.contains(name)) {
+      return ofUser(tokens);
+    } else if (type == null) {
+      throw tokens.unsupported("type " + name);
     }
     tokens.next();
     return type;
+  }
+
+  private static DataType ofUser(Tokens tokens) {
+    int start = tokens.peek().start();
+    List<String> path = new ArrayList<>(List.of(tokens.name()));
+    if (tokens.accept(".")) {
+      path.add(tokens.label());
+    }
+    try {
+      return tokens.userTypes().find(path);
+    } catch (IsochronException e) {
+      throw tokens.lexer().locate(e, start);
+    }
   }
 
   private static DataType modified(DataType base, Tokens tokens) {

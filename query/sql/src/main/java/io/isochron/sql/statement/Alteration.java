@@ -1,7 +1,9 @@
 package io.isochron.sql.statement;
 
+import io.isochron.core.schema.DataType;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What an ALTER TABLE does. */
 public sealed interface Alteration {
@@ -16,6 +18,7 @@ public sealed interface Alteration {
   default Pass pass() {
     return switch (this) {
       case DropColumn _ -> Pass.DROP;
+      case SetType _ -> Pass.SET_TYPE;
       case AddColumn _ -> Pass.ADD_COLUMN;
       default -> Pass.OTHER;
     };
@@ -23,7 +26,9 @@ public sealed interface Alteration {
 
   /** Whether it must be the only change of its statement. */
   default boolean standsAlone() {
-    return this instanceof RenameColumn || this instanceof ArchiveHistory;
+    return this instanceof RenameColumn
+        || this instanceof RenameTable
+        || this instanceof ArchiveHistory;
   }
 
   /** {@code OWNER TO} among other changes. */
@@ -36,6 +41,13 @@ public sealed interface Alteration {
   record DropColumn(String column, boolean ifExists, boolean cascade) implements Alteration {}
 
   record RenameColumn(String from, String to) implements Alteration {}
+
+  record RenameTable(String to) implements Alteration {}
+
+  record SetType(String column, DataType type, @Nullable Source using) implements Alteration {}
+
+  /** SET or DROP NOT NULL. */
+  record SetNotNull(String column, boolean notNull) implements Alteration {}
 
   /** {@code SET (name = 'value', ...)}. The names are not checked. */
   record SetOptions(Map<String, String> options) implements Alteration {}

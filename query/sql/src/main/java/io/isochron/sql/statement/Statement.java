@@ -135,6 +135,8 @@ public sealed interface Statement {
 
   record OfSequences(SequenceStatement definition) implements Statement {}
 
+  record OfTypes(TypeStatement definition) implements Statement {}
+
   /** SET CONSTRAINTS, for all if none is named. */
   record SetConstraints(List<TableName> names, boolean deferred) implements Statement {}
 

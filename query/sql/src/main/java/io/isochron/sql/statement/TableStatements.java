@@ -323,7 +323,16 @@ public final class TableStatements {
       String column = tokens.name();
       return new Alteration.DropColumn(column, ifExists, cascade(tokens));
     }
-    if (!tokens.at("rename", "to") && tokens.accept("rename")) {
+    if (tokens.accept("alter")) {
+      return TypeStatements.ofColumn(tokens);
+    }
+    if (tokens.accept("rename", "to")) {
+      if (tokens.peek(1).is(".")) {
+        throw tokens.lexer().syntaxError(tokens.peek(1));
+      }
+      return new Alteration.RenameTable(newName(tokens).name());
+    }
+    if (tokens.accept("rename")) {
       tokens.accept("column");
       String from = tokens.name();
       tokens.expect("to");

@@ -77,7 +77,8 @@ class FollowedLogTest {
             Map.of(),
             ClientSessions.NONE,
             ClockDoubts.NONE,
-            Sequences.NONE);
+            Sequences.NONE,
+            Map.of());
   }
 
   private FollowedLog start(Stretch... stretches) {

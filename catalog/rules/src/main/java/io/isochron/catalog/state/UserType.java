@@ -1,0 +1,17 @@
+package io.isochron.catalog.state;
+
+import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.EnumType;
+import java.time.Instant;
+
+/**
+ * An enum type as it is now. Each column of it has a copy of the definition, so an old delta keeps
+ * the labels that it had.
+ *
+ * @param ownedSince tells its owner from a later user of that name
+ */
+public record UserType(EnumType definition, String owner, Instant ownedSince) {
+  public DataType type() {
+    return DataType.of(definition);
+  }
+}

@@ -1,0 +1,223 @@
+package io.isochron.gateway.change;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.ColumnChange;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Reference;
+import io.isochron.catalog.state.Table;
+import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.ComputedDefault;
+import io.isochron.core.schema.Constraint;
+import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.KeyCodec;
+import io.isochron.core.schema.Schema;
+import io.isochron.core.schema.Widening;
+import io.isochron.executor.plan.Expr;
+import io.isochron.executor.plan.Exprs;
+import io.isochron.executor.plan.Plan;
+import io.isochron.executor.plan.Types;
+import io.isochron.gateway.constraint.Expressions;
+import io.isochron.gateway.constraint.LatestRows;
+import io.isochron.gateway.constraint.Validation;
+import io.isochron.gateway.constraint.Violations;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.sql.bind.StoredExpressions;
+import io.isochron.sql.lex.TypeNames;
+import io.isochron.sql.lex.UserTypes;
+import io.isochron.sql.statement.Alteration;
+import io.isochron.sql.statement.ConstraintAlteration;
+import io.isochron.sql.statement.SequenceClauses;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Changes a column's type, or whether it takes NULL. It blocks. */
+final class Retyping {
+  private final HeldTable held;
+  private final SessionState session;
+  private final Column old;
+
+  Retyping(HeldTable held, String column) {
+    this.held = held;
+    session = held.session();
+    old = ConstraintDefinitions.column(held.table(), column);
+  }
+
+  void setNotNull(boolean notNull) {
+    if (!notNull && held.schema().isKey(old)) {
+      throw SqlState.INVALID_TABLE_DEFINITION.error(
+          "column \"%s\" is in a primary key".formatted(old.name()));
+    } else if (!notNull && isIdentity()) {
+      throw SqlState.SYNTAX_ERROR.error(subject() + " is an identity column");
+    } else if (notNull && !old.notNull() && hasNull()) {
+      throw SqlState.NOT_NULL_VIOLATION.error(subject() + " contains null values");
+    }
+    redefine(new Column(old.id(), old.name(), old.type(), notNull, old.defaultValue()));
+  }
+
+  private boolean hasNull() {
+    session.transaction().overlay().requireUnshared(held.table());
+    session.transaction().mayTakeLong();
+    try (LatestRows latest = new LatestRows(session)) {
+      Plan values = LatestRows.scan(held.table(), List.of(old));
+      return latest.first(new Plan.Filter(values, new Expr.IsNull(new Expr.Input(0, old.type()))))
+          != null;
+    }
+  }
+
+  /**
+   * Touches no row if the stored bytes already are the new values. Otherwise the table is rebuilt.
+   */
+  void setType(Alteration.SetType set) {
+    UserTypes types = session.searchPath().types(held.state());
+    DataType type = types.resolve(set.type());
+    Schema schema = held.schema();
+    Expr stored = Expressions.inputs(List.of(old.id()), schema.columns()).getFirst();
+    Expr given =
+        set.using() == null
+            ? stored
+            : StoredExpressions.conversion(
+                set.using(), held.bareName(), schema, session.settings().zone(), types);
+    Expr value =
+        assigned(
+            given,
+            type,
+            set.using() == null ? "column \"%s\"" : "result of USING clause for column \"%s\"");
+    if (schema.isKey(old)) {
+      TypeNames.requireFitForKey(type);
+    }
+    if (isIdentity() && !Types.isInteger(type.kind())) {
+      throw SqlState.INVALID_PARAMETER.error(
+          "identity column type must be smallint, integer, or bigint");
+    }
+    String byDefault = convertedDefault(type);
+    boolean isCast = isPlainCast(value, stored);
+    // RESTORE casts the old values of a column that has kept its place among the ids.
+    int id =
+        ColumnIds.of(isCast ? ColumnIds.nth(old.id()) : held.table().idsUsed(), type.holdsBytes());
+    Column column = new Column(id, old.name(), type, old.notNull(), byDefault);
+    boolean inPlace =
+        isCast
+            && Widening.keepsValues(old.type(), type)
+            && (!schema.isKey(old) || KeyCodec.width(old.type()) == KeyCodec.width(type));
+    if (isIdentity()) {
+      ColumnDefaults.alterIdentity(
+          held,
+          new ConstraintAlteration.AlterIdentity(
+              old.name(), null, new SequenceClauses(type, Map.of(), null, null, null)));
+    }
+    if (inPlace) {
+      redefine(column);
+    } else {
+      Rebuild.run(held, schema.withColumnReplaced(old, column), Map.of(id, value), false);
+    }
+    validate(column, inPlace);
+  }
+
+  /** Whether a value is only the stored one converted, in a way that no time zone has a part in. */
+  private static boolean isPlainCast(Expr value, Expr stored) {
+    DataType from = stored.type();
+    DataType to = value.type();
+    Expr rest = value;
+    while (rest instanceof Expr.Cast(Expr operand, DataType step, _)
+        && (Widening.keepsValues(to, step)
+            || step.equals(to.unlimited())
+            || !Types.convertsExplicitly(from, to)
+                && Widening.keepsValues(DataType.TEXT, step.scalar()))) {
+      rest = operand;
+    }
+    return rest.equals(stored)
+        && (from.scalar().kind() == DataType.Kind.TIMESTAMPTZ)
+            == (to.scalar().kind() == DataType.Kind.TIMESTAMPTZ);
+  }
+
+  private Expr assigned(Expr value, DataType type, String what) {
+    if (!(value instanceof Expr.Untyped) && !Types.convertsOnAssignment(value.type(), type)) {
+      throw SqlState.TYPE_MISMATCH
+          .error(what.replace("%s", old.name()) + " cannot be cast automatically to type " + type)
+          .with(
+              IsochronException.Field.HINT,
+              "Say how with USING and a cast, and drop any default first.");
+    }
+    return Exprs.coerce(value, type);
+  }
+
+  /** The constant default in another type. A computed one stays as it is written, if it fits. */
+  private @Nullable String convertedDefault(DataType type) {
+    String what = "default for column \"%s\"";
+    ComputedDefault computed = held.schema().defaults().get(old.id());
+    if (computed != null) {
+      var _ =
+          StoredExpressions.value(
+              computed.expression(), new Column(0, old.name(), type, false, null));
+    }
+    if (old.defaultValue() == null) {
+      return null;
+    }
+    Expr constant =
+        Expr.Literal.of(
+            old.type(), ChangeLayout.defaultOf(old.type(), old.defaultValue(), ZoneOffset.UTC), 0);
+    return Violations.text(
+        type, Expressions.compute(session, assigned(constant, type, what), 1), ZoneOffset.UTC);
+  }
+
+  /** A wider type changes no equality, but may change what a condition says. */
+  private void validate(Column column, boolean onlyConditions) {
+    Table table = held.table();
+    for (Constraint constraint : table.schema().constraints()) {
+      if (!constraint.usedColumns().contains(column.id())) {
+        continue;
+      }
+      if (constraint instanceof Constraint.Check check && !check.validated()) {
+        var _ =
+            StoredExpressions.condition(
+                check.condition(),
+                Expressions.types(
+                    Expressions.columns(table.schema(), check.condition().columns().values())));
+      } else if (constraint instanceof Constraint.ForeignKey key) {
+        validate(table, key, onlyConditions);
+      } else if (!onlyConditions || constraint instanceof Constraint.Check) {
+        Validation.require(session, table.id(), constraint);
+      }
+    }
+    for (Reference reference : Reference.to(table.id(), held.state().tables().values())) {
+      if (reference.key().parentColumns().contains(column.id())) {
+        validate(reference.child(), reference.key(), onlyConditions);
+      }
+    }
+  }
+
+  private void validate(Table child, Constraint.ForeignKey key, boolean onlyTypes) {
+    Schema parent = requireNonNull(held.state().tables().get(key.parent())).schema();
+    for (int i = 0; i < key.columns().size(); i++) {
+      ConstraintDefinitions.requireComparable(
+          key.name(),
+          child.schema().column(key.columns().get(i)),
+          parent.column(key.parentColumns().get(i)));
+    }
+    if (!onlyTypes && key.validated()) {
+      Validation.require(session, child.id(), key);
+    }
+  }
+
+  private void redefine(Column column) {
+    ColumnChange change =
+        new ColumnChange.Redefine(
+            column.name(), column.type(), column.notNull(), column.defaultValue());
+    held.submit(new Command.ChangeColumns(held.table().id(), change, session.user(), null));
+  }
+
+  private boolean isIdentity() {
+    ComputedDefault computed = held.schema().defaults().get(old.id());
+    return computed != null && computed.isIdentity();
+  }
+
+  private String subject() {
+    return "column \"%s\" of relation \"%s\"".formatted(old.name(), held.bareName());
+  }
+}

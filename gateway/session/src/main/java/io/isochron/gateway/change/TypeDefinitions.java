@@ -1,0 +1,160 @@
+package io.isochron.gateway.change;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.ColumnChange;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.TypeChange;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.View;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.DataType;
+import io.isochron.gateway.read.ViewContents;
+import io.isochron.gateway.session.CatalogView;
+import io.isochron.gateway.session.SessionState;
+import io.isochron.pgwire.Result;
+import io.isochron.sql.Tables;
+import io.isochron.sql.statement.TableName;
+import io.isochron.sql.statement.TypeStatement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** CREATE, ALTER and DROP TYPE. They block. */
+public final class TypeDefinitions {
+  private final SessionState session;
+  private final CatalogView view;
+  private final CatalogState state;
+
+  private TypeDefinitions(SessionState session) {
+    this.session = session;
+    view = session.catalogView();
+    state = view.state();
+  }
+
+  public static Result run(SessionState session, TypeStatement statement) {
+    session.definitions().takeLabel();
+    session.definitions().submit(new TypeDefinitions(session).commands(statement));
+    return new Result.Completed(
+        statement instanceof TypeStatement.Create
+            ? "CREATE TYPE"
+            : statement instanceof TypeStatement.Drop ? "DROP TYPE" : "ALTER TYPE");
+  }
+
+  private List<Command.Definition> commands(TypeStatement statement) {
+    return switch (statement) {
+      case TypeStatement.Create(TableName name, List<String> labels) ->
+          List.of(
+              new Command.ChangeType(
+                  session.searchPath().place(state, name),
+                  new TypeChange.Create(labels, session.user())));
+      case TypeStatement.AddValue add -> {
+        String name = find(add.name());
+        yield add.ifNotExists() && state.type(name).definition().labels().contains(add.label())
+            ? List.of()
+            : withItsTables(
+                name, new TypeChange.AddLabel(add.label(), add.neighbour(), add.before()));
+      }
+      case TypeStatement.Rename(TableName written, String to) -> {
+        String name = find(written);
+        requireNoView(name, "drop that view and create it again, in the same transaction");
+        yield withItsTables(
+            name,
+            new TypeChange.Rename(
+                session
+                    .searchPath()
+                    .place(state, new TableName(state.access().schemaOf(name), to))));
+      }
+      case TypeStatement.SetOwner(TableName name, String owner) ->
+          List.of(new Command.ChangeType(find(name), new TypeChange.SetOwner(owner)));
+      case TypeStatement.Drop drop ->
+          drop.names().stream()
+              .map(this::find)
+              .distinct()
+              .filter(name -> !drop.ifExists() || state.types().containsKey(name))
+              .flatMap(name -> dropping(name, drop.cascade()).stream())
+              .toList();
+    };
+  }
+
+  private String find(TableName name) {
+    return session.searchPath().find(state, name, state.types()::containsKey);
+  }
+
+  private List<Command.Definition> withItsTables(String name, TypeChange change) {
+    columnsOf(name)
+        .keySet()
+        .forEach(
+            table ->
+                session.definitions().lockToAlter(requireNonNull(state.tables().get(table)), view));
+    return List.of(new Command.ChangeType(name, change));
+  }
+
+  private List<Command.Definition> dropping(String name, boolean cascade) {
+    List<Command.Definition> commands = new ArrayList<>();
+    if (cascade) {
+      List<String> views = viewsNaming(name);
+      if (!views.isEmpty()) {
+        commands.add(new Command.DropViews(views, true));
+      }
+      columnsOf(name)
+          .forEach(
+              (table, columns) -> {
+                session
+                    .definitions()
+                    .lockToDrop(List.of(requireNonNull(state.tables().get(table))), view);
+                columns.forEach(
+                    it ->
+                        commands.add(
+                            new Command.ChangeColumns(
+                                table,
+                                new ColumnChange.Drop(it.name(), true),
+                                session.user(),
+                                null)));
+              });
+    } else {
+      requireNoView(name, "drop that view first, or add CASCADE");
+    }
+    commands.add(new Command.ChangeType(name, new TypeChange.Drop()));
+    return commands;
+  }
+
+  /** By the ids of living tables. */
+  private Map<Integer, List<Column>> columnsOf(String name) {
+    DataType type = state.type(name).type();
+    Map<Integer, List<Column>> found = new TreeMap<>();
+    for (Table table : state.tables().values()) {
+      List<Column> columns =
+          table.schema().columns().stream()
+              .filter(it -> it.type().scalar().isSameEnum(type))
+              .toList();
+      if (table.droppedAt() == 0 && !columns.isEmpty()) {
+        found.put(table.id(), columns);
+      }
+    }
+    return found;
+  }
+
+  private void requireNoView(String type, String wayOut) {
+    for (String dependent : viewsNaming(type)) {
+      throw SqlState.DEPENDED_ON.error(
+          "view \"%s\" names the type %s; %s".formatted(dependent, type, wayOut));
+    }
+  }
+
+  private List<String> viewsNaming(String type) {
+    String word = state.access().bareName(type).replace("\"", "\"\"").toLowerCase(Locale.ROOT);
+    return state.views().values().stream()
+        .filter(it -> it.query().toLowerCase(Locale.ROOT).contains(word))
+        .filter(
+            it ->
+                ViewContents.of(it, session, state).values().stream()
+                    .anyMatch(named -> named instanceof Tables.Type && named.name().equals(type)))
+        .map(View::name)
+        .toList();
+  }
+}
