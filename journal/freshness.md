@@ -119,3 +119,7 @@ ran once, with the same rows.
 So we come near PostgreSQL's rate only with many connections, and take twice its time when idle. At
 20,000/s the cluster spends about seven cores. Two ways to spend less are untried: one prober for each
 gateway, and asking only a majority at first, which would give up the spare answer that hides a slow member.
+
+## Since then
+
+[beacons-and-previews.md](beacons-and-previews.md) removes the gap between probes, and the leader's wait for its own apply.
