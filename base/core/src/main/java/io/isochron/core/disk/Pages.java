@@ -31,7 +31,7 @@ final class Pages {
     pageBytes = Integer.highestOneBit(Math.clamp(budgetBytes / 1024, 64, LARGEST_PAGE_BYTES));
     slabBytes = (long) PAGES_A_SLAB * pageBytes;
     unallocated = budgetBytes / pageBytes;
-    readyBytes = budgetBytes / 3;
+    readyBytes = budgetBytes / 8;
   }
 
   /** Null if the budget is spent. */
@@ -48,7 +48,7 @@ final class Pages {
   }
 
   /**
-   * Makes up to so many bytes ready in advance, until a third of the budget is. A burst that
+   * Makes up to so many bytes ready in advance, until an eighth of the budget is. A burst that
    * follows is then spared the faults of fresh memory.
    */
   void prepare(long bytes) {
