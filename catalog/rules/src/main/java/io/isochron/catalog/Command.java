@@ -1,5 +1,6 @@
 package io.isochron.catalog;
 
+import io.isochron.core.schema.StoredExpression;
 import io.isochron.catalog.state.AdvisoryLock;
 import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.Boot;
@@ -332,7 +333,11 @@ public sealed interface Command {
   record DropTag(String name) implements Definition {}
 
   /** Has a table's copies in the row engine keep an index over the columns of these names. */
-  record CreateIndex(int table, String name, List<String> columns) implements Definition {}
+  record CreateIndex(int table, String name, List<String> columns, @Since(3) @Nullable StoredExpression where) implements Definition {
+    public CreateIndex(int table, String name, List<String> columns) {
+      this(table, name, columns, null);
+    }
+  }
 
   record DropIndexes(List<String> names) implements Definition {}
 

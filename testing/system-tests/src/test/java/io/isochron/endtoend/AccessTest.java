@@ -103,7 +103,8 @@ class AccessTest extends OnCluster {
       keeper DROP SCHEMA own
       keeper CREATE TABLE copied AS TABLE t
       keeper CREATE INDEX by_n ON t (n)
-      keeper DROP INDEX by_n
+      keeper ALTER INDEX by_n RENAME TO on_n
+      keeper DROP INDEX on_n
       keeper CREATE UNIQUE INDEX by_both ON t (n, id)
       keeper DROP INDEX by_both
       keeper ALTER TABLE t ADD CONSTRAINT positive CHECK (id > 0)

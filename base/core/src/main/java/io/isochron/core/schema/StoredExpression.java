@@ -25,7 +25,7 @@ public record StoredExpression(
     this(text, zone, columns, sequences, Map.of());
   }
 
-  StoredExpression renumbered(IntUnaryOperator ids) {
+  public StoredExpression renumbered(IntUnaryOperator ids) {
     Map<String, Integer> moved = new TreeMap<>(columns);
     moved.replaceAll((_, id) -> ids.applyAsInt(id));
     return new StoredExpression(text, zone, moved, sequences, types);

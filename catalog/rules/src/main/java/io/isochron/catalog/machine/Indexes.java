@@ -25,7 +25,7 @@ final class Indexes {
               .formatted(Index.MOST_A_TABLE, MOST_COLUMNS));
     }
     List<Integer> columns = create.columns().stream().map(it -> table.column(it).id()).toList();
-    Index index = new Index(create.name(), columns);
+    Index index = new Index(create.name(), columns, create.where());
     draft.put(
         table.withIndexes(Stream.concat(table.indexes().stream(), Stream.of(index)).toList()));
   }

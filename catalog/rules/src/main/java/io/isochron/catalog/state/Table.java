@@ -297,7 +297,7 @@ public record Table(
         Stream.concat(schemas.stream().filter(it -> it.since() != delta), Stream.of(columns))
             .toList();
     List<Integer> ids = columns.schema().columns().stream().map(Column::id).toList();
-    List<Index> kept = indexes.stream().filter(it -> ids.containsAll(it.columns())).toList();
+    List<Index> kept = indexes.stream().filter(it -> it.needsOnly(ids)).toList();
     return new Table(
         id, name, all, copies, droppedAt, delta, lockedBy, history, shards, kept, origin);
   }

@@ -1,5 +1,6 @@
 package io.isochron.gateway.change;
 
+import io.isochron.core.schema.Column;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.ColumnChange;
@@ -107,11 +108,11 @@ public final class Alterations {
       }
       case Alteration.DropColumn(String column, boolean ifExists, boolean cascade) -> {
         if (!ifExists || has(column)) {
-          change(new ColumnChange.Drop(column, cascade));
+          drop(column, cascade);
         }
       }
       case Alteration.RenameColumn(String from, String to) ->
-          change(new ColumnChange.Rename(from, to));
+          change(new ColumnChange.Rename(ConstraintDefinitions.column(table, from).name(), to));
       case Alteration.RenameTable(String name) -> {
         HeldTable held = HeldTable.take(session, table);
         IndexDefinitions.requireFree(held.state(), held.beside(name));
@@ -132,6 +133,22 @@ public final class Alterations {
         Definitions.submit(session, new Command.RaiseFloor(table.id(), floor));
       }
     }
+  }
+
+  /** The primary key goes with any of its columns. */
+  private void drop(String name, boolean cascade) {
+    Column column = ConstraintDefinitions.column(table, name);
+    if (table.schema().visibleColumns().size() == 1) {
+      throw SqlState.NOT_SUPPORTED.error("a table without columns is not supported");
+    }
+    Alterations ofTable = this;
+    if (table.schema().isKey(column)) {
+      session.definitions().lockToDrop(List.of(table), view);
+      HeldTable held = HeldTable.take(session, table);
+      Rebuild.dropKey(held, cascade);
+      ofTable = new Alterations(session, locked(), held.table());
+    }
+    ofTable.change(new ColumnChange.Drop(name, cascade));
   }
 
   private boolean has(String column) {

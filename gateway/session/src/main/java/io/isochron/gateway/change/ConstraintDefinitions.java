@@ -211,14 +211,19 @@ final class ConstraintDefinitions {
   }
 
   private void rename(String from, String to) {
-    if (isKey(from) && held.schema().constraint(from).isEmpty()) {
-      held.change(
-          new ConstraintChange.Add(
-              new Constraint.PrimaryKey(freeForIndex(to), held.schema().keyIds())));
+    if (isKey(from) || named(from) instanceof Constraint.Unique) {
+      renameIndexed(from, to);
     } else {
-      boolean hasIndex = isKey(from) || named(from) instanceof Constraint.Unique;
-      held.change(new ConstraintChange.Rename(from, hasIndex ? freeForIndex(to) : to));
+      held.change(new ConstraintChange.Rename(from, to));
     }
+  }
+
+  /** Renames the primary key or a unique constraint, whose name is also that of an index. */
+  void renameIndexed(String from, String to) {
+    held.change(
+        isKey(from) && held.schema().constraint(from).isEmpty()
+            ? new ConstraintChange.Add(new Constraint.PrimaryKey(freeForIndex(to), held.schema().keyIds()))
+            : new ConstraintChange.Rename(from, freeForIndex(to)));
   }
 
   private boolean isKey(String name) {

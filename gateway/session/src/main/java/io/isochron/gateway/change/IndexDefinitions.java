@@ -1,5 +1,6 @@
 package io.isochron.gateway.change;
 
+import io.isochron.core.schema.StoredExpression;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.ConstraintChange;
 import io.isochron.catalog.state.CatalogState;
@@ -35,13 +36,9 @@ public final class IndexDefinitions {
             state, session.searchPath().find(state, statement.table()), state.lastDelta());
     // A missing column is an error even where IF NOT EXISTS would skip the index.
     statement.columns().forEach(table::column);
-    if (statement.where() != null) {
-      // The index has all the rows, which changes no answer.
-      var _ =
-          ConstraintDefinitions.predicate(
-              statement.where(), statement.table().name(), table.schema(), session);
-    }
-    String schema = state.access().schemaOf(table.name());
+    StoredExpression where =
+        statement.where() == null ? null : ConstraintDefinitions.predicate(statement.where(), statement.table().name(), table.schema(), session);
+String schema = state.access().schemaOf(table.name());
     String bare =
         statement.name() != null
             ? statement.name()
@@ -50,7 +47,7 @@ public final class IndexDefinitions {
     try {
       session.rights(state).require(Right.OWNER, table);
       requireFree(state, name);
-      Command.CreateIndex create = new Command.CreateIndex(table.id(), name, statement.columns());
+      Command.CreateIndex create = new Command.CreateIndex(table.id(), name, statement.columns(), where);
       Definitions.submit(session, create);
     } catch (IsochronException e) {
       if (!statement.ifNotExists() || e.state() != SqlState.DUPLICATE_TABLE) {
@@ -80,6 +77,30 @@ public final class IndexDefinitions {
       new ConstraintDefinitions(HeldTable.take(session, table)).add(statement.index());
     }
     return new Result.Completed("CREATE INDEX");
+  }
+
+  /** The engines know an index by its columns, so they keep it. */
+  public static Result rename(SessionState session, Statement.RenameIndex statement) {
+    CatalogState state = session.fresh();
+    String name = session.searchPath().find(state, statement.index(), it -> isTaken(state, it));
+    if (!isTaken(state, name)) {
+      if (!statement.ifExists()) {
+        throw ReadRules.undefined(name);
+      }
+      return new Result.Completed("ALTER INDEX");
+    }
+    Table table = keyedBy(state, name).orElseGet(() -> state.indexed(name));
+    String bare = state.access().bareName(name);
+    Index index = table.indexes().stream().filter(it -> it.name().equals(name)).findAny().orElse(null);
+    if (index == null || table.schema().constraint(bare).orElse(null) instanceof Constraint.Unique) {
+      new ConstraintDefinitions(HeldTable.take(session, table)).renameIndexed(bare, statement.to());
+    } else {
+      String to = session.searchPath().place(state, new TableName(state.access().schemaOf(name), statement.to()));
+      requireFree(state, to);
+      List<String> columns = index.columns().stream().map(id -> table.schema().column(id).name()).toList();
+      session.definitions().submit(List.of(new Command.DropIndexes(List.of(name)), new Command.CreateIndex(table.id(), to, columns, index.where())));
+    }
+    return new Result.Completed("ALTER INDEX");
   }
 
   static void awaitBuiltAtCommit(SessionState session, Table table) {

@@ -1,5 +1,6 @@
 package io.isochron.gateway.read;
 
+import io.isochron.core.schema.StoredExpression;
 import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Index;
@@ -125,7 +126,7 @@ public final class CatalogObjects {
     }
     for (Constraint rule : rules) {
       if (rule instanceof Constraint.PrimaryKey) {
-        addIndex(tableOid(table.id()) + 1, rule.name(), table, rule.columns(), rule);
+        addIndex(tableOid(table.id()) + 1, rule.name(), table, rule.columns(), rule, null);
       } else if (rule instanceof Constraint.Unique) {
         unique.put(rule.name(), rule);
       }
@@ -137,19 +138,19 @@ public final class CatalogObjects {
     for (Index index : table.indexes()) {
       String name = access.bareName(index.name());
       addIndex(
-          oidFor(table.id() + " index " + name), name, table, index.columns(), unique.get(name));
+          oidFor(table.id() + " index " + name), name, table, index.columns(), unique.get(name), unique.get(name) instanceof Constraint.Unique rule ? rule.where() : index.where());
     }
   }
 
   private void addIndex(
-      long oid, String name, Table table, List<Integer> ids, @Nullable Constraint unique) {
+      long oid, String name, Table table, List<Integer> ids, @Nullable Constraint unique, @Nullable StoredExpression where) {
     CatalogRelation index =
         new CatalogRelation(
             oid,
             access.schemaOf(table.name()),
             name,
             ids.stream().map(table.schema()::column).toList(),
-            new CatalogRelation.OfIndex(table, unique));
+            new CatalogRelation.OfIndex(table, unique, where));
     indexes.computeIfAbsent(table.id(), _ -> new ArrayList<>()).add(index);
     add(index);
   }

@@ -1,5 +1,6 @@
 package io.isochron.gateway.read;
 
+import io.isochron.core.schema.StoredExpression;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Table;
@@ -23,7 +24,7 @@ public record CatalogRelation(
   public record OfSequence(Sequence sequence) implements Source {}
 
   /** An index, with the primary key or the unique constraint that it stands for, if any. */
-  public record OfIndex(Table table, @Nullable Constraint unique) implements Source {}
+  public record OfIndex(Table table, @Nullable Constraint unique, @Nullable StoredExpression where) implements Source {}
 
   public record BuiltIn() implements Source {}
 
@@ -41,7 +42,7 @@ public record CatalogRelation(
   public @Nullable Securable thing() {
     return switch (source) {
       case OfTable(Table table) -> Securable.table(table.id());
-      case OfIndex(Table table, _) -> Securable.table(table.id());
+      case OfIndex(Table table, _, _) -> Securable.table(table.id());
       case OfView(View view) -> Securable.view(view.id());
       case OfSequence(Sequence sequence) -> sequence.securable();
       case BuiltIn _ -> null;

@@ -98,8 +98,7 @@ record DefinitionTexts(CatalogObjects objects) {
   }
 
   @Nullable String predicate(CatalogRelation.OfIndex index) {
-    return index.unique() instanceof Constraint.Unique unique && unique.where() != null
-        ? "(" + expression(unique.where(), index.table()) + ")"
+    return index.where() != null ? "(" + expression(index.where(), index.table()) + ")"
         : null;
   }
 

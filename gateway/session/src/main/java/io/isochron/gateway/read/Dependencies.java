@@ -88,7 +88,7 @@ final class Dependencies {
                   : "a");
         }
       }
-      case CatalogRelation.OfIndex(Table table, Constraint unique) -> {
+      case CatalogRelation.OfIndex(Table table, Constraint unique, _) -> {
         if (unique == null || unique instanceof Constraint.Unique it && it.isIndex()) {
           relation.columns().forEach(column -> add(self, column(table.id(), column.id()), "a"));
         }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Reads CREATE INDEX and DROP INDEX. What only tunes a B-tree is taken and has no effect. */
+/** Reads CREATE, ALTER and DROP INDEX. What only tunes a B-tree is taken and has no effect. */
 final class IndexStatements {
   private IndexStatements() {}
 
@@ -15,6 +15,14 @@ final class IndexStatements {
     boolean unique = tokens.accept("create", "unique", "index");
     if (unique || tokens.accept("create", "index")) {
       return create(tokens, unique);
+    }
+    if (tokens.accept("alter", "index")) {
+      boolean ifExists = tokens.accept("if", "exists");
+      TableName index = Statements.tableName(tokens);
+      if (!tokens.accept("rename", "to")) {
+        throw tokens.unsupported("this form of ALTER INDEX");
+      }
+      return new Statement.RenameIndex(index, ifExists, tokens.name());
     }
     if (!tokens.accept("drop", "index")) {
       return null;

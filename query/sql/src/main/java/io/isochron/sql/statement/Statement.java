@@ -133,7 +133,9 @@ public sealed interface Statement {
   record CreateUniqueIndex(boolean ifNotExists, TableName table, ConstraintDefinition.Unique index)
       implements Statement {}
 
-  record OfSequences(SequenceStatement definition) implements Statement {}
+  record RenameIndex(TableName index, boolean ifExists, String to) implements Statement {}
+
+ record OfSequences(SequenceStatement definition) implements Statement {}
 
   record OfTypes(TypeStatement definition) implements Statement {}
 

@@ -250,8 +250,12 @@ public final class TableStatements {
         byDefault = given;
       } else if (tokens.accept("not", "null")) {
         notNull = true;
-      } else if (tokens.at("collate")) {
-        throw tokens.unsupported("COLLATE in a table");
+      } else if (tokens.accept("collate")) {
+        tokens.accept("pg_catalog", ".");
+        if (!Set.of("C", "POSIX", "default").contains(tokens.peek().text())) {
+          throw tokens.unsupported("a collation other than C");
+        }
+        tokens.next();
       } else if (!tokens.accept("null")) {
         return new ColumnDefinition(
             name, type, notNull || byDefault instanceof DefaultDefinition.Numbered, byDefault);
