@@ -164,6 +164,13 @@ class ConstraintsTest extends GatewayTest {
   }
 
   @Test
+  void aTableThatLostAForeignKeyByCascadeStaysHeldAfterALaterSavepoint() throws SQLException {
+    one.run("CREATE TABLE #_d (a INT)");
+    one.run("BEGIN; DROP TABLE # CASCADE; SAVEPOINT p; LOCK #_d; ROLLBACK TO p");
+    child.refuses(SqlState.TABLE_BUSY, "INSERT INTO # DEFAULT VALUES");
+  }
+
+  @Test
   void aSnapshotHidesNoRowFromAForeignKey() throws SQLException {
     one.run("BEGIN; SELECT * FROM #");
     child.run("INSERT INTO # (parent) VALUES (2)");

@@ -163,7 +163,7 @@ public final class Branches {
   }
 
   /** The living tables that no other write may change before these edits commit. */
-  private static List<Integer> reshaped(CatalogState committed, Edits edits) {
+  static List<Integer> reshaped(CatalogState committed, Edits edits) {
     return edits.tables().entrySet().stream()
         .filter(it -> it.getValue().fate() != Edits.Fate.KEPT || it.getValue().columns() != null)
         .map(it -> committed.tables().get(it.getKey()))

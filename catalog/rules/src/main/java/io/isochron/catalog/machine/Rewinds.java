@@ -22,10 +22,12 @@ final class Rewinds {
     if (!Objects.equals(write.label(), rewind.label())) {
       Writes.requireFreeLabel(draft, rewind.label(), write.user());
     }
-    List<Integer> kept = new ArrayList<>();
+    // Its gateway does not know which tables a definition has reached by cascade.
+ List<Integer> defined = Branches.reshaped(draft.before, write.definitions().edits());
+ List<Integer> kept = new ArrayList<>();
     for (int table : write.tables()) {
       // Another connection may be about to send rows to any table of a shared write.
-      if (write.shared() || rewind.tables().contains(table)) {
+      if (write.shared() || rewind.tables().contains(table) || defined.contains(table)) {
         kept.add(table);
       } else {
         draft.put(draft.table(table).withLock(0));
