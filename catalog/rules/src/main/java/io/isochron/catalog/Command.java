@@ -1,6 +1,5 @@
 package io.isochron.catalog;
 
-import io.isochron.core.schema.StoredExpression;
 import io.isochron.catalog.state.AdvisoryLock;
 import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.Boot;
@@ -21,6 +20,7 @@ import io.isochron.catalog.state.View;
 import io.isochron.core.bytes.Since;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
+import io.isochron.core.schema.StoredExpression;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -333,7 +333,9 @@ public sealed interface Command {
   record DropTag(String name) implements Definition {}
 
   /** Has a table's copies in the row engine keep an index over the columns of these names. */
-  record CreateIndex(int table, String name, List<String> columns, @Since(3) @Nullable StoredExpression where) implements Definition {
+  record CreateIndex(
+      int table, String name, List<String> columns, @Since(3) @Nullable StoredExpression where)
+      implements Definition {
     public CreateIndex(int table, String name, List<String> columns) {
       this(table, name, columns, null);
     }

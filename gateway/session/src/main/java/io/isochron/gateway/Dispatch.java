@@ -163,8 +163,9 @@ final class Dispatch {
       case Statement.OfSequences(var definition) ->
           define(last, () -> SequenceDefinitions.run(session, definition));
       case Statement.SetConstraints set -> blocking(() -> Checks.setModes(session, set, inBlock));
-      case Statement.RenameIndex rename -> define(last, () -> IndexDefinitions.rename(session, rename));
- case Statement.DropIndexes drop -> define(last, () -> IndexDefinitions.drop(session, drop));
+      case Statement.RenameIndex rename ->
+          define(last, () -> IndexDefinitions.rename(session, rename));
+      case Statement.DropIndexes drop -> define(last, () -> IndexDefinitions.drop(session, drop));
       case Statement.DropTag drop -> define(last, () -> Tags.drop(session, drop));
       case Statement.Restore restore -> writing(() -> Undo.restore(session, restore));
       case Statement.Revert revert -> writing(() -> Undo.revert(session, revert));

@@ -196,6 +196,25 @@ class ConstraintsTest extends GatewayTest {
     }
   }
 
+  @Test
+  void insertsThatOvertakeEachOtherLeaveNoGap() throws Exception {
+    one.run("CREATE TABLE #_n (id SERIAL PRIMARY KEY)");
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < 8; i++) {
+        Sql sql = open(i % 2, "");
+        var _ =
+            threads.submit(
+                () -> {
+                  for (int row = 0; row < 40; row++) {
+                    sql.run("INSERT INTO #_n DEFAULT VALUES");
+                  }
+                  return true;
+                });
+      }
+    }
+    assertThat(one.run("SELECT count(*), max(id) FROM #_n")).isEqualTo("320,320");
+  }
+
   /** Returns how many changes were taken. */
   private static int race(Sql sql, Random random) throws SQLException {
     List<String> changes =

@@ -80,7 +80,6 @@ class SchemaChangesTest extends GatewayTest {
     one.refuses(SqlState.DUPLICATE_COLUMN, "ALTER TABLE # ADD name TEXT DEFAULT 'x'");
     one.refuses(SqlState.DUPLICATE_COLUMN, "ALTER TABLE # RENAME n TO name");
     one.refuses(SqlState.UNDEFINED_COLUMN, "ALTER TABLE # DROP absent");
-    
 
     one.refuses(SqlState.NOT_NULL_VIOLATION, "ALTER TABLE # ADD x INT NOT NULL");
     one.refuses(SqlState.INVALID_TEXT, "ALTER TABLE # ADD x INT DEFAULT 'one'");

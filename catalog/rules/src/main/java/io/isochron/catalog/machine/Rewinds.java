@@ -23,8 +23,8 @@ final class Rewinds {
       Writes.requireFreeLabel(draft, rewind.label(), write.user());
     }
     // Its gateway does not know which tables a definition has reached by cascade.
- List<Integer> defined = Branches.reshaped(draft.before, write.definitions().edits());
- List<Integer> kept = new ArrayList<>();
+    List<Integer> defined = Branches.reshaped(draft.before, write.definitions().edits());
+    List<Integer> kept = new ArrayList<>();
     for (int table : write.tables()) {
       // Another connection may be about to send rows to any table of a shared write.
       if (write.shared() || rewind.tables().contains(table) || defined.contains(table)) {

@@ -1,29 +1,35 @@
 package io.isochron.catalog.state;
 
-import org.jspecify.annotations.Nullable;
 import io.isochron.core.bytes.Since;
-import io.isochron.core.schema.StoredExpression;
 import io.isochron.core.schema.IndexKey;
+import io.isochron.core.schema.StoredExpression;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** A secondary index of a table, over columns that are known by their ids.
+/**
+ * A secondary index of a table, over columns that are known by their ids.
  *
  * @param where is only shown. The index has all the rows, which changes no answer.
  */
-public record Index(String name, List<Integer> columns, @Since(3) @Nullable StoredExpression where) {
+public record Index(
+    String name, List<Integer> columns, @Since(3) @Nullable StoredExpression where) {
   /** The engine that keeps indexes. */
   public static final String ENGINE = "row";
 
   public static final int MOST_A_TABLE = 32;
 
   public Index withColumns(IntUnaryOperator ids) {
-    return new Index(name, columns.stream().map(ids::applyAsInt).toList(), where == null ? null : where.renumbered(ids)); }
+    return new Index(
+        name,
+        columns.stream().map(ids::applyAsInt).toList(),
+        where == null ? null : where.renumbered(ids));
+  }
 
- boolean needsOnly(List<Integer> ids) {
- return ids.containsAll(columns) && (where == null || ids.containsAll(where.columns().values()));
-}
+  boolean needsOnly(List<Integer> ids) {
+    return ids.containsAll(columns) && (where == null || ids.containsAll(where.columns().values()));
+  }
 
   /** It finds rows by all its columns, and also by the first alone. */
   Stream<IndexKey> keys() {

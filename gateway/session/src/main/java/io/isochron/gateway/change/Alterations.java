@@ -1,6 +1,5 @@
 package io.isochron.gateway.change;
 
-import io.isochron.core.schema.Column;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.ColumnChange;
@@ -18,6 +17,7 @@ import io.isochron.core.batch.Shards;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Backfill;
+import io.isochron.core.schema.Column;
 import io.isochron.engine.Scan;
 import io.isochron.gateway.read.OverlaidTable;
 import io.isochron.gateway.read.ReadRules;

@@ -222,7 +222,8 @@ final class ConstraintDefinitions {
   void renameIndexed(String from, String to) {
     held.change(
         isKey(from) && held.schema().constraint(from).isEmpty()
-            ? new ConstraintChange.Add(new Constraint.PrimaryKey(freeForIndex(to), held.schema().keyIds()))
+            ? new ConstraintChange.Add(
+                new Constraint.PrimaryKey(freeForIndex(to), held.schema().keyIds()))
             : new ConstraintChange.Rename(from, freeForIndex(to)));
   }
 

@@ -1,6 +1,5 @@
 package io.isochron.gateway.change;
 
-import io.isochron.core.schema.StoredExpression;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.ConstraintChange;
 import io.isochron.catalog.state.CatalogState;
@@ -12,6 +11,7 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Backoff;
 import io.isochron.core.schema.Constraint;
+import io.isochron.core.schema.StoredExpression;
 import io.isochron.gateway.constraint.Violations;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.session.SessionState;
@@ -37,8 +37,11 @@ public final class IndexDefinitions {
     // A missing column is an error even where IF NOT EXISTS would skip the index.
     statement.columns().forEach(table::column);
     StoredExpression where =
-        statement.where() == null ? null : ConstraintDefinitions.predicate(statement.where(), statement.table().name(), table.schema(), session);
-String schema = state.access().schemaOf(table.name());
+        statement.where() == null
+            ? null
+            : ConstraintDefinitions.predicate(
+                statement.where(), statement.table().name(), table.schema(), session);
+    String schema = state.access().schemaOf(table.name());
     String bare =
         statement.name() != null
             ? statement.name()
@@ -47,7 +50,8 @@ String schema = state.access().schemaOf(table.name());
     try {
       session.rights(state).require(Right.OWNER, table);
       requireFree(state, name);
-      Command.CreateIndex create = new Command.CreateIndex(table.id(), name, statement.columns(), where);
+      Command.CreateIndex create =
+          new Command.CreateIndex(table.id(), name, statement.columns(), where);
       Definitions.submit(session, create);
     } catch (IsochronException e) {
       if (!statement.ifNotExists() || e.state() != SqlState.DUPLICATE_TABLE) {
@@ -91,14 +95,25 @@ String schema = state.access().schemaOf(table.name());
     }
     Table table = keyedBy(state, name).orElseGet(() -> state.indexed(name));
     String bare = state.access().bareName(name);
-    Index index = table.indexes().stream().filter(it -> it.name().equals(name)).findAny().orElse(null);
-    if (index == null || table.schema().constraint(bare).orElse(null) instanceof Constraint.Unique) {
+    Index index =
+        table.indexes().stream().filter(it -> it.name().equals(name)).findAny().orElse(null);
+    if (index == null
+        || table.schema().constraint(bare).orElse(null) instanceof Constraint.Unique) {
       new ConstraintDefinitions(HeldTable.take(session, table)).renameIndexed(bare, statement.to());
     } else {
-      String to = session.searchPath().place(state, new TableName(state.access().schemaOf(name), statement.to()));
+      String to =
+          session
+              .searchPath()
+              .place(state, new TableName(state.access().schemaOf(name), statement.to()));
       requireFree(state, to);
-      List<String> columns = index.columns().stream().map(id -> table.schema().column(id).name()).toList();
-      session.definitions().submit(List.of(new Command.DropIndexes(List.of(name)), new Command.CreateIndex(table.id(), to, columns, index.where())));
+      List<String> columns =
+          index.columns().stream().map(id -> table.schema().column(id).name()).toList();
+      session
+          .definitions()
+          .submit(
+              List.of(
+                  new Command.DropIndexes(List.of(name)),
+                  new Command.CreateIndex(table.id(), to, columns, index.where())));
     }
     return new Result.Completed("ALTER INDEX");
   }

@@ -64,6 +64,7 @@ public final class LoneChange {
     if (!session.transaction().isBlank(settings)) {
       return Changes.run(session, statement, parameters, planner);
     }
+    session.sequences().beginRepeatable();
     // A labelled write is opened anyway, and a repeat must hear of its label before all else.
     boolean passes = settings.ifSet(Setting.LABEL) == null;
     for (int tries = 0; passes && tries < MOST_TRIES; tries++) {
@@ -83,8 +84,7 @@ public final class LoneChange {
         if (e.state() != SqlState.TABLE_BUSY && !mayBeMisled && !mayBeReplaced) {
           throw e;
         }
-        session.transaction().release(settings);
-        session.transaction().forgetSnapshot();
+        beginAgain(settings);
         passes = write == null || !write.neededLock();
       }
     }
@@ -142,8 +142,7 @@ public final class LoneChange {
               "other writes kept changing the rows that the statement reads for all of max_wait, and nothing was saved; run it after BEGIN",
               e);
         }
-        session.transaction().release(settings);
-        session.transaction().forgetSnapshot();
+        beginAgain(settings);
       } finally {
         letGo.run();
       }
@@ -158,19 +157,7 @@ public final class LoneChange {
     // The commit does not check that the user may still take their role.
     return mayOnlyAddKeys()
         && session.settings().role() == null
-        && session.cluster().writes().isInTouch()
-        && !mayDrawNumbers();
-  }
-
-  /** A guess that fails runs again, which would use up a sequence's numbers twice. */
-  private boolean mayDrawNumbers() {
-    CatalogState known = session.cluster().catalog().state();
-    return !known.sequences().byName().isEmpty()
-        && known
-            .table(session.searchPath().find(known, statement.table()), known.lastDelta())
-            .stream()
-            .flatMap(table -> table.schema().defaults().values().stream())
-            .anyMatch(it -> !it.expression().sequences().isEmpty());
+        && session.cluster().writes().isInTouch();
   }
 
   /** Returns null if a longer write holds the table, or the user has only some of WRITE. */
@@ -204,5 +191,11 @@ public final class LoneChange {
 
   private boolean mayOnlyAddKeys() {
     return statement.verb() == Statement.Verb.INSERT || statement.verb() == Statement.Verb.UPSERT;
+  }
+
+  private void beginAgain(Settings settings) {
+    session.transaction().release(settings);
+    session.transaction().forgetSnapshot();
+    session.sequences().repeat();
   }
 }

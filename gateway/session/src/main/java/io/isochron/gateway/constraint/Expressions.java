@@ -91,8 +91,8 @@ public final class Expressions {
   public static Rows compute(
       SessionState session, List<Expr> values, List<DataType> types, Rows rows) {
     // A default takes all its numbers at once, since each request to a sequence is a log entry.
- int step = rows.width() == 0 ? Math.max(1, rows.count()) : Rows.perBatch(rows.widestRow());
- Query query = Query.prepare(new Plan.Project(new Plan.SystemView("rows", types), values));
+    int step = rows.width() == 0 ? Math.max(1, rows.count()) : Rows.perBatch(rows.widestRow());
+    Query query = Query.prepare(new Plan.Project(new Plan.SystemView("rows", types), values));
     QueryContext context =
         new GivenRows(session, Parameters.NONE, Map.of("rows", () -> RowCursor.of(rows, step))) {
           @Override

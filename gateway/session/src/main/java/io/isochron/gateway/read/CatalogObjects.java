@@ -1,6 +1,5 @@
 package io.isochron.gateway.read;
 
-import io.isochron.core.schema.StoredExpression;
 import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Index;
@@ -14,6 +13,7 @@ import io.isochron.catalog.state.View;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Constraint;
 import io.isochron.core.schema.Schema;
+import io.isochron.core.schema.StoredExpression;
 import io.isochron.sql.statement.IndexNames;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.TableName;
@@ -138,12 +138,22 @@ public final class CatalogObjects {
     for (Index index : table.indexes()) {
       String name = access.bareName(index.name());
       addIndex(
-          oidFor(table.id() + " index " + name), name, table, index.columns(), unique.get(name), unique.get(name) instanceof Constraint.Unique rule ? rule.where() : index.where());
+          oidFor(table.id() + " index " + name),
+          name,
+          table,
+          index.columns(),
+          unique.get(name),
+          unique.get(name) instanceof Constraint.Unique rule ? rule.where() : index.where());
     }
   }
 
   private void addIndex(
-      long oid, String name, Table table, List<Integer> ids, @Nullable Constraint unique, @Nullable StoredExpression where) {
+      long oid,
+      String name,
+      Table table,
+      List<Integer> ids,
+      @Nullable Constraint unique,
+      @Nullable StoredExpression where) {
     CatalogRelation index =
         new CatalogRelation(
             oid,

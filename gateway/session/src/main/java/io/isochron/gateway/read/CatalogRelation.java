@@ -1,12 +1,12 @@
 package io.isochron.gateway.read;
 
-import io.isochron.core.schema.StoredExpression;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Constraint;
+import io.isochron.core.schema.StoredExpression;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,8 @@ public record CatalogRelation(
   public record OfSequence(Sequence sequence) implements Source {}
 
   /** An index, with the primary key or the unique constraint that it stands for, if any. */
-  public record OfIndex(Table table, @Nullable Constraint unique, @Nullable StoredExpression where) implements Source {}
+  public record OfIndex(Table table, @Nullable Constraint unique, @Nullable StoredExpression where)
+      implements Source {}
 
   public record BuiltIn() implements Source {}
 

@@ -98,8 +98,7 @@ record DefinitionTexts(CatalogObjects objects) {
   }
 
   @Nullable String predicate(CatalogRelation.OfIndex index) {
-    return index.where() != null ? "(" + expression(index.where(), index.table()) + ")"
-        : null;
+    return index.where() != null ? "(" + expression(index.where(), index.table()) + ")" : null;
   }
 
   String constraint(Table table, Constraint rule) {

@@ -28,6 +28,9 @@ public final class SessionSequences {
   private final Map<Integer, Long> current = new ConcurrentHashMap<>();
   private volatile int lastUsed;
 
+  /** For each sequence, the last range that the running statement has drawn on, as it found it. */
+  private final Map<Integer, Range> drawn = new ConcurrentHashMap<>();
+
   SessionSequences(SessionState session) {
     this.session = session;
   }
@@ -56,6 +59,7 @@ public final class SessionSequences {
       long first = run(new Command.TakeNumbers(sequence, write(), count));
       range = new Range(sequence, first, options.available(first, count));
     }
+    drawn.put(sequence.id(), range);
     long used = Math.min(wanted, range.count);
     for (int i = 0; i < used; i++) {
       numbers.append(range.next + i * options.increment());
@@ -81,6 +85,7 @@ public final class SessionSequences {
                     .formatted(value, sequence.name(), options.min(), options.max()));
           }
           var _ = run(new Command.SetCounter(sequence, write(), value, isCalled));
+          drawn.remove(sequence.id());
           cached.remove(sequence.id());
           if (isCalled) {
             current.put(sequence.id(), value);
@@ -105,6 +110,16 @@ public final class SessionSequences {
             .find(lastUsed)
             .orElseThrow(
                 () -> SqlState.UNAVAILABLE.error("lastval is not yet defined in this session")));
+  }
+
+  /** A statement begins that may have to run again. */
+  public void beginRepeatable() {
+    drawn.clear();
+  }
+
+  /** It runs again. Nobody has seen its numbers, so it gets them again and leaves no gap. */
+  public void repeat() {
+    Locks.holding(lock, () -> cached.putAll(drawn));
   }
 
   /** DISCARD ALL. */

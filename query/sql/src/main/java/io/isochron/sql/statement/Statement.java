@@ -135,7 +135,7 @@ public sealed interface Statement {
 
   record RenameIndex(TableName index, boolean ifExists, String to) implements Statement {}
 
- record OfSequences(SequenceStatement definition) implements Statement {}
+  record OfSequences(SequenceStatement definition) implements Statement {}
 
   record OfTypes(TypeStatement definition) implements Statement {}
 
