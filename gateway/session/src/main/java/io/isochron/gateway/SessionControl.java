@@ -132,7 +132,7 @@ record SessionControl(SessionState session) {
   /** A session's user never changes, so going back to it, as pools do, is nothing to do. */
   private void assign(String name, @Nullable String value, boolean local) {
     if (value != null || !name.equals("session_authorization")) {
-      session.settingScopes().set(Setting.named(name), value, local);
+      session.settingScopes().set(name, value, local);
     }
   }
 
@@ -180,7 +180,7 @@ record SessionControl(SessionState session) {
   static List<ResultColumn> columns(Statement.Show show) {
     return (show.name() == null
             ? Stream.of("name", "setting")
-            : Stream.of(Setting.named(show.name()).sqlName()))
+            : Stream.of(Setting.nameOf(show.name())))
         .map(name -> new ResultColumn(name, DataType.TEXT))
         .toList();
   }
@@ -193,7 +193,7 @@ record SessionControl(SessionState session) {
             ? Stream.of(Setting.values())
                 .map(it -> Cells.row(it.sqlName(), settings.get(it)))
                 .toList()
-            : List.of(Cells.row(settings.get(Setting.named(show.name())))));
+            : List.of(Cells.row(settings.get(show.name()))));
   }
 
   Result discard(Statement.Discard discard, NamedStatements named) {

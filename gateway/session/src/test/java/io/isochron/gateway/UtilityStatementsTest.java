@@ -95,4 +95,38 @@ class UtilityStatementsTest extends WithUsers {
                 "SELECT * FROM generate_series(9, 4, -5) WITH ORDINALITY g JOIN unnest(ARRAY['a', 'b']) WITH ORDINALITY u (x, n) ON n = ordinality ORDER BY n"))
         .isEqualTo("9,1,a,1;4,2,b,2");
   }
+
+@Test
+  void anotherGatewayReadsAnExportedSnapshot() throws SQLException {
+    String id = one.run("SELECT pg_export_snapshot()");
+    one.run("DELETE FROM #");
+    two.run("BEGIN; SET TRANSACTION SNAPSHOT '" + id + "'");
+    assertThat(two.rows()).isEqualTo("1,a,10;2,b,20");
+    two.refuses(SqlState.ROLLED_BACK, "UPDATE # SET n = 0");
+    one.refuses(SqlState.INVALID_PARAMETER, "BEGIN; SET TRANSACTION SNAPSHOT '999999999'");
+  }
+
+  @Test
+  void customSettingsFollowTransactionsAndUsersDefaults() throws SQLException {
+    ann.refuses(SqlState.UNDEFINED_OBJECT, "SHOW app.tenant");
+    ann.run("ALTER USER CURRENT_USER SET app.tenant = 'a'");
+    Sql app = logIn(0, "ann", PASSWORD);
+    assertThat(app.run("BEGIN; SELECT set_config('App.Tenant', 'b', true); SHOW app.tenant")).isEqualTo("b");
+    assertThat(app.run("COMMIT; SELECT current_setting('app.tenant'), current_setting('app.other', true)")).isEqualTo("a,null");
+  }
+
+  @Test
+  void theFirstStatementsOfOrmsRun() throws SQLException {
+    assertThat(one.warning("CREATE EXTENSION IF NOT EXISTS \"uuid-ossp\"")).contains("nothing was installed");
+    one.refuses(SqlState.NOT_SUPPORTED, "CREATE EXTENSION postgis");
+    one.run("SET TIME ZONE INTERVAL '+05:30' HOUR TO MINUTE; ALTER TABLE # OWNER TO CURRENT_USER");
+    assertThat(one.run("SELECT *, to_timestamp(0)::text FROM current_schema(), generate_subscripts(ARRAY[uuid_generate_v4()], 1)")).isEqualTo("public,1,1970-01-01 05:30:00+05:30");
+  }
+
+@Test
+  void aTransactionDoesNotWaitForATableThatItsOwnCascadeHasTaken() throws SQLException {
+    one.run("CREATE TABLE #_child (id BIGINT REFERENCES #); SET lock_timeout = '1h'");
+    one.run("BEGIN; DROP TABLE # CASCADE; INSERT INTO #_child VALUES (9); COMMIT");
+    assertThat(two.run("TABLE #_child")).isEqualTo("9");
+  }
 }

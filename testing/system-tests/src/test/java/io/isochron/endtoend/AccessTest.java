@@ -56,6 +56,9 @@ class AccessTest extends OnCluster {
       anyone DISCARD TEMP
       anyone UNLISTEN *
       anyone BEGIN; SAVEPOINT s; ROLLBACK TO s; RELEASE s; COMMIT
+      anyone CREATE EXTENSION pgcrypto
+      anyone GRANT CONNECT ON DATABASE isochron TO PUBLIC
+      anyone BEGIN; SET TRANSACTION SNAPSHOT '#'; COMMIT
       anyone VACUUM ANALYZE t
       anyone ALTER USER CURRENT_USER SET max_wait = '60s'
       reader PREPARE p AS TABLE t; EXECUTE p

@@ -62,10 +62,10 @@ public final class UserDefinitions {
   }
 
   public static Result setDefault(SessionState session, Statement.SetUserDefault statement) {
-    Setting setting = statement.name() == null ? null : Setting.named(statement.name());
+    String name = statement.name() == null ? null : Setting.nameOf(statement.name());
     String value = statement.value();
-    if (setting != null && value != null) {
-      value = SessionSettings.checkedDefault(setting, value, session.cluster()::requireEngine);
+    if (name != null && value != null && !Setting.isCustom(name)) {
+      value = SessionSettings.checkedDefault(Setting.named(name), value, session.cluster()::requireEngine);
     }
     return run(
         session,
@@ -73,7 +73,7 @@ public final class UserDefinitions {
         List.of(statement.user()),
         List.of(
             new ProfileChange.SetDefaultSetting(
-                setting == null ? null : setting.sqlName(), value)));
+                name, value)));
   }
 
   public static Result grantRoles(SessionState session, Statement.GrantRoles statement) {

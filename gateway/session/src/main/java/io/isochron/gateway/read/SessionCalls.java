@@ -99,12 +99,12 @@ final class SessionCalls {
       case CURRENT_SETTING -> {
         String name = requireNonNull(text(in, 0, row));
         boolean lenient = number(in, 1, row) == 1;
-        yield lenient && Setting.find(name).isEmpty() ? null : settings.get(Setting.named(name));
+        yield lenient ? settings.find(name).orElse(null) : settings.get(name);
       }
       case SET_CONFIG -> {
-        Setting setting = Setting.named(requireNonNull(text(in, 0, row)));
+        String setting = Setting.nameOf(requireNonNull(text(in, 0, row)));
         String value = text(in, 1, row);
-        if (setting == Setting.DELTA && value != null && Setting.namesTag(value)) {
+        if (setting.equals(Setting.DELTA.sqlName()) && value != null && Setting.namesTag(value)) {
           var _ =
               snapshot.taggedDelta(
                   value); // It may have just been made, here or through another gateway.

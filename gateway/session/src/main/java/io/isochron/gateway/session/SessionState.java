@@ -92,7 +92,7 @@ public final class SessionState {
   private static Settings defaultsOf(User user, CatalogState state) {
     Settings defaults = Settings.initial(user.superuser());
     for (Map.Entry<String, String> setting : user.profile().settings().entrySet()) {
-      defaults = defaults.with(Setting.named(setting.getKey()), setting.getValue());
+      defaults = defaults.with(setting.getKey(), setting.getValue());
     }
     String role = defaults.role();
     return role == null || new Identity(user).as(role).mayTakeRole(state)

@@ -1,5 +1,6 @@
 package io.isochron.gateway.session;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
@@ -668,7 +669,12 @@ public final class Transaction {
       write = inTurn(tables, settings, () -> cluster.writes().open(open, settings.maxWait()));
     } else {
       Write held = write;
-      inTurn(held.lacking(tables), settings, Futures.asSupplier(() -> held.extend(claim)));
+      // A definition may have taken more tables than it named, as when it dropped a foreign key.
+      List<Integer> wanted = new ArrayList<>(held.lacking(tables));
+      OpenWrite open = cluster.catalog().state().writes().get(held.id()); if (open != null) {
+        wanted.removeAll(open.tables());
+      }
+      inTurn(wanted, settings, Futures.asSupplier(() -> held.extend(claim)));
     }
     return write;
   }

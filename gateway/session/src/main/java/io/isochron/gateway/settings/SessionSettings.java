@@ -46,14 +46,14 @@ public final class SessionSettings {
     current = initial;
     startup.forEach(
         (name, value) -> {
-          Setting setting = Setting.named(name);
+          
           // A login does not wait for the catalog, and the tag may just have been made anew
           // elsewhere.
-          if (setting == Setting.DELTA && Setting.namesTag(value)) {
+          if (name.equalsIgnoreCase(Setting.DELTA.sqlName()) && Setting.namesTag(value)) {
             throw SqlState.NOT_SUPPORTED.error(
                 "a tag cannot be a connection option; give its delta's number, or run SET delta");
           }
-          set(setting, value, false);
+          set(name, value, false);
         });
     commit();
     atConnect = current;
@@ -78,6 +78,17 @@ public final class SessionSettings {
   /** Whether the open transaction has given a setting another value. */
   public boolean hasChanged(Setting setting) {
     return !current.get(setting).equals(afterRollback.get(setting));
+  }
+
+  /** As for a {@link Setting}, by a name that may be a custom one. */
+  public void set(String name, @Nullable String value, boolean local) {
+    if (!Setting.isCustom(name)) {
+      set(Setting.named(name), value, local);
+      return;
+    }
+    String given = value == null ? atConnect.find(name).orElse("") : value;
+    current = current.with(name, given);
+    afterCommit = afterCommit.with(name, local ? afterCommit.find(name).orElse("") : given);
   }
 
   /** A null value resets the setting. */

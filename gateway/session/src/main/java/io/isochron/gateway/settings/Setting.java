@@ -106,9 +106,20 @@ public enum Setting {
   public static Setting named(String name) {
     return find(name)
         .orElseThrow(
-            () ->
-                SqlState.UNDEFINED_OBJECT.error(
-                    "unrecognized configuration parameter \"" + name + "\""));
+            () -> unknown(name)); }
+
+  static IsochronException unknown(String name) {
+    return SqlState.UNDEFINED_OBJECT.error("unrecognized configuration parameter \"" + name + "\"");
+  }
+
+  /** Whether it is a name such as {@code app.tenant}, which any client may give any text. */
+  public static boolean isCustom(String name) {
+    return name.indexOf('.') > 0;
+  }
+
+  /** The one spelling of a setting's name, or an error. */
+  public static String nameOf(String name) {
+    return isCustom(name) ? name.toLowerCase(Locale.ROOT) : named(name).sqlName;
   }
 
   /** Whether a value of {@code delta} is a name, and neither a number nor {@code latest}. */

@@ -59,7 +59,7 @@ final class SequenceStatements {
     boolean ifExists = tokens.accept("if", "exists");
     TableName name = Statements.tableName(tokens);
     if (tokens.accept("owner", "to")) {
-      return new Statement.SetOwner(name, ifExists, tokens.name());
+      return new Statement.SetOwner(name, ifExists, UserStatements.user(tokens));
     }
     if (tokens.atEnd() || tokens.at("set")) {
       throw tokens.atEnd()

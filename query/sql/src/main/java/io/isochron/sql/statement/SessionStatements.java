@@ -131,17 +131,17 @@ final class SessionStatements {
       return new Statement.SetSetting(
           "role", tokens.accept("default") ? null : tokens.value(), local);
     }
-    if (tokens.at("authorization")
+    if (tokens.accept("transaction", "snapshot")) { return new Statement.SetSnapshot(tokens.string()); }
+ if (tokens.at("authorization")
         || tokens.at("constraints")
-        || tokens.at("transaction", "snapshot")) {
+        ) {
       throw tokens.unsupported("this form of SET");
     }
     if (tokens.accept("transaction")) {
       return new Statement.SetTransaction(false, modes(tokens));
     }
     if (tokens.accept("time", "zone")) {
-      String zone = tokens.acceptAny("local", "default") ? null : tokens.value();
-      return new Statement.SetSetting("timezone", zone, local);
+      String zone = tokens.acceptAny("local", "default") ? null : zone(tokens); return new Statement.SetSetting("timezone", zone, local);
     }
     if (tokens.at("schema") && tokens.peek(1).kind() == Token.Kind.STRING) {
       tokens.expect("schema");
@@ -158,6 +158,19 @@ final class SessionStatements {
         name.equals("search_path") ? () -> Statement.identifier(tokens.value()) : tokens::value;
     String value = tokens.accept("default") ? null : String.join(", ", tokens.list(item));
     return new Statement.SetSetting(name, value, local);
+  }
+
+  /** An interval counts east, and the offset that it becomes counts west. */
+  private static String zone(Tokens tokens) {
+    if (!tokens.accept("interval")) {
+      return tokens.value();
+    }
+    String offset = tokens.string();
+    tokens.accept("hour", "to", "minute");
+    if (!offset.matches("[-+]?\\d{1,2}:\\d\\d")) {
+      throw tokens.unsupported("an interval for a time zone in a form other than '+02:00'");
+    }
+    return (offset.startsWith("-") ? "+" : "-") + offset.replaceFirst("^[-+]", "");
   }
 
   private static String setting(Tokens tokens) {

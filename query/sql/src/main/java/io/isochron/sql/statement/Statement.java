@@ -209,6 +209,15 @@ public sealed interface Statement {
   /** VACUUM or ANALYZE, which have nothing to do. */
   record Vacuum(String tag, List<TableName> tables) implements Statement {}
 
+  /** CREATE EXTENSION, of one whose most used part is built in. */
+  record CreateExtension(String name) implements Statement {}
+
+  /** GRANT CONNECT, which every user has. */
+  record GrantConnect(String database, List<String> users) implements Statement {}
+
+  /** SET TRANSACTION SNAPSHOT. */
+  record SetSnapshot(String id) implements Statement {}
+
   /** LOCK TABLE in ACCESS SHARE mode. */
   record ShareTables(List<TableName> tables) implements Statement {}
 

@@ -306,7 +306,7 @@ public final class TableStatements {
 
   private Alteration alteration() {
     if (tokens.accept("owner", "to")) {
-      return new Alteration.SetOwner(tokens.name());
+      return new Alteration.SetOwner(UserStatements.user(tokens));
     }
     ConstraintAlteration change = constraintClauses.alteration();
     if (change != null) {

@@ -149,6 +149,11 @@ final class UserStatements {
   }
 
   private static Statement grant(Tokens tokens, boolean revoke) {
+    if (!revoke && tokens.accept("connect", "on", "database")) {
+      String database = tokens.name();
+      tokens.expect("to");
+      return new Statement.GrantConnect(database, users(tokens));
+    }
     if (atRoles(tokens)) {
       List<String> groups = tokens.list(tokens::name);
       tokens.expect(revoke ? "from" : "to");

@@ -1,5 +1,6 @@
 package io.isochron.sql.statement;
 
+import java.util.Set;
 import io.isochron.core.error.SqlState;
 import io.isochron.sql.lex.Tokens;
 import java.util.ArrayList;
@@ -8,7 +9,7 @@ import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads COMMENT ON, VACUUM and ANALYZE. */
+/** Reads COMMENT ON, CREATE EXTENSION, VACUUM and ANALYZE. */
 final class UtilityStatements {
   private UtilityStatements() {}
 
@@ -17,7 +18,8 @@ final class UtilityStatements {
     if (tokens.accept("comment", "on")) {
       return comment(tokens);
     }
-    if (tokens.accept("vacuum")) {
+    if (tokens.accept("create", "extension")) { return extension(tokens); }
+ if (tokens.accept("vacuum")) {
       return vacuum(tokens, "VACUUM");
     }
     return tokens.acceptAny("analyze", "analyse") ? vacuum(tokens, "ANALYZE") : null;
@@ -48,6 +50,19 @@ final class UtilityStatements {
     tokens.expect("is");
     return new Statement.SetComment(
         kind, TableName.of(path), part, tokens.accept("null") ? "" : tokens.string());
+  }
+
+  private static Statement extension(Tokens tokens) {
+    tokens.accept("if", "not", "exists");
+    if (!Set.of("pgcrypto", "uuid-ossp").contains(tokens.peek().text())) {
+      throw tokens.unsupported("this extension");
+    }
+    String name = tokens.name();
+    tokens.accept("with");
+    if (tokens.accept("schema")) {
+      var _ = tokens.name();
+    }
+    return new Statement.CreateExtension(name);
   }
 
   private static Statement vacuum(Tokens tokens, String tag) {
