@@ -217,9 +217,11 @@ final class Dispatch {
       case Statement.ShareTables share ->
           blocking(() -> new UtilityControl(session, snapshot).share(share, inBlock));
       case Statement.CreateExtension create -> done(UtilityControl.createExtension(create));
-case Statement.GrantConnect grant -> blocking(() -> new UtilityControl(session, snapshot).grantConnect(grant));
-case Statement.SetSnapshot set -> blocking(() -> new UtilityControl(session, snapshot).setSnapshot(set));
-case Statement.SetComment set -> define(last, () -> CommentDefinitions.set(session, set));
+      case Statement.GrantConnect grant ->
+          blocking(() -> new UtilityControl(session, snapshot).grantConnect(grant));
+      case Statement.SetSnapshot set ->
+          blocking(() -> new UtilityControl(session, snapshot).setSnapshot(set));
+      case Statement.SetComment set -> define(last, () -> CommentDefinitions.set(session, set));
       case Statement.SetUserDefault set ->
           define(last, () -> UserDefinitions.setDefault(session, set));
       case Statement.GrantRoles grant ->

@@ -1,7 +1,7 @@
 package io.isochron.gateway;
 
-import io.isochron.catalog.state.User;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.User;
 import io.isochron.core.error.SqlState;
 import io.isochron.gateway.read.ReadRules;
 import io.isochron.gateway.read.Snapshot;
@@ -30,27 +30,38 @@ record UtilityControl(SessionState session, Snapshot snapshot) {
     return new Result.Completed("LOCK TABLE");
   }
 
-/** Schemas ask for these two to get random UUIDs. */
+  /** Schemas ask for these two to get random UUIDs. */
   static Result createExtension(Statement.CreateExtension statement) {
-    return new Result.Completed("CREATE EXTENSION", SqlState.WARNING.error("nothing was installed; gen_random_uuid() and uuid_generate_v4() are built in, and the rest of %s is not supported".formatted(statement.name())));
+    return new Result.Completed(
+        "CREATE EXTENSION",
+        SqlState.WARNING.error(
+            "nothing was installed; gen_random_uuid() and uuid_generate_v4() are built in, and the rest of %s is not supported"
+                .formatted(statement.name())));
   }
 
   Result grantConnect(Statement.GrantConnect statement) {
     if (!statement.database().equals(session.database())) {
-      throw SqlState.UNKNOWN_DATABASE.error("database \"%s\" does not exist".formatted(statement.database()));
+      throw SqlState.UNKNOWN_DATABASE.error(
+          "database \"%s\" does not exist".formatted(statement.database()));
     }
-    statement.users().stream().map(session::userNamed).filter(it -> !it.equals(User.PUBLIC)).forEach(session.fresh().access()::user);
+    statement.users().stream()
+        .map(session::userNamed)
+        .filter(it -> !it.equals(User.PUBLIC))
+        .forEach(session.fresh().access()::user);
     return new Result.Completed("GRANT");
   }
 
   /** A snapshot's id is its delta. */
   Result setSnapshot(Statement.SetSnapshot statement) {
     if (session.settings().isReadCommitted()) {
-      throw SqlState.NOT_SUPPORTED.error("a snapshot-importing transaction must have isolation level REPEATABLE READ");
+      throw SqlState.NOT_SUPPORTED.error(
+          "a snapshot-importing transaction must have isolation level REPEATABLE READ");
     } else if (!session.transaction().isBlank(session.settings())) {
-      throw SqlState.ACTIVE_TRANSACTION.error("SET TRANSACTION SNAPSHOT must be called before any query");
+      throw SqlState.ACTIVE_TRANSACTION.error(
+          "SET TRANSACTION SNAPSHOT must be called before any query");
     } else if (!statement.id().matches("\\d{1,18}")) {
-      throw SqlState.INVALID_PARAMETER.error("invalid snapshot identifier; take it from pg_export_snapshot()");
+      throw SqlState.INVALID_PARAMETER.error(
+          "invalid snapshot identifier; take it from pg_export_snapshot()");
     }
     long delta = Long.parseLong(statement.id());
     session.fresh().requireCommitted(delta);

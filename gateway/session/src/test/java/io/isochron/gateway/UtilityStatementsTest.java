@@ -96,7 +96,7 @@ class UtilityStatementsTest extends WithUsers {
         .isEqualTo("9,1,a,1;4,2,b,2");
   }
 
-@Test
+  @Test
   void anotherGatewayReadsAnExportedSnapshot() throws SQLException {
     String id = one.run("SELECT pg_export_snapshot()");
     one.run("DELETE FROM #");
@@ -111,19 +111,27 @@ class UtilityStatementsTest extends WithUsers {
     ann.refuses(SqlState.UNDEFINED_OBJECT, "SHOW app.tenant");
     ann.run("ALTER USER CURRENT_USER SET app.tenant = 'a'");
     Sql app = logIn(0, "ann", PASSWORD);
-    assertThat(app.run("BEGIN; SELECT set_config('App.Tenant', 'b', true); SHOW app.tenant")).isEqualTo("b");
-    assertThat(app.run("COMMIT; SELECT current_setting('app.tenant'), current_setting('app.other', true)")).isEqualTo("a,null");
+    assertThat(app.run("BEGIN; SELECT set_config('App.Tenant', 'b', true); SHOW app.tenant"))
+        .isEqualTo("b");
+    assertThat(
+            app.run(
+                "COMMIT; SELECT current_setting('app.tenant'), current_setting('app.other', true)"))
+        .isEqualTo("a,null");
   }
 
   @Test
   void theFirstStatementsOfOrmsRun() throws SQLException {
-    assertThat(one.warning("CREATE EXTENSION IF NOT EXISTS \"uuid-ossp\"")).contains("nothing was installed");
+    assertThat(one.warning("CREATE EXTENSION IF NOT EXISTS \"uuid-ossp\""))
+        .contains("nothing was installed");
     one.refuses(SqlState.NOT_SUPPORTED, "CREATE EXTENSION postgis");
     one.run("SET TIME ZONE INTERVAL '+05:30' HOUR TO MINUTE; ALTER TABLE # OWNER TO CURRENT_USER");
-    assertThat(one.run("SELECT *, to_timestamp(0)::text FROM current_schema(), generate_subscripts(ARRAY[uuid_generate_v4()], 1)")).isEqualTo("public,1,1970-01-01 05:30:00+05:30");
+    assertThat(
+            one.run(
+                "SELECT *, to_timestamp(0)::text FROM current_schema(), generate_subscripts(ARRAY[uuid_generate_v4()], 1)"))
+        .isEqualTo("public,1,1970-01-01 05:30:00+05:30");
   }
 
-@Test
+  @Test
   void aTransactionDoesNotWaitForATableThatItsOwnCascadeHasTaken() throws SQLException {
     one.run("CREATE TABLE #_child (id BIGINT REFERENCES #); SET lock_timeout = '1h'");
     one.run("BEGIN; DROP TABLE # CASCADE; INSERT INTO #_child VALUES (9); COMMIT");

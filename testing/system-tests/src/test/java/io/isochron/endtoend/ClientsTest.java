@@ -139,8 +139,8 @@ class ClientsTest extends OnCluster {
     assertThat(second.rows("SELECT id FROM payments ORDER BY id")).containsExactly("1", "2", "3");
   }
 
-  private static Path python() throws IOException {
-    return Tools.install("python", "psycopg", "psycopg2", "sqlalchemy");
+  static Path python() throws IOException {
+    return Tools.install("python", "psycopg", "psycopg2", "sqlalchemy", "alembic", "django");
   }
 
   @Test

@@ -65,15 +65,15 @@ public final class UserDefinitions {
     String name = statement.name() == null ? null : Setting.nameOf(statement.name());
     String value = statement.value();
     if (name != null && value != null && !Setting.isCustom(name)) {
-      value = SessionSettings.checkedDefault(Setting.named(name), value, session.cluster()::requireEngine);
+      value =
+          SessionSettings.checkedDefault(
+              Setting.named(name), value, session.cluster()::requireEngine);
     }
     return run(
         session,
         "ALTER ROLE",
         List.of(statement.user()),
-        List.of(
-            new ProfileChange.SetDefaultSetting(
-                name, value)));
+        List.of(new ProfileChange.SetDefaultSetting(name, value)));
   }
 
   public static Result grantRoles(SessionState session, Statement.GrantRoles statement) {

@@ -137,6 +137,7 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
           PG_PARTITION_ANCESTORS,
           PG_GET_TRIGGERDEF,
           PG_GET_PARTKEYDEF,
+          OIDVECTORTYPES,
           PG_GET_FUNCTIONDEF,
           PG_GET_FUNCTION_RESULT,
           PG_GET_FUNCTION_ARGUMENTS,

@@ -1,6 +1,5 @@
 package io.isochron.gateway.session;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
@@ -26,6 +25,7 @@ import io.isochron.gateway.settings.Setting;
 import io.isochron.gateway.settings.Settings;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -671,7 +671,8 @@ public final class Transaction {
       Write held = write;
       // A definition may have taken more tables than it named, as when it dropped a foreign key.
       List<Integer> wanted = new ArrayList<>(held.lacking(tables));
-      OpenWrite open = cluster.catalog().state().writes().get(held.id()); if (open != null) {
+      OpenWrite open = cluster.catalog().state().writes().get(held.id());
+      if (open != null) {
         wanted.removeAll(open.tables());
       }
       inTurn(wanted, settings, Futures.asSupplier(() -> held.extend(claim)));

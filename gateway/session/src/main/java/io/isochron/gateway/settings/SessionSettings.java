@@ -46,7 +46,7 @@ public final class SessionSettings {
     current = initial;
     startup.forEach(
         (name, value) -> {
-          
+
           // A login does not wait for the catalog, and the tag may just have been made anew
           // elsewhere.
           if (name.equalsIgnoreCase(Setting.DELTA.sqlName()) && Setting.namesTag(value)) {

@@ -104,9 +104,8 @@ public enum Setting {
   }
 
   public static Setting named(String name) {
-    return find(name)
-        .orElseThrow(
-            () -> unknown(name)); }
+    return find(name).orElseThrow(() -> unknown(name));
+  }
 
   static IsochronException unknown(String name) {
     return SqlState.UNDEFINED_OBJECT.error("unrecognized configuration parameter \"" + name + "\"");

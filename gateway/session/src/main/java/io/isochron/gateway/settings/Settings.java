@@ -1,14 +1,14 @@
 package io.isochron.gateway.settings;
 
-import java.util.Optional;
-import java.util.HashMap;
-import io.isochron.core.error.SqlState;
 import io.isochron.coordinator.read.ReadOptions;
+import io.isochron.core.error.SqlState;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +16,12 @@ import org.jspecify.annotations.Nullable;
 public final class Settings {
 
   private static final int MOST_CUSTOM = 100;
- private static final int MOST_CUSTOM_CHARACTERS = 16_000;
+  private static final int MOST_CUSTOM_CHARACTERS = 16_000;
 
- private final Map<Setting, String> changed;
+  private final Map<Setting, String> changed;
 
- /** Those that clients make up, by their names in lower case. */
- private final Map<String, String> custom;
+  /** Those that clients make up, by their names in lower case. */
+  private final Map<String, String> custom;
 
   private final Map<String, String> reported = new TreeMap<>();
   private final @Nullable Long delta;
@@ -34,7 +34,8 @@ public final class Settings {
   private final @Nullable String role;
   private final List<String> searchPath;
 
-  private Settings(Map<Setting, String> changed, Map<String, String> custom) { this.custom = custom;
+  private Settings(Map<Setting, String> changed, Map<String, String> custom) {
+    this.custom = custom;
     this.changed = changed;
     Setting.REPORTED.forEach(setting -> reported.put(setting.sqlName(), get(setting)));
     delta = number(Setting.DELTA);
@@ -50,13 +51,15 @@ public final class Settings {
 
   /** Those of a new connection. */
   public static Settings initial(boolean superuser) {
-    return new Settings(new EnumMap<>(Map.of(Setting.IS_SUPERUSER, superuser ? "on" : "off")), Map.of());
+    return new Settings(
+        new EnumMap<>(Map.of(Setting.IS_SUPERUSER, superuser ? "on" : "off")), Map.of());
   }
 
   public Settings with(Setting setting, String value) {
     Map<Setting, String> next = new EnumMap<>(changed);
     next.put(setting, setting.checked(value));
-    return new Settings(next, custom); }
+    return new Settings(next, custom);
+  }
 
   /** The same by name, which may be a {@linkplain Setting#isCustom custom} one. */
   public Settings with(String name, String value) {
@@ -65,15 +68,23 @@ public final class Settings {
     }
     Map<String, String> next = new HashMap<>(custom);
     next.put(Setting.nameOf(name), value);
-    if (next.size() > MOST_CUSTOM || next.entrySet().stream().mapToLong(it -> (long) it.getKey().length() + it.getValue().length()).sum() > MOST_CUSTOM_CHARACTERS) {
-      throw SqlState.LIMIT_EXCEEDED.error("a session can have %d settings of its own, of %d characters in all".formatted(MOST_CUSTOM, MOST_CUSTOM_CHARACTERS));
+    if (next.size() > MOST_CUSTOM
+        || next.entrySet().stream()
+                .mapToLong(it -> (long) it.getKey().length() + it.getValue().length())
+                .sum()
+            > MOST_CUSTOM_CHARACTERS) {
+      throw SqlState.LIMIT_EXCEEDED.error(
+          "a session can have %d settings of its own, of %d characters in all"
+              .formatted(MOST_CUSTOM, MOST_CUSTOM_CHARACTERS));
     }
     return new Settings(changed, next);
   }
 
   /** The value of the setting of a name, if there is one. */
   public Optional<String> find(String name) {
-    return Setting.isCustom(name) ? Optional.ofNullable(custom.get(Setting.nameOf(name))) : Setting.find(name).map(this::get);
+    return Setting.isCustom(name)
+        ? Optional.ofNullable(custom.get(Setting.nameOf(name)))
+        : Setting.find(name).map(this::get);
   }
 
   public String get(String name) {

@@ -193,9 +193,10 @@ final class CallBinder {
       case "current_date" -> Exprs.cast(scalar("now", arguments), DataType.DATE);
       case "localtimestamp" -> now(DataType.TIMESTAMP, arguments);
       case "user", "current_role" -> scalar("current_user", arguments);
-      case "uuid_generate_v4", "public.uuid_generate_v4", "public.gen_random_uuid" -> scalar("gen_random_uuid", arguments);
- case "pg_export_snapshot" -> Exprs.cast(scalar("read_delta", arguments), DataType.TEXT);
- case "current_catalog" -> scalar("current_database", arguments);
+      case "uuid_generate_v4", "public.uuid_generate_v4", "public.gen_random_uuid" ->
+          scalar("gen_random_uuid", arguments);
+      case "pg_export_snapshot" -> Exprs.cast(scalar("read_delta", arguments), DataType.TEXT);
+      case "current_catalog" -> scalar("current_database", arguments);
       case "current_schemas" -> schemas(arguments);
 
       case "generate_series", "changes" ->

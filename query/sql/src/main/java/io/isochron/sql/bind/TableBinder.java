@@ -160,11 +160,19 @@ final class TableBinder {
         || function.equals("pg_partition_ancestors")) {
       return table(new TableName("pg_catalog", function), Period.CURRENT, List.of());
     }
-    if (function.equals("changes") || function.equals("generate_series")) { throw syntax.unsupported("function " + function + " with these arguments in FROM", source); }
+    if (function.equals("changes") || function.equals("generate_series")) {
+      throw syntax.unsupported("function " + function + " with these arguments in FROM", source);
+    }
     // Any other gives what it would in a select list.
     Expansion expansion = new Expansion(queries.workspace);
-    Expr value = new ExprBinder(queries, outer, "functions in FROM", null, null, expansion).bind(((SqlCall) source).operand(0));
-    return FromBinder.of(function, queries.workspace.materialize(new Relation(expansion.over(Node.ONE_ROW), List.of(function), List.of(Constants.typed(value)))));
+    Expr value =
+        new ExprBinder(queries, outer, "functions in FROM", null, null, expansion)
+            .bind(((SqlCall) source).operand(0));
+    return FromBinder.of(
+        function,
+        queries.workspace.materialize(
+            new Relation(
+                expansion.over(Node.ONE_ROW), List.of(function), List.of(Constants.typed(value)))));
   }
 
   /** A table's name, written as one or, for {@code changes()}, as a string. */

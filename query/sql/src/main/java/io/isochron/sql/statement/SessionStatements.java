@@ -131,17 +131,18 @@ final class SessionStatements {
       return new Statement.SetSetting(
           "role", tokens.accept("default") ? null : tokens.value(), local);
     }
-    if (tokens.accept("transaction", "snapshot")) { return new Statement.SetSnapshot(tokens.string()); }
- if (tokens.at("authorization")
-        || tokens.at("constraints")
-        ) {
+    if (tokens.accept("transaction", "snapshot")) {
+      return new Statement.SetSnapshot(tokens.string());
+    }
+    if (tokens.at("authorization") || tokens.at("constraints")) {
       throw tokens.unsupported("this form of SET");
     }
     if (tokens.accept("transaction")) {
       return new Statement.SetTransaction(false, modes(tokens));
     }
     if (tokens.accept("time", "zone")) {
-      String zone = tokens.acceptAny("local", "default") ? null : zone(tokens); return new Statement.SetSetting("timezone", zone, local);
+      String zone = tokens.acceptAny("local", "default") ? null : zone(tokens);
+      return new Statement.SetSetting("timezone", zone, local);
     }
     if (tokens.at("schema") && tokens.peek(1).kind() == Token.Kind.STRING) {
       tokens.expect("schema");

@@ -1,11 +1,11 @@
 package io.isochron.sql.statement;
 
-import java.util.Set;
 import io.isochron.core.error.SqlState;
 import io.isochron.sql.lex.Tokens;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +18,10 @@ final class UtilityStatements {
     if (tokens.accept("comment", "on")) {
       return comment(tokens);
     }
-    if (tokens.accept("create", "extension")) { return extension(tokens); }
- if (tokens.accept("vacuum")) {
+    if (tokens.accept("create", "extension")) {
+      return extension(tokens);
+    }
+    if (tokens.accept("vacuum")) {
       return vacuum(tokens, "VACUUM");
     }
     return tokens.acceptAny("analyze", "analyse") ? vacuum(tokens, "ANALYZE") : null;

@@ -16,7 +16,8 @@ final class KeywordCalls {
           localtime localtimestamp session_user user\
           """);
 
-  private static final Set<String> SET_RETURNING = Keywords.of("generate_series unnest generate_subscripts");
+  private static final Set<String> SET_RETURNING =
+      Keywords.of("generate_series unnest generate_subscripts");
 
   private final Tokens tokens;
   private final QueryText out;

@@ -524,7 +524,9 @@ final class QueryText {
   /** Reads the type of a cast. */
   void readCast(Token cast) {
     tokens.accept("pg_catalog", ".");
-    if (tokens.peek().isName() && TypeNames.OBJECT_IDS.contains(tokens.peek().text())) { Token name = tokens.next(); castTo(new Token(Kind.WORD, name.text(), name.start(), name.end()), DataType.BIGINT);
+    if (tokens.peek().isName() && TypeNames.OBJECT_IDS.contains(tokens.peek().text())) {
+      Token name = tokens.next();
+      castTo(new Token(Kind.WORD, name.text(), name.start(), name.end()), DataType.BIGINT);
     } else if (tokens.peek().kind() == Kind.QUOTED_NAME && tokens.peek().text().equals("char")) {
       tokens.next();
       castTo(cast, DataType.TEXT);

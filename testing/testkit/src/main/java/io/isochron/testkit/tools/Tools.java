@@ -23,7 +23,9 @@ public final class Tools {
   /** A new release of one of these changes no test until it is named here. */
   private static final Map<String, String> VERSIONS =
       Map.ofEntries(
+          Map.entry("alembic", "1.18"),
           Map.entry("alsa-lib", "1.2"),
+          Map.entry("django", "6.0"),
           Map.entry("duckdb-cli", "1.5"),
           Map.entry("firefox", "157"),
           Map.entry("geckodriver", "0.37"),
@@ -35,7 +37,8 @@ public final class Tools {
           Map.entry("psycopg", "3.3"),
           Map.entry("psycopg2", "2.9"),
           Map.entry("pyodbc", "5.3"),
-          Map.entry("sqlalchemy", "2.0"),
+          Map.entry("sqlalchemy", "2.1"),
+          Map.entry("trino-server", "434"),
           Map.entry("valkey-server", "9.1"));
 
   private Tools() {}
@@ -59,30 +62,32 @@ public final class Tools {
 
   /** A program from its package under {@code .tools}, whatever else of that name there is. */
   public static Path install(String program, String... condaPackages) throws IOException {
-    Installer micromamba =
+    return environment(List.of(), condaPackages).resolve("bin").resolve(program).toRealPath();
+  }
+
+  /** The folder under {@code .tools} that has a package, without those that it depends on. */
+  public static Path unpack(String condaPackage) throws IOException {
+    return environment(List.of("--no-deps"), condaPackage);
+  }
+
+  private static Path environment(List<String> options, String... condaPackages)
+      throws IOException {
+    String name = String.join("+", condaPackages);
+    return once(
+        name,
         folder -> {
+          List<String> command =
+              new ArrayList<>(
+                  List.of(
+                      "micromamba", "create", "-y", "-p", folder.toString(), "-c", "conda-forge"));
+          command.addAll(options);
+          Stream.of(condaPackages).map(Tools::pinned).forEach(command::add);
           try {
-            run(
-                checkout(),
-                Stream.concat(
-                        Stream.of(
-                            "micromamba",
-                            "create",
-                            "-y",
-                            "-p",
-                            folder.toString(),
-                            "-c",
-                            "conda-forge"),
-                        Stream.of(condaPackages).map(Tools::pinned))
-                    .toList());
+            run(checkout(), command);
           } catch (IOException e) {
-            throw new IOException("these tests need " + program + ": install it, or micromamba", e);
+            throw new IOException("these tests need " + name + ": install it, or micromamba", e);
           }
-        };
-    return once(String.join("+", condaPackages), micromamba)
-        .resolve("bin")
-        .resolve(program)
-        .toRealPath();
+        });
   }
 
   private static String pinned(String condaPackage) {

@@ -1,0 +1,4 @@
+ALTER TABLE customer ALTER COLUMN name TYPE VARCHAR(200);
+ALTER TABLE invoice ADD COLUMN currency CHAR(3);
+UPDATE invoice SET currency = 'EUR';
+ALTER TABLE invoice ALTER COLUMN currency SET NOT NULL;
