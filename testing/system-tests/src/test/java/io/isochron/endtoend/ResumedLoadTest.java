@@ -1,11 +1,13 @@
 package io.isochron.endtoend;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.isochron.loader.input.Dialect;
 import io.isochron.loader.load.Load;
 import io.isochron.loader.load.Loader;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +100,38 @@ class ResumedLoadTest extends OnCluster {
             0,
             Load.Packing.ALWAYS),
         _ -> {});
+  }
+
+  @Test
+  void aTryThatAnotherOvertakesDoesNotFailItsLoad(@TempDir Path folder) throws Exception {
+    first.run("CREATE TABLE overtaken (id BIGINT PRIMARY KEY)");
+    Path file = folder.resolve("long.gz");
+    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+      out.write("1\n".repeat(5_000_000).getBytes(UTF_8));
+    }
+    FutureTask<Long> loading =
+        new FutureTask<>(
+            () -> Loader.load(cluster.connection(), Load.of("overtaken", List.of(file)), _ -> {}));
+    Thread.ofPlatform().daemon().start(loading);
+
+    List<String> writes = List.of();
+    while (writes.isEmpty() && !loading.isDone()) {
+      writes = first.rows("SELECT write_id FROM sys.writes WHERE streams > 0");
+    }
+    for (String write : writes) {
+      // As a thawed gateway would. The load may have been the quicker, though.
+      SQLException late =
+          catchThrowableOfType(
+              SQLException.class,
+              () ->
+                  second.run(
+                      "SET write_part = 0",
+                      "SET write = '" + write + "'",
+                      "UPSERT INTO overtaken VALUES (1)"));
+      assertThat(late == null ? "first" : late.getSQLState()).isIn("first", "23505", "40001");
+    }
+    assertThat(loading.get()).isPositive();
+    assertThat(first.rows("TABLE overtaken")).containsExactly("1");
   }
 
   @Test

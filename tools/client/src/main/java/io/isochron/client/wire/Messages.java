@@ -133,6 +133,7 @@ final class Messages {
         fields.getOrDefault('M', "") + hint,
         fields.getOrDefault('W', ""),
         fields.getOrDefault('t', ""),
-        fields.getOrDefault('c', ""));
+        fields.getOrDefault('c', ""),
+        fields.getOrDefault('n', ""));
   }
 }

@@ -13,13 +13,21 @@ public final class ServerError extends SQLException {
   private final String context;
   private final String table;
   private final String column;
+  private final String constraint;
 
-  /** The context, the table and the column are empty where there is none. */
-  public ServerError(String state, String message, String context, String table, String column) {
+  /** All but the first two are empty where there is none. */
+  public ServerError(
+      String state,
+      String message,
+      String context,
+      String table,
+      String column,
+      String constraint) {
     super(message, state);
     this.context = context;
     this.table = table;
     this.column = column;
+    this.constraint = constraint;
   }
 
   /** The error that a gateway would have sent for this failure. */
@@ -29,7 +37,8 @@ public final class ServerError extends SQLException {
         failure.getMessage(),
         failure.fields().getOrDefault(IsochronException.Field.CONTEXT, ""),
         failure.fields().getOrDefault(IsochronException.Field.TABLE, ""),
-        failure.fields().getOrDefault(IsochronException.Field.COLUMN, ""));
+        failure.fields().getOrDefault(IsochronException.Field.COLUMN, ""),
+        failure.fields().getOrDefault(IsochronException.Field.CONSTRAINT, ""));
   }
 
   /** Whether another try may go better. */
@@ -54,6 +63,10 @@ public final class ServerError extends SQLException {
 
   public String table() {
     return table;
+  }
+
+  public String constraint() {
+    return constraint;
   }
 
   public String column() {

@@ -6,7 +6,6 @@ import io.isochron.client.wire.Connections;
 import io.isochron.client.wire.ServerError;
 import io.isochron.client.wire.WireConnection;
 import io.isochron.client.wire.WorkerGroup;
-import io.isochron.core.error.SqlState;
 import io.isochron.loader.input.Piece;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
@@ -33,7 +32,7 @@ final class Streams {
    *
    * @param setUp statements that join the write, each with its semicolon
    * @param senders how many pieces are read at once. Further connections meanwhile wait for a piece
-   *     to reach the nodes, and begin the next.
+   *     to reach the nodes.
    */
   private record Job(
       Owner owner,
@@ -142,13 +141,15 @@ final class Streams {
 
     private void deliver(Job given, int part) throws SQLException {
       for (int tries = 1; ; tries++) {
-        Transfers.Transfer transfer = given.transfers.of(given.pieces.get(part), connection);
         try {
-          if (begin(given, part, transfer.form())) {
-            copy(given, part, transfer);
-          }
+          copy(given, part);
           return;
         } catch (SQLException e) {
+          if (e instanceof ServerError refusal && refusal.constraint().equals("write_part")) {
+            // An earlier try has finished after all, and has left its digest.
+            reconnect();
+            return;
+          }
           if (!Gateways.isGatewayTrouble(e)
               || tries == MOST_TRIES
               || workers.hasFailed()
@@ -159,42 +160,44 @@ final class Streams {
           notes.accept("going on through the other gateways: " + Sql.describe(e));
         }
 
-        transfer.undo();
         connections.blame(connection);
         given.owner.leave(connection);
-        connection.close();
-        connection = connect();
+        reconnect();
       }
     }
 
-    /** False if an earlier try has finished after all. That one has left its digest. */
-    private boolean begin(Job given, int part, Piece.Form form) throws SQLException {
-      String copy = form.statement(table);
-      try {
-        var _ = connection.beginCopy("SET write_part = " + part + "; " + given.setUp + copy);
-        return true;
-      } catch (ServerError e) {
-        if (ServerError.is(e, SqlState.UNIQUE_VIOLATION)) {
-          connection.close();
-          connection = connect();
-          return false;
-        }
-        throw e;
-      }
+    private void reconnect() throws SQLException {
+      connection.close();
+      connection = connect();
     }
 
-    private void copy(Job given, int part, Transfers.Transfer transfer) throws SQLException {
+    private void copy(Job given, int part) throws SQLException {
       Piece piece = given.pieces.get(part);
+      // A COPY that began before its turn could run into the idle timeout.
+      given.senders.acquireUninterruptibly();
+      Transfers.Transfer transfer = null;
       try {
-        given.senders.acquireUninterruptibly();
         try {
+          transfer = given.transfers.of(piece, connection);
+          var _ =
+              connection.beginCopy(
+                  "SET write_part = "
+                      + part
+                      + "; "
+                      + given.setUp
+                      + transfer.form().statement(table));
           given.digests.set(part, transfer.send());
         } finally {
           given.senders.release();
         }
         connection.endCopy();
-      } catch (ServerError e) {
-        throw e.line(table) == 0 ? e : new Refused(piece, e, e.line(table));
+      } catch (SQLException e) {
+        if (transfer != null) {
+          transfer.undo();
+        }
+        throw e instanceof ServerError refusal && refusal.line(table) != 0
+            ? new Refused(piece, refusal, refusal.line(table))
+            : e;
       }
     }
   }
