@@ -92,8 +92,15 @@ public final class RowWatch implements AutoCloseable {
 
   /** Whether {@link #noteReplaced} may need the old rows, since their keys do not say enough. */
   public boolean mayLookUp() {
-    return departures.stream()
-        .anyMatch(it -> !schema.keyIds().containsAll(it.reference().key().parentColumns()));
+    return departures.stream().anyMatch(it -> needsOldRows(it.reference().key()));
+  }
+
+  /** Deleting a key that has no row must leave alone the orphans that a foreign key tolerates. */
+  private boolean needsOldRows(Constraint.ForeignKey key) {
+    return !schema.keyIds().containsAll(key.parentColumns())
+        || !key.validated()
+        || key.timing() != Constraint.Timing.NOT_DEFERRABLE
+            && key.onDelete() != Constraint.Action.NO_ACTION;
   }
 
   private boolean mayChange(List<Integer> columns) {
@@ -210,14 +217,23 @@ public final class RowWatch implements AutoCloseable {
         continue;
       }
       Batch before = new Batch(keys.size(), new int[] {ColumnIds.KEY}, new Vector[] {keys});
-      if (valueIds.length > 0) {
+      Selection present = new Selection(keys.size());
+      if (needsOldRows(gone.reference().key())) {
         stored = stored == null ? lookup.apply(keys) : stored;
         before = StoredRow.toBatch(stored, valueIds).with(ColumnIds.KEY, keys);
+        List<StoredRow> found = stored;
+        var _ = present.keep(row -> found.get(row).exists());
       }
       List<Column> columns = Expressions.columns(schema, ids);
       Rows old = Expressions.rowsOf(before, schema, columns);
       Rows now = Expressions.rowsOf(changes, schema, columns);
-      Locks.holding(lock, () -> gone.add(changes.longs(ColumnIds.OP), old, now));
+      Locks.holding(
+          lock,
+          () ->
+              gone.add(
+                  (LongVector) present.of(changes.longs(ColumnIds.OP)),
+                  present.of(old),
+                  present.of(now)));
     }
   }
 
