@@ -52,10 +52,10 @@ record ParsedStatement(
         memory);
   }
 
-  /** The type that a client declared for a parameter, or null if it left that to the server. */
+  /** The type that a client declared for a parameter, or null if it left that to the server. An enum is left to its use too. */
   static @Nullable DataType declaredType(int oid) {
     DataType type = oid == NAME ? DataType.TEXT : PgTypes.fromOid(oid);
-    if (type == null && oid != UNSPECIFIED && oid != UNKNOWN) {
+    if (type == null && oid != UNSPECIFIED && oid != UNKNOWN && oid < PgTypes.FIRST_ENUM_OID) {
       throw SqlState.NOT_SUPPORTED.error(
           "parameters of the type with OID "
               + Integer.toUnsignedString(oid)

@@ -58,7 +58,8 @@ class TypesAgreementTest extends GatewayTest {
         }
       }
     }
-    assertThat(String.join("", differences)).isEmpty();
+    two.run("ROLLBACK; DROP SCHEMA of_" + script + " CASCADE"); // Other tests list the catalog.
+ assertThat(String.join("", differences)).isEmpty();
   }
 
   /** The driver calls a type serial if it can trace the column to a sequence. */

@@ -127,7 +127,10 @@ public final class Alterations {
       case Alteration.SetOptions(Map<String, String> options) -> changeOptions(options, List.of());
       case Alteration.ResetOptions(List<String> options) -> changeOptions(Map.of(), options);
       case Alteration.ArchiveHistory(long horizon) ->
-          HistoryStatements.archive(session, table, horizon);
+          {
+        HistoryStatements.archive(session, table, horizon);
+        view.state().predecessors(table).forEach(it -> HistoryStatements.archive(session, it, Math.min(horizon, it.droppedAt())));
+      }
       case Alteration.TruncateHistory(long floor) -> {
         view.committed().requireCommitted(floor);
         Definitions.submit(session, new Command.RaiseFloor(table.id(), floor));

@@ -1,5 +1,7 @@
 package io.isochron.gateway.read;
 
+import io.isochron.sql.lex.UserTypes;
+import io.isochron.core.error.IsochronException;
 import static io.isochron.sql.statement.Statement.identifier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -39,17 +41,8 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
                   () -> SqlState.UNDEFINED_TABLE.error("relation \"" + text + "\" does not exist"));
       case TO_REGCLASS -> relation(text).orElse(null);
 
-      case TO_REGTYPE ->
-          PgTypes.ALL.stream()
-              .filter(
-                  it ->
-                      text.equals(PgTypes.name(it))
-                          || text.equals(it.toString())
-                          || it.equals(TypeNames.plain(text)))
-              .findFirst()
-              .map(PgTypes::oid)
-              .orElse(null);
-      case REGTYPEIN -> PgTypes.oid(parse(text, TypeNames::read));
+case TO_REGTYPE -> typeOidIfAny(text);
+ case REGTYPEIN -> typeOid(text);
       case REGNAMESPACEIN ->
           Optional.ofNullable(objects.get().schemas().get(parse(text, Tokens::name)))
               .orElseThrow(
@@ -65,12 +58,12 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
               .find(oid)
               .map(it -> objects.get().sqlName(it.schema(), it.name()))
               .orElse(oid == 0 ? "-" : Long.toString(oid));
-      case REGTYPEOUT -> typeName(oid).orElse(Long.toString(oid));
+      case REGTYPEOUT -> types().sqlName(oid).orElse(Long.toString(oid));
       case REGNAMESPACEOUT ->
           objects.get().schemaName(oid).map(Statement::identifier).orElse(Long.toString(oid));
       case QUOTE_IDENT -> identifier(text);
       case FORMAT_TYPE ->
-          (in.column(1).isNull(row) ? typeName(oid) : typeName(oid, number(in, 1, row)))
+          (in.column(1).isNull(row) ? types().sqlName(oid) : types().sqlName(oid, number(in, 1, row)))
               .orElse("???");
       case PG_TABLE_IS_VISIBLE ->
           objects
@@ -78,7 +71,7 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
               .find(oid)
               .map(it -> objects.get().isVisible(it.schema(), it.name()))
               .orElse(null);
-      case PG_TYPE_IS_VISIBLE -> true;
+      case PG_TYPE_IS_VISIBLE -> types().isVisible(oid);
       case PG_GET_USERBYID -> objects.get().roles().getOrDefault(oid, "unknown (OID=" + oid + ")");
       case PG_GET_EXPR -> text;
       case PG_GET_INDEXDEF ->
@@ -198,11 +191,23 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
     return read;
   }
 
-  private static Optional<String> typeName(long oid, long modifier) {
-    return Optional.ofNullable(PgTypes.fromOid((int) oid, (int) modifier)).map(DataType::toString);
+  private CatalogTypes types() {
+    return new CatalogTypes(objects.get());
   }
 
-  private static Optional<String> typeName(long oid) {
-    return typeName(oid, -1).map(it -> it.replaceFirst("^bpchar", "character"));
+  private int typeOid(String name) {
+    UserTypes own = session.searchPath().types(objects.get().state());
+    return PgTypes.oid(parse(name, tokens -> TypeNames.read(tokens.knowing(own))));
+  }
+
+  private @Nullable Integer typeOidIfAny(String name) {
+    try {
+      return typeOid(name);
+    } catch (IsochronException e) {
+      if (e.state() != SqlState.UNDEFINED_OBJECT && e.state() != SqlState.NOT_SUPPORTED) {
+        throw e;
+      }
+      return null;
+    }
   }
 }

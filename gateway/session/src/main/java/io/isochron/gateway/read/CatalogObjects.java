@@ -257,6 +257,11 @@ public final class CatalogObjects {
     return find(new TableName(null, name)).filter(it -> it.schema().equals(schema)).isPresent();
   }
 
+  /** Whether an enum's bare name means it. */
+  boolean isVisibleType(String stored) {
+    return path.stream().map(schema -> Namespace.storedName(schema, access.bareName(stored))).filter(state.types()::containsKey).limit(1).anyMatch(stored::equals);
+  }
+
   /** A relation's name as SQL text, with its schema if it needs that. */
   String sqlName(String schema, String name) {
     return (isVisible(schema, name) ? "" : Statement.identifier(schema) + ".")

@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of those {@link CatalogTable}s that describe definitions. */
 record CatalogRows(CatalogObjects objects) {
-  /** The type of a name, whose size less 1 tells drivers how long one can be. */
-  private static final List<@Nullable Object> NAME_TYPE = Cells.row(19, "name", 64, 0, 0);
-
   private DefinitionTexts texts() {
     return new DefinitionTexts(objects);
   }
@@ -272,19 +269,6 @@ record CatalogRows(CatalogObjects objects) {
         options.cycles(),
         counter.last(),
         counter.isCalled());
-  }
-
-  Stream<List<@Nullable Object>> types() {
-    return Stream.concat(PgTypes.ALL.stream().map(CatalogRows::type), Stream.of(NAME_TYPE));
-  }
-
-  private static List<@Nullable Object> type(DataType type) {
-    return Cells.row(
-        PgTypes.oid(type),
-        PgTypes.name(type),
-        PgTypes.size(type),
-        type.isArray() ? PgTypes.oid(type.element()) : 0,
-        type.isArray() ? 0 : PgTypes.oid(DataType.arrayOf(type)));
   }
 
   private Stream<User> users() {

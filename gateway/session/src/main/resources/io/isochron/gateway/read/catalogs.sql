@@ -76,18 +76,26 @@ create view pg_catalog.pg_description as
   select 2609::oid as tableoid, * from pg_catalog.isochron_descriptions;
 
 create view pg_catalog.pg_type as
-  select 1247::oid as tableoid, oid, name as typname, 11::oid as typnamespace, 10::oid as typowner,
-    size::int2 as typlen, size between 1 and 8 as typbyval, 'b' as typtype,
-    case when element <> 0 then 'A' when name = 'bool' then 'B' when name = 'interval' then 'T'
+  select 1247::oid as tableoid, oid, name as typname, schema as typnamespace, owner as typowner,
+    size::int2 as typlen, size between 1 and 8 as typbyval,
+    case when is_enum then 'e' else 'b' end as typtype,
+    case when element <> 0 then 'A' when is_enum then 'E'
+      when name = 'bool' then 'B' when name = 'interval' then 'T'
       when name ~ '^(int|float|numeric)' then 'N' when name ~ '^(date|time)' then 'D'
       when name ~ '(char|text|name)$' then 'S' else 'U' end as typcategory,
     false as typispreferred, true as typisdefined, ',' as typdelim, 0::oid as typrelid,
     element as typelem, array_type as typarray,
-    case when element = 0 then name || 'in' else 'array_in' end as typinput, 'i' as typalign,
+    case when is_enum then 'enum_in' when element = 0 then name || 'in' else 'array_in' end
+      as typinput, 'i' as typalign,
     case when size < 0 then 'x' else 'p' end as typstorage, false as typnotnull,
     0::oid as typbasetype, -1 as typtypmod, 0 as typndims, 0::oid as typcollation,
     null::text as typdefault, null::text[] as typacl
   from pg_catalog.isochron_types;
+
+create view pg_catalog.pg_enum as
+  select 3501::oid as tableoid, oid, type as enumtypid, place::real as enumsortorder,
+    label as enumlabel
+  from pg_catalog.isochron_labels;
 
 create view pg_catalog.pg_am as
   select 2601::oid as tableoid, *

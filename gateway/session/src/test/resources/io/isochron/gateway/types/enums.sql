@@ -37,6 +37,9 @@ insert into by_status select s, count(*) from bills group by s
 select s::text from by_status order by by_status.s
 select n from by_status where s = 'SENT'
 select s::text from by_status where s >= 'SENT'
+select typname::text, typtype::text, typcategory::text, nspname::text, pg_type_is_visible(t.oid), enumlabel::text from pg_type t join pg_namespace n on n.oid = typnamespace join pg_enum on enumtypid = t.oid where t.oid = 'status'::regtype order by enumsortorder
+select column_name::text, data_type::text, udt_name::text, column_default::text from information_schema.columns where table_name = 'bills' and table_schema = 'of_enums'
+select format_type(atttypid, atttypmod), to_regtype('"Role"') = atttypid, to_regtype('absent') is null from pg_attribute where attrelid = 'bills'::regclass and attnum > 0
 drop type status
 -- As Prisma and Alembic take a label away.
 create type "Role_new" as enum ('admin', 'user', 'guest')

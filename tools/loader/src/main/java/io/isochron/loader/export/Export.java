@@ -140,7 +140,7 @@ public record Export(
     String selectList =
         forSpreadsheet
             ? String.join(", ", fields.stream().map(Spreadsheets::values).toList())
-            : Sql.identifiers(TableColumns.names(fields));
+            : String.join(", ", fields.stream().map(Export::values).toList());
     WorkerGroup workers = new WorkerGroup(connections::close);
     for (ShardRange shards : ShardRange.split(streams)) {
       String copy = setUp + shards.copy(Sql.tableName(table), selectList, file.copyFormat());
@@ -153,5 +153,10 @@ public record Export(
     }
     workers.finish();
     file.close();
+  }
+
+  /** A type that only the cluster knows, such as an enum or its array, is read as text. */
+  private static String values(Field field) {
+    return Sql.identifier(field.name()) + (field.isExact() ? "" : "::text");
   }
 }
