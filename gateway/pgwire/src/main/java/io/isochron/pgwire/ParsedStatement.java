@@ -52,7 +52,10 @@ record ParsedStatement(
         memory);
   }
 
-  /** The type that a client declared for a parameter, or null if it left that to the server. An enum is left to its use too. */
+  /**
+   * The type that a client declared for a parameter, or null if it left that to the server. An enum
+   * is left to its use too.
+   */
   static @Nullable DataType declaredType(int oid) {
     DataType type = oid == NAME ? DataType.TEXT : PgTypes.fromOid(oid);
     if (type == null && oid != UNSPECIFIED && oid != UNKNOWN && oid < PgTypes.FIRST_ENUM_OID) {

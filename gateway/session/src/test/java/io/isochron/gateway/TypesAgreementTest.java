@@ -59,7 +59,7 @@ class TypesAgreementTest extends GatewayTest {
       }
     }
     two.run("ROLLBACK; DROP SCHEMA of_" + script + " CASCADE"); // Other tests list the catalog.
- assertThat(String.join("", differences)).isEmpty();
+    assertThat(String.join("", differences)).isEmpty();
   }
 
   /** The driver calls a type serial if it can trace the column to a sequence. */

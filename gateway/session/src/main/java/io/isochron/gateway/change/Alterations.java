@@ -126,10 +126,12 @@ public final class Alterations {
           Granting.setOwner(session, view.state(), Securable.table(table.id()), owner);
       case Alteration.SetOptions(Map<String, String> options) -> changeOptions(options, List.of());
       case Alteration.ResetOptions(List<String> options) -> changeOptions(Map.of(), options);
-      case Alteration.ArchiveHistory(long horizon) ->
-          {
+      case Alteration.ArchiveHistory(long horizon) -> {
         HistoryStatements.archive(session, table, horizon);
-        view.state().predecessors(table).forEach(it -> HistoryStatements.archive(session, it, Math.min(horizon, it.droppedAt())));
+        view.state()
+            .predecessors(table)
+            .forEach(
+                it -> HistoryStatements.archive(session, it, Math.min(horizon, it.droppedAt())));
       }
       case Alteration.TruncateHistory(long floor) -> {
         view.committed().requireCommitted(floor);

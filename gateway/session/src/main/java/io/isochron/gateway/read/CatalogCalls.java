@@ -1,14 +1,12 @@
 package io.isochron.gateway.read;
 
-import io.isochron.sql.lex.UserTypes;
-import io.isochron.core.error.IsochronException;
 import static io.isochron.sql.statement.Statement.identifier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
-import io.isochron.core.schema.DataType;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.pgvalues.PgTypes;
@@ -16,6 +14,7 @@ import io.isochron.sql.CatalogFunction;
 import io.isochron.sql.lex.Token;
 import io.isochron.sql.lex.Tokens;
 import io.isochron.sql.lex.TypeNames;
+import io.isochron.sql.lex.UserTypes;
 import io.isochron.sql.statement.Source;
 import io.isochron.sql.statement.Statement;
 import io.isochron.sql.statement.Statements;
@@ -41,8 +40,8 @@ record CatalogCalls(SessionState session, Supplier<CatalogObjects> objects) {
                   () -> SqlState.UNDEFINED_TABLE.error("relation \"" + text + "\" does not exist"));
       case TO_REGCLASS -> relation(text).orElse(null);
 
-case TO_REGTYPE -> typeOidIfAny(text);
- case REGTYPEIN -> typeOid(text);
+      case TO_REGTYPE -> typeOidIfAny(text);
+      case REGTYPEIN -> typeOid(text);
       case REGNAMESPACEIN ->
           Optional.ofNullable(objects.get().schemas().get(parse(text, Tokens::name)))
               .orElseThrow(
@@ -63,7 +62,9 @@ case TO_REGTYPE -> typeOidIfAny(text);
           objects.get().schemaName(oid).map(Statement::identifier).orElse(Long.toString(oid));
       case QUOTE_IDENT -> identifier(text);
       case FORMAT_TYPE ->
-          (in.column(1).isNull(row) ? types().sqlName(oid) : types().sqlName(oid, number(in, 1, row)))
+          (in.column(1).isNull(row)
+                  ? types().sqlName(oid)
+                  : types().sqlName(oid, number(in, 1, row)))
               .orElse("???");
       case PG_TABLE_IS_VISIBLE ->
           objects

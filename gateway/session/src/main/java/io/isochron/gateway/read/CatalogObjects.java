@@ -259,7 +259,11 @@ public final class CatalogObjects {
 
   /** Whether an enum's bare name means it. */
   boolean isVisibleType(String stored) {
-    return path.stream().map(schema -> Namespace.storedName(schema, access.bareName(stored))).filter(state.types()::containsKey).limit(1).anyMatch(stored::equals);
+    return path.stream()
+        .map(schema -> Namespace.storedName(schema, access.bareName(stored)))
+        .filter(state.types()::containsKey)
+        .limit(1)
+        .anyMatch(stored::equals);
   }
 
   /** A relation's name as SQL text, with its schema if it needs that. */

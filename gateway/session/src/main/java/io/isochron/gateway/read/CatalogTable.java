@@ -103,8 +103,17 @@ enum CatalogTable {
       INTEGER,
       TEXT),
   DESCRIPTIONS("objoid classoid objsubid description", BIGINT, BIGINT, INTEGER, TEXT),
-  TYPES("oid name size element array_type schema owner is_enum", BIGINT, TEXT, INTEGER, BIGINT, BIGINT, BIGINT, BIGINT, BOOLEAN),
- LABELS("oid type place label", BIGINT, BIGINT, INTEGER, TEXT),
+  TYPES(
+      "oid name size element array_type schema owner is_enum",
+      BIGINT,
+      TEXT,
+      INTEGER,
+      BIGINT,
+      BIGINT,
+      BIGINT,
+      BIGINT,
+      BOOLEAN),
+  LABELS("oid type place label", BIGINT, BIGINT, INTEGER, TEXT),
   ROLES("oid name superuser login settings", BIGINT, TEXT, BOOLEAN, BOOLEAN, TEXT),
   MEMBERS("roleid member", BIGINT, BIGINT),
   GRANTS("relation grantee privilege grantable", BIGINT, TEXT, TEXT, BOOLEAN),
@@ -165,7 +174,7 @@ enum CatalogTable {
           case CONSTRAINTS -> defined.get().constraints();
           case SEQUENCES -> defined.get().sequences();
           case TYPES -> new CatalogTypes(calls.objects()).rows();
- case LABELS -> new CatalogTypes(calls.objects()).labels();
+          case LABELS -> new CatalogTypes(calls.objects()).labels();
           case ROLES -> defined.get().roles();
           case MEMBERS -> defined.get().members();
           case GRANTS -> defined.get().grants();

@@ -1,16 +1,17 @@
 package io.isochron.gateway.read;
 
-import java.util.ArrayList;
-import io.isochron.pgvalues.PgTypes;
-import io.isochron.catalog.state.User;
-import java.util.stream.Stream;
-import java.util.Optional;
-import io.isochron.catalog.state.UserType;
-import java.util.List;
-import io.isochron.core.schema.DataType;
-import org.jspecify.annotations.Nullable;
 import io.isochron.catalog.state.Access;
+import io.isochron.catalog.state.User;
+import io.isochron.catalog.state.UserType;
+import io.isochron.core.schema.DataType;
+import io.isochron.pgvalues.PgTypes;
 import io.isochron.sql.statement.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** The built-in types and the enums, as the catalogs and their functions show them. */
 record CatalogTypes(CatalogObjects objects) {
   private static final long PG_CATALOG = 11;
@@ -35,15 +36,20 @@ record CatalogTypes(CatalogObjects objects) {
     String name = access.bareName(own.definition().name());
     long schema = objects.schemas().getOrDefault(access.schemaOf(own.definition().name()), 0L);
     long owner = objects.roleOid(own.owner());
-    return Stream.of(row(own.type(), name, schema, owner), row(own.type().array(), "_" + name, schema, owner));
+    return Stream.of(
+        row(own.type(), name, schema, owner), row(own.type().array(), "_" + name, schema, owner));
   }
 
   private static List<@Nullable Object> row(DataType type, String name, long schema, long owner) {
     return Cells.row(
-        PgTypes.oid(type), name, PgTypes.size(type),
+        PgTypes.oid(type),
+        name,
+        PgTypes.size(type),
         type.isArray() ? PgTypes.oid(type.element()) : 0,
         type.isArray() ? 0 : PgTypes.oid(type.array()),
-        schema, owner, type.kind() == DataType.Kind.ENUM);
+        schema,
+        owner,
+        type.kind() == DataType.Kind.ENUM);
   }
 
   /** The rows of {@link CatalogTable#LABELS}. */
@@ -51,7 +57,12 @@ record CatalogTypes(CatalogObjects objects) {
     List<List<@Nullable Object>> rows = new ArrayList<>();
     for (DataType type : enums().map(UserType::type).toList()) {
       for (int i = 0; i < type.labels().size(); i++) {
-        rows.add(Cells.row(PgTypes.FIRST_ENUM_OID - rows.size(), PgTypes.oid(type), i + 1, type.labels().get(i)));
+        rows.add(
+            Cells.row(
+                PgTypes.FIRST_ENUM_OID - rows.size(),
+                PgTypes.oid(type),
+                i + 1,
+                type.labels().get(i)));
       }
     }
     return rows.stream();
@@ -59,7 +70,12 @@ record CatalogTypes(CatalogObjects objects) {
 
   private Optional<DataType> find(long oid, long modifier) {
     return Optional.ofNullable(PgTypes.fromOid((int) oid, (int) modifier))
-        .or(() -> enums().flatMap(it -> Stream.of(it.type(), it.type().array())).filter(it -> PgTypes.oid(it) == oid).findAny());
+        .or(
+            () ->
+                enums()
+                    .flatMap(it -> Stream.of(it.type(), it.type().array()))
+                    .filter(it -> PgTypes.oid(it) == oid)
+                    .findAny());
   }
 
   Optional<String> sqlName(long oid, long modifier) {
@@ -76,11 +92,17 @@ record CatalogTypes(CatalogObjects objects) {
       return type.toString();
     }
     String stored = type.scalar().toString();
-    String name = objects.isVisibleType(stored) ? Statement.identifier(objects.state().access().bareName(stored)) : objects.qualifiedName(stored);
+    String name =
+        objects.isVisibleType(stored)
+            ? Statement.identifier(objects.state().access().bareName(stored))
+            : objects.qualifiedName(stored);
     return type.isArray() ? name + "[]" : name;
   }
 
   boolean isVisible(long oid) {
-    return find(oid, -1).map(DataType::scalar).filter(it -> it.kind() == DataType.Kind.ENUM && !objects.isVisibleType(it.toString())).isEmpty();
+    return find(oid, -1)
+        .map(DataType::scalar)
+        .filter(it -> it.kind() == DataType.Kind.ENUM && !objects.isVisibleType(it.toString()))
+        .isEmpty();
   }
 }

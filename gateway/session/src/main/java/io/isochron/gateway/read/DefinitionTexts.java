@@ -35,7 +35,9 @@ record DefinitionTexts(CatalogObjects objects) {
       return Boolean.toString(value.equals("t"));
     }
     boolean isNumber = Types.convertsImplicitly(type.kind(), DataType.Kind.DOUBLE);
-    return isNumber && value.matches("[\\d.]+") ? value : literal(value) + "::" + new CatalogTypes(objects).sqlName(type.unlimited());
+    return isNumber && value.matches("[\\d.]+")
+        ? value
+        : literal(value) + "::" + new CatalogTypes(objects).sqlName(type.unlimited());
   }
 
   private static String literal(String text) {

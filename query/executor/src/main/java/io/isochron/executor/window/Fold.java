@@ -3,6 +3,7 @@ package io.isochron.executor.window;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
+import io.isochron.core.bytes.Bytes;
 import io.isochron.executor.aggregate.Accumulator;
 import io.isochron.executor.aggregate.Accumulators;
 import io.isochron.executor.plan.AggregateCall;
@@ -66,14 +67,19 @@ final class Fold {
     }
   }
 
+  /** The length goes first, since a state may be empty, as that of a minimum of no values is. */
   void save(ByteSink out) {
+    int at = out.extend(Integer.BYTES);
     ((Accumulator.Mergeable) accumulator).save(group, out);
+    Bytes.setInt(out.array(), at, out.size() - at - Integer.BYTES);
   }
 
   /** Adds the state that was saved at a place. */
   void merge(ByteSink states, int at) {
+    int from = at + Integer.BYTES;
     ((Accumulator.Mergeable) accumulator)
-        .merge(group, new ByteSource(states.array(), at, states.size()));
+        .merge(
+            group, new ByteSource(states.array(), from, from + Bytes.getInt(states.array(), at)));
   }
 
   void appendResult(Vector out) {
