@@ -22,6 +22,9 @@ class UtilityStatementsTest extends WithUsers {
     one.run(
         "ROLLBACK; ALTER TABLE # RENAME name TO title; ALTER TABLE # DROP n; ALTER TABLE # ADD n INT; CREATE INDEX #_i ON # (n)");
     assertThat(two.run(all)).isEqualTo("0,b;2,c;0,e");
+    one.run(
+        "ALTER TABLE # ALTER id TYPE TEXT; ALTER TABLE # RENAME TO #_r; ALTER TABLE #_r RENAME TO #");
+    assertThat(two.run(all)).isEqualTo("0,b;2,c;0,e");
     one.refuses(SqlState.UNDEFINED_COLUMN, "COMMENT ON COLUMN #.name IS 'x'");
     one.refuses(SqlState.WRONG_OBJECT_TYPE, "COMMENT ON VIEW # IS 'x'");
     bob.refuses(SqlState.NOT_PERMITTED, "COMMENT ON TABLE # IS 'x'");
@@ -136,5 +139,20 @@ class UtilityStatementsTest extends WithUsers {
     one.run("CREATE TABLE #_child (id BIGINT REFERENCES #); SET lock_timeout = '1h'");
     one.run("BEGIN; DROP TABLE # CASCADE; INSERT INTO #_child VALUES (9); COMMIT");
     assertThat(two.run("TABLE #_child")).isEqualTo("9");
+  }
+
+  @Test
+  void aViewsDefinitionGivesTheSameRowsAfterItsTableHasChanged() throws SQLException {
+    one.run(
+        "CREATE VIEW #_v AS SELECT * FROM public.# WHERE #.name = 'a'; CREATE VIEW #_w (name, id) AS SELECT id, name FROM #_v");
+    one.run(
+        "ALTER TABLE # ADD extra INT; ALTER TABLE # RENAME name TO title; ALTER TABLE # RENAME TO #_new");
+    assertThat(one.run(one.run("SELECT pg_get_viewdef('#_v')"))).isEqualTo("1,a,10");
+    assertThat(
+            one.run(
+                "CREATE VIEW #_x AS "
+                    + one.run("SELECT pg_get_viewdef('#_w')")
+                    + " SELECT id FROM #_x"))
+        .isEqualTo("a");
   }
 }

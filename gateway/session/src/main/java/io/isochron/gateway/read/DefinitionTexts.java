@@ -2,10 +2,7 @@ package io.isochron.gateway.read;
 
 import static java.util.Objects.requireNonNull;
 
-import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Table;
-import io.isochron.catalog.state.View;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.ComputedDefault;
 import io.isochron.core.schema.Constraint;
@@ -57,24 +54,6 @@ record DefinitionTexts(CatalogObjects objects) {
             Optional.ofNullable(stored.sequences().get(string))
                 .flatMap(objects.state().sequences()::find)
                 .map(it -> literal(objects.sqlName(it.name()))));
-  }
-
-  /** With the schemas of those of its relations that the path would not find. */
-  String view(View view) {
-    CatalogState state = objects.state();
-    return " "
-        + Renaming.ofRelations(
-            view.query(),
-            name -> {
-              String stored =
-                  Namespace.storedName(view.homes().getOrDefault(name, Namespace.PUBLIC), name);
-              boolean isRead =
-                  view.tables().containsKey(stored)
-                      || view.views().containsKey(stored)
-                      || !view.pastTables().isEmpty() && state.tableIds().containsKey(stored);
-              return isRead ? Optional.of(objects.sqlName(stored)) : Optional.empty();
-            })
-        + ";";
   }
 
   /** One column's name, or for column 0 the whole statement. */

@@ -71,7 +71,9 @@ final class SessionCalls {
             ? row -> LockCalls.answer(session, ofLocks, arguments, row)
             : ofCatalog == null
                 ? row -> answer(SessionFunction.of(call), arguments, row)
-                : row -> new CatalogCalls(session, this::objects).answer(ofCatalog, arguments, row);
+                : row ->
+                    new CatalogCalls(session, snapshot, this::objects)
+                        .answer(ofCatalog, arguments, row);
     Vector values = call.type().newVector(arguments.count());
     for (int row = 0; row < arguments.count(); row++) {
       boolean nullIn = arguments.width() > 0 && arguments.column(0).isNull(row);

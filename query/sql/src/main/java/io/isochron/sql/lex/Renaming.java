@@ -1,6 +1,7 @@
 package io.isochron.sql.lex;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -58,19 +59,24 @@ public final class Renaming {
     return it.out.toString().strip();
   }
 
-  /** Replaces the names without a schema that a query's FROM clauses give tables and views. */
-  public static String ofRelations(String query, Function<String, Optional<String>> relation) {
+  /** Replaces the names, of one part or more, that a query's FROM clauses give tables and views. */
+  public static String ofRelations(
+      String query, Function<List<String>, Optional<String>> relation) {
     Renaming it = new Renaming(query);
     Deque<Level> levels = new ArrayDeque<>(List.of(new Level(Clause.OTHER)));
     for (boolean beginsItem = false; !it.tokens.atEnd(); ) {
       Token token = it.tokens.next();
-      boolean names =
-          beginsItem
-              && token.isName()
-              && !it.tokens.at(".")
-              && !it.tokens.at("(")
-              && levels.stream().noneMatch(level -> level.queries.contains(token.text()));
-      it.write(token, names ? relation.apply(token.text()) : Optional.empty());
+      if (beginsItem && token.isName()) {
+        it.writeItem(
+            token,
+            path ->
+                path.size() == 1
+                        && levels.stream().anyMatch(level -> level.queries.contains(token.text()))
+                    ? Optional.empty()
+                    : relation.apply(path));
+      } else {
+        it.write(token, Optional.empty());
+      }
       if (token.is("(") || token.is("[")) {
         levels.push(new Level(beginsItem ? Clause.FROM : Clause.OTHER));
       } else {
@@ -81,6 +87,18 @@ public final class Renaming {
       }
     }
     return it.out.toString().strip();
+  }
+
+  private void writeItem(Token first, Function<List<String>, Optional<String>> relation) {
+    List<String> path = new ArrayList<>(List.of(first.text()));
+    Token last = first;
+    while (tokens.accept(".")) {
+      last = tokens.next();
+      path.add(last.text());
+    }
+    write(
+        new Token(first.kind(), first.text(), first.start(), last.end()),
+        tokens.at("(") ? Optional.empty() : relation.apply(path));
   }
 
   private static final class Level {
