@@ -52,6 +52,7 @@ public final class CachedReads {
   private final RowCache<StoredRow> byKey;
   private final RowCache<Optional<List<KeyedRow>>> byRange;
   private final AtomicBoolean refreshDue = new AtomicBoolean();
+  private volatile int newestTable;
 
   /** Keeps at most so many bytes. */
   CachedReads(Reads reads, Peers peers, Network network, long bytes) {
@@ -79,6 +80,7 @@ public final class CachedReads {
     if (bypasses(table, delta, options)) {
       return reads.lookup(table, delta, key, options);
     }
+    noteTable(table);
     int shard = table.sharding().of(key);
     StoredRow stored = local.find(table, shard, delta, key, changes);
     if (stored != null) {
@@ -114,8 +116,18 @@ public final class CachedReads {
     if (bypasses(table, scan.last(), options)) {
       return fetch.get();
     }
+    noteTable(table);
     int slot = ChangedKeys.slotOf(table, scan.keys());
     return byRange.get(table, scan.last(), describe(scan, values, shards), shards, slot, fetch);
+  }
+
+  /** Whenever a newer table is read, what is kept for the shards of purged ones goes. */
+  private void noteTable(Table table) {
+    if (table.id() > newestTable) {
+      newestTable = table.id();
+      local.keepOnly(catalog.state().tables().keySet());
+      changes.keepOnly(catalog.state().tables().keySet());
+    }
   }
 
   private static boolean bypasses(Table table, long delta, ReadOptions options) {
@@ -162,8 +174,6 @@ public final class CachedReads {
    */
   private void refresh() {
     CatalogState state = catalog.state();
-    local.keepOnly(state.tables().keySet());
-    changes.keepOnly(state.tables().keySet());
     outdated(state)
         .forEach(
             (shard, keys) -> {
