@@ -118,6 +118,9 @@ final class Scene {
   /** The same. */
   boolean sharesMemory;
 
+  /** The same: what comes between a host and its disk. */
+  UnaryOperator<Disk> hostDisk = disk -> disk;
+
   private final Network wire;
   private final SimWorld world;
   private final UnaryOperator<String> zones;
@@ -268,7 +271,7 @@ final class Scene {
                   CatalogClient.join(end, process, CATALOG, name, null, setup.heapBytes)),
               end,
               process,
-              disk.folder("host"),
+              hostDisk.apply(disk.folder("host")),
               engine,
               cold.seenBy(process),
               (_, _, _, _) -> {

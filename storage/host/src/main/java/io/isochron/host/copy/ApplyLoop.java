@@ -233,6 +233,11 @@ final class ApplyLoop {
             slot.withdraw(HealthCalls.Condition.FENCED);
           }
         });
+    // The upkeep for an index that came meanwhile has found no copy to build it in.
+    Table latest = context.tableIfPlacedHere(id);
+    if (latest != null && !latest.indexes().equals(table.indexes())) {
+      upkeep.now();
+    }
     if (shard.lastChange() > 0) {
       upkeep.soon();
     }
