@@ -43,7 +43,8 @@ class NewIndexTest {
 
           Table table = scene.create("late", SimCluster.ENGINES);
           scene.clock.sleep(listing.dividedBy(2));
-          scene.writes.run(new Command.CreateIndex(table.id(), "i", List.of("payload")), Scene.WAIT);
+          scene.writes.run(
+              new Command.CreateIndex(table.id(), "i", List.of("payload")), Scene.WAIT);
           long entry = scene.catalog.state().index();
           scene.clock.sleep(Scene.WAIT);
 
