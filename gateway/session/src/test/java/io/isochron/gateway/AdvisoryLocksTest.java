@@ -126,15 +126,41 @@ class AdvisoryLocksTest extends GatewayTest {
   void aSessionThatHasLostItsLockCommitsNothingMore() throws Exception {
     String pid = one.run("SELECT pg_backend_pid()");
     one.run("SELECT pg_advisory_lock(1); UPSERT INTO # VALUES (1, 'held', 0)");
+    // The gateway is given up just after the statement has last looked at the catalog.
+    SmallCluster.CATALOGS
+        .getFirst()
+        .intercept(
+            command -> {
+              markFirstGatewayDownAndUp();
+              return command;
+            });
+    assertThatThrownBy(() -> one.run("UPSERT INTO # VALUES (1, 'lost', 0)"))
+        .isInstanceOf(SQLException.class);
+    assertThat(isFree("1") + two.run("SELECT name FROM # WHERE id = 1")).isEqualTo("theld");
+    awaitNone("SELECT 1 FROM pg_stat_activity WHERE pid = " + pid);
+  }
+
+  private static void markFirstGatewayDownAndUp() {
+    SmallCluster.CATALOGS.getFirst().behave();
     Catalog other = SmallCluster.CATALOGS.getLast();
     for (boolean up : List.of(false, true)) {
       other.submit(
           new Command.Mark(SmallCluster.CATALOGS.getFirst().boot(), up),
           SmallCluster.SCHEDULER.deadline(Duration.ofMinutes(1)));
     }
-    assertThatThrownBy(() -> one.run("UPSERT INTO # VALUES (1, 'lost', 0)"))
-        .isInstanceOf(SQLException.class);
-    assertThat(isFree("1") + two.run("SELECT name FROM # WHERE id = 1")).isEqualTo("theld");
-    awaitNone("SELECT 1 FROM pg_stat_activity WHERE pid = " + pid);
+  }
+
+  @Test
+  void aReleaseThatIsLostIsSentAgain() throws SQLException {
+    one.run("SELECT pg_advisory_lock(1)");
+    SmallCluster.CATALOGS
+        .getFirst()
+        .intercept(
+            _ -> {
+              SmallCluster.CATALOGS.getFirst().behave();
+              throw SqlState.OUTCOME_UNKNOWN.error("lost");
+            });
+    assertThat(one.run("SELECT pg_advisory_unlock(1)")).isEqualTo("t");
+    assertThat(two.run("SELECT pg_advisory_lock(1), 'got'")).isEqualTo(",got");
   }
 }
