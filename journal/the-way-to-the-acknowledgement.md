@@ -34,7 +34,15 @@ One thread, CPU ns a row, with old and new taking turns in one JVM on a busy mac
 | | Bytes a row while waiting | 148 | 105 |
 | Segments of 256 KB, to fit the cache. Not taken | Deal and pack | 170 | 254 |
 
-The first row undoes a choice in [parsing-and-sharding.md](parsing-and-sharding.md): avoiding the branch cost more than mispredicting it. Sparse tables were not timed again.
+The first row undoes a choice in [parsing-and-sharding.md](parsing-and-sharding.md): avoiding the branch cost more than mispredicting it.
+
+That held only for the shape we had timed. With 150 columns, nine in ten NULL, these changes took a row from 2,870 ns to 4,600: the parser visited every NULL, and the packer followed
+several pointers for each handful of values. So a column whose last block was a third NULL is listed as before, and a batch keeps its bitmaps and offsets by shard. All steps together, as they stand:
+
+| Shape | Parse | Deal | Sort and pack | All |
+| --- | --- | --- | --- | --- |
+| The main job | 242 to 180 | 110 to 88 | 149 to 150 | 530 to 449 |
+| 150 sparse columns | 1,028 to 1,023 | 754 to 560 | 797 to 1,059 | 2,669 to 2,731 |
 
 Streams now share their spare buffers, a COPY's reader wakes for 512 KB and not for each read, and a message's header leaves with its body. These were not timed alone.
 

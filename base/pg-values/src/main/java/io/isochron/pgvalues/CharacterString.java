@@ -43,7 +43,7 @@ final class CharacterString implements ValueFormat, PlainValues {
     int step = cells.step;
 
     int cell = from;
-    for (int at = offsets[shift + from - 1], field = cells.field(from);
+    for (int at = offsets[shift + from - 1], field = cells.place(from);
         cell < to;
         cell++, field += step) {
       int start = starts[field];

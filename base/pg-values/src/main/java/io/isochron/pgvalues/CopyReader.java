@@ -164,21 +164,22 @@ public final class CopyReader {
     if (hasNullText && nullText.length > 0 && (options.isCsv() || nullText[0] != '\\')) {
       markNulls(fields, rows, column);
     }
-    cells.moveTo(column, hasNullText && nullText.length == 0);
+    cells.begin(column, rows, hasNullText && nullText.length == 0);
     PlainValues plain = takesShortcuts && defaultText == null ? plainValues[column] : null;
     int first = out.size();
-    for (int row = 0; row < rows; row++) {
+    for (int cell = 0; cell < cells.count; cell++) {
       if (plain != null) {
-        row = plain.parsePlain(cells, row, rows, out);
-        cells.markNulls(out);
-        if (row == rows) {
+        cell = plain.parsePlain(cells, cell, cells.count, out);
+        if (cell == cells.count) {
           break;
         }
       }
 
-      int field = cells.field(row);
+      int row = cells.row(cell);
+      int field = row * fields.columns + column;
       if (cells.isNull(fields.starts[field], fields.ends[field])) {
         out.appendNull();
+        cells.addNull(first + cell);
         continue;
       }
       try {
@@ -190,11 +191,12 @@ public final class CopyReader {
           fields.failure = context.atColumn(error, line, names.get(column), value);
           return row;
         }
-        out.truncate(first + row);
+        out.truncate(first + cell);
         out.appendNull();
         bad.set(first + row);
       }
     }
+    cells.finish(out, first);
 
     return rows;
   }

@@ -19,13 +19,13 @@ interface PlainNumbers extends PlainValues {
     int[] ends = cells.ends;
     int step = cells.step;
 
-    int row = from;
-    for (int field = cells.field(row); row < to; row++, field += step) {
+    int cell = from;
+    for (int field = cells.place(cell); cell < to; cell++, field += step) {
       int start = starts[field];
       int end = ends[field];
       if (cells.isNull(start, end)) {
-        values[shift + row] = 0;
-        cells.addNull(shift + row);
+        values[shift + cell] = 0;
+        cells.addNull(shift + cell);
         continue;
       }
       if (start < 0) {
@@ -44,9 +44,9 @@ interface PlainNumbers extends PlainValues {
       if (value == NOT_PLAIN) {
         break;
       }
-      values[shift + row] = value;
+      values[shift + cell] = value;
     }
-    out.truncate(shift + row);
-    return row;
+    out.truncate(shift + cell);
+    return cell;
   }
 }

@@ -10,7 +10,7 @@ interface PlainValues {
   }
 
   /**
-   * Appends what {@link ValueFormat#parse} would for the rows from {@code from} on, up to {@code
+   * Appends what {@link ValueFormat#parse} would for the cells from {@code from} on, up to {@code
    * to} or the first that is not plain, and returns where it stopped. The caller marks the NULLs.
    * Never throws.
    */

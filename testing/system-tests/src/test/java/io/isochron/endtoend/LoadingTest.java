@@ -118,6 +118,24 @@ class LoadingTest extends OnCluster {
   }
 
   @Test
+  void aParquetFileOfUsualValuesLoadsByColumnsToTheSameChecksum(@TempDir Path folder)
+      throws Exception {
+    String columns =
+        " (id BIGINT PRIMARY KEY, price DECIMAL(12,2), ratio DOUBLE PRECISION, flag BOOLEAN, due DATE, note TEXT)";
+    first.run(
+        "CREATE TABLE usual" + columns,
+        "CREATE TABLE by_columns" + columns,
+        "UPSERT INTO usual SELECT g, nullif(g % 7, 0) * -1.25, nullif(g % 5, 0) / 3.0, nullif(g % 3, 0) = 1,"
+            + " DATE '2027-01-01' + CAST(nullif(g % 11, 0) AS INTEGER), md5(CAST(nullif(g % 5000, 0) AS TEXT)) FROM generate_series(1, 200000) g");
+    Path file = folder.resolve("usual.parquet");
+    new Export("usual", "latest", Export.Format.ofName(file), 3, false)
+        .to(file, cluster.connection());
+
+    load("by_columns", false, file);
+    assertThat(checksums("by_columns")).isEqualTo(checksums("usual"));
+  }
+
+  @Test
   void aFailedExportLeavesTheOldFile(@TempDir Path folder) throws Exception {
     Path file = Files.writeString(folder.resolve("kept.csv"), "old");
     assertThatThrownBy(

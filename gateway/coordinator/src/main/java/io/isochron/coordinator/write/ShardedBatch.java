@@ -38,14 +38,6 @@ public final class ShardedBatch {
     }
   }
 
-  /**
-   * Which rows have values in some columns. The arrays have a place for each shard that has rows.
-   *
-   * @param bits for each row, with each shard's from a new word on
-   * @param firstValues how many values the shards before have, and then all
-   */
-  private record Present(long[] bits, int[] firstValues) {}
-
   /** Where a column's values lie in the room. A NULL takes only its bit. */
   private static final class Column {
 
@@ -57,11 +49,8 @@ public final class ShardedBatch {
 
     boolean isNarrow;
 
-    /** The first column that is known to be NULL in the same rows. */
-    int like;
-
-    @SuppressWarnings("NullAway.Init") // Dealing sets it.
-    Present present;
+    /** Neighbours that are NULL in the same rows are of one group, and share their bits. */
+    int group;
 
     Column(Vector values, long[] given) {
 
@@ -119,6 +108,12 @@ public final class ShardedBatch {
   // For each of those shards; the first has one more place, for the end.
   private int[] firstWords = {};
   private long[] shardBytes = {};
+
+  // By shard, so that a packer reads them in one sweep: the place and the number of each column's
+  // values, and for each group a bit for each row that has a value.
+  private int[] spans = {};
+  private long[] present = {};
+  private int groups;
 
   private long memoryBytes;
 
@@ -178,50 +173,64 @@ public final class ShardedBatch {
     Arrays.setAll(given, column -> presentBits(vectors[column]));
     Arrays.setAll(columns, column -> new Column(vectors[column], given[column]));
     makeRoom(vectors);
+    for (int i = 1; i < columns.length; i++) {
+      columns[i].group = columns[i - 1].group + (Arrays.equals(given[i], given[i - 1]) ? 0 : 1);
+    }
 
+    groups = columns[columns.length - 1].group + 1;
+    present = new long[groups * firstWords[touched.length]];
+    spans = new int[2 * touched.length * columns.length];
+    memoryBytes += (long) Long.BYTES * present.length + (long) Integer.BYTES * spans.length;
+
+    int[] firstValues = new int[touched.length + 1];
     for (int i = 0; i < columns.length; i++) {
-      boolean isLikeLast = i > 0 && Arrays.equals(given[i], given[i - 1]);
-      columns[i].like = isLikeLast ? columns[i - 1].like : i;
-      columns[i].present = isLikeLast ? columns[i - 1].present : follow(given[i], reordering);
-      copy(vectors[i], reordering.picks, columns[i]);
+      if (i == 0 || columns[i].group != columns[i - 1].group) {
+        follow(given[i], columns[i].group, reordering, firstValues);
+      }
+      copy(vectors[i], reordering.picks, i, firstValues);
     }
   }
 
-  /** Leaves the rows that have values in the reordering's picks, by shard. */
-  private Present follow(long[] given, Reordering reordering) {
+  /** Leaves the rows that have values in the reordering's picks, and where each shard's begin. */
+  private void follow(long[] given, int group, Reordering reordering, int[] firstValues) {
     reordering.clear();
     for (int word = 0; word < given.length; word++) {
       reordering.markRows(given[word], word * Long.SIZE);
     }
 
-    int[] firstValues = new int[firstWords.length];
-    for (int i = 0; i < shardBytes.length; i++) {
-      firstValues[i + 1] = reordering.pick(firstWords[i], firstWords[i + 1], firstValues[i]);
+    for (int rank = 0; rank < shardBytes.length; rank++) {
+      int from = firstWords[rank];
+      int to = firstWords[rank + 1];
+      firstValues[rank + 1] = reordering.pick(from, to, firstValues[rank]);
+      for (int word = from, at = firstWord(rank, group); word < to; word++) {
+        present[at++] = reordering.present[word];
+      }
     }
-    long[] bits = Arrays.copyOf(reordering.present, firstWords[shardBytes.length]);
-    memoryBytes += (long) Long.BYTES * bits.length + (long) Integer.BYTES * firstValues.length;
-    return new Present(bits, firstValues);
   }
 
-  private void copy(Vector values, int[] picks, Column column) {
-    int[] firstValues = column.present.firstValues;
+  private int firstWord(int rank, int group) {
+    return groups * firstWords[rank] + group * (firstWords[rank + 1] - firstWords[rank]);
+  }
+
+  private void copy(Vector values, int[] picks, int place, int[] firstValues) {
+    Column column = columns[place];
     if (values instanceof BytesVector strings) {
       room.strings.gather(strings, picks, column.count, column.longest);
-      int[] offsets = room.strings.offsets();
-      for (int i = 0; i < shardBytes.length; i++) {
-        shardBytes[i] +=
-            offsets[column.first + firstValues[i + 1]] - offsets[column.first + firstValues[i]];
-      }
     } else if (column.isNarrow) {
       gather(((LongVector) values).values(), picks, column.count, room.ints, column.first);
     } else {
       gather(((LongVector) values).values(), picks, column.count, room.longs, column.first);
     }
 
-    for (int i = 0; i < shardBytes.length; i++) {
-      shardBytes[i] +=
-          (long) Long.BYTES
-              * (firstValues[i + 1] - firstValues[i] + firstWords[i + 1] - firstWords[i]);
+    int[] offsets = room.strings.offsets();
+    for (int rank = 0; rank < shardBytes.length; rank++) {
+      int from = column.first + firstValues[rank];
+      int to = column.first + firstValues[rank + 1];
+      spans[2 * (rank * columns.length + place)] = from;
+      spans[2 * (rank * columns.length + place) + 1] = to - from;
+      shardBytes[rank] +=
+          (long) Long.BYTES * (to - from + firstWords[rank + 1] - firstWords[rank])
+              + (values instanceof BytesVector ? offsets[to] - offsets[from] : 0);
     }
   }
 
@@ -344,9 +353,9 @@ public final class ShardedBatch {
    */
   void collect(int place, int shard, Vector into) {
     Column column = columns[place];
-    int[] firstValues = column.present.firstValues;
-    int from = column.first + firstValues[rank(shard)];
-    int count = column.first + firstValues[rank(shard) + 1] - from;
+    int span = 2 * (rank(shard) * columns.length + place);
+    int from = spans[span];
+    int count = spans[span + 1];
     if (!(into instanceof LongVector numbers)) {
       into.appendRange(room.strings, from, from + count);
       return;
@@ -374,11 +383,10 @@ public final class ShardedBatch {
    * firstRow} on. Returns the next value's number.
    */
   int markValues(int place, int shard, int firstRow, int value, Reordering reordering) {
-    long[] bits = columns[place].present.bits;
-    int first = firstWords[rank(shard)];
+    int first = firstWord(rank(shard), columns[place].group);
     int next = value;
     for (int word = 0; word < Reordering.words(rowsOf(shard)); word++) {
-      next = reordering.markValues(bits[first + word], firstRow + word * Long.SIZE, next);
+      next = reordering.markValues(present[first + word], firstRow + word * Long.SIZE, next);
     }
     return next;
   }
@@ -392,7 +400,7 @@ public final class ShardedBatch {
   boolean areAlike(int column, int other) {
     return column < 0 || other < 0
         ? column < 0 && other < 0
-        : columns[column].like == columns[other].like;
+        : columns[column].group == columns[other].group;
   }
 
   /** Nothing may read the rows after this. */
