@@ -8,6 +8,7 @@ import io.isochron.catalog.ConstraintChange;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
+import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.coordinator.write.StagedRows;
@@ -29,6 +30,7 @@ import io.isochron.pgwire.Result;
 import io.isochron.sql.statement.Alteration;
 import io.isochron.sql.statement.ColumnDefinition;
 import io.isochron.sql.statement.ConstraintAlteration;
+import io.isochron.sql.statement.SequenceClauses;
 import io.isochron.sql.statement.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,6 +83,17 @@ public final class Alterations {
     CatalogState state = view.state();
     String name = session.searchPath().find(state, statement.table());
 
+    if (alteration instanceof Alteration.RenameTable(String to)) {
+      // As in PostgreSQL, it renames sequences and indexes too.
+      Sequence sequence = state.sequences().byName().get(name);
+      if (sequence != null) {
+        SequenceDefinitions.alter(session, state, sequence, SequenceClauses.renaming(to));
+        return new Result.Completed(TAG);
+      } else if (IndexDefinitions.exists(state, name)) {
+        return IndexDefinitions.rename(
+            session, new Statement.RenameIndex(statement.table(), false, to));
+      }
+    }
     if (!statement.ifExists() || state.table(name, state.lastDelta()).isPresent()) {
       Table table = ReadRules.latest(state, session.searchPath(), statement.table());
       session.rights(state).require(Right.OWNER, table);

@@ -108,6 +108,7 @@ final class ConstraintDefinitions {
 
   private void addUnique(ConstraintDefinition.Unique given) {
     List<Integer> ids = ids(held.table(), given.columns()).stream().distinct().toList();
+    ids.forEach(id -> Types.requireEquality(held.schema().column(id).type()));
     StoredExpression where =
         given.where() == null
             ? null

@@ -151,6 +151,10 @@ public final class IndexDefinitions {
     }
   }
 
+  static boolean exists(CatalogState state, String index) {
+    return state.findIndexed(index).isPresent() || keyedBy(state, index).isPresent();
+  }
+
   private static boolean isTaken(CatalogState state, String name) {
     return state.hasRelation(name) || keyedBy(state, name).isPresent();
   }

@@ -30,4 +30,8 @@ public record SequenceClauses(
     RESTART,
     CACHE
   }
+
+  public static SequenceClauses renaming(String to) {
+    return new SequenceClauses(null, Map.of(), null, null, new TableName(null, to));
+  }
 }

@@ -68,7 +68,7 @@ final class SequenceStatements {
     }
     SequenceClauses clauses =
         tokens.accept("rename", "to")
-            ? new SequenceClauses(null, Map.of(), null, null, new TableName(null, tokens.name()))
+            ? SequenceClauses.renaming(tokens.name())
             : options(tokens, false);
     return new Statement.OfSequences(new SequenceStatement.AlterSequence(name, ifExists, clauses));
   }

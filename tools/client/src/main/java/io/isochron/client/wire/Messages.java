@@ -127,10 +127,13 @@ final class Messages {
     for (byte code = next(1).get(); code != 0; code = next(1).get()) {
       fields.put((char) code, string());
     }
+    // Only the detail says which key a constraint has refused.
+    String detail =
+        fields.containsKey('n') && fields.containsKey('D') ? "\n  Detail: " + fields.get('D') : "";
     String hint = fields.containsKey('H') ? "\n  Hint: " + fields.get('H') : "";
     return new ServerError(
         fields.getOrDefault('C', SqlState.INTERNAL.code()),
-        fields.getOrDefault('M', "") + hint,
+        fields.getOrDefault('M', "") + detail + hint,
         fields.getOrDefault('W', ""),
         fields.getOrDefault('t', ""),
         fields.getOrDefault('c', ""),
