@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isochron.client.ConnectionSettings;
 import io.isochron.config.ClusterConfig;
 import io.isochron.config.ConfigFile;
+import io.isochron.config.CopyPace;
 import io.isochron.console.health.Metric;
 import io.isochron.testkit.tools.Tools;
 import java.io.IOException;
@@ -33,7 +34,10 @@ class MonitoringTest extends OnCluster {
 
   @Override
   ClusterConfig configure(ClusterConfig usual, Path folder) {
-    return usual.with(usual.node(SLOW).withApplyRowsPerSecond(1));
+    // The slow node must come back to its copies, however long it takes to start.
+    CopyPace patient = new CopyPace(0, 0, 900, 0);
+    return new ClusterConfig(usual.tls(), usual.cold(), patient, usual.nodes())
+        .with(usual.node(SLOW).withApplyRowsPerSecond(1));
   }
 
   @BeforeAll
