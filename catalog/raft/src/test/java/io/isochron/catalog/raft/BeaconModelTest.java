@@ -26,6 +26,7 @@ class BeaconModelTest {
     NONE,
     TERM_IS_SHOWN_AFTER_THE_VOTE,
     DELTA_IS_SHOWN_AFTER_IT_IS_TOLD,
+    DELTA_IS_SHOWN_BEFORE_PROBES_HAVE_IT,
     ENDED_RUN_COUNTS,
     VOTERS_ARE_NOT_SHOWN,
     ONLY_THE_LEADER_IS_READ,
@@ -101,22 +102,32 @@ class BeaconModelTest {
           }
         }
       }
-      if (bug == Bug.PREVIEW_IS_TAKEN_AT_ONCE) {
-        next.accept("a gateway tells", with(it -> it.tell(prepared)));
+      int taken = bug == Bug.PREVIEW_IS_TAKEN_AT_ONCE ? prepared : Math.min(prepared, shownDelta);
+      next.accept("a gateway tells", with(it -> it.tell(taken)));
+      if (bug == Bug.DELTA_IS_SHOWN_BEFORE_PROBES_HAVE_IT) {
+        next.accept("0 shows", with(it -> it.shownDelta = committed));
       }
       next.accept("the read takes step " + looks, with(World::look));
     }
 
     private void stepsOf(int member, BiConsumer<String, World> next) {
       if (published[member] < committed) {
-        next.accept(member + " applies", with(it -> it.apply(member)));
+        next.accept(member + " applies", with(it -> it.published[member]++));
         if (leads(member)) {
           next.accept(member + " previews", with(it -> it.prepared = published[member] + 1));
         }
       }
       if (leads(member) || (bug == Bug.DEPOSED_LEADER_TELLS && member == 2)) {
         int delta = bug == Bug.LEADER_TELLS_BEFORE_IT_HAS_APPLIED ? committed : published[member];
-        next.accept(member + " tells", with(it -> it.tell(delta)));
+        next.accept(
+            member + " tells",
+            with(
+                it -> {
+                  if (member == 0 && bug != Bug.DELTA_IS_SHOWN_AFTER_IT_IS_TOLD) {
+                    it.shownDelta = Math.max(shownDelta, published[0]);
+                  }
+                  it.tell(delta);
+                }));
       }
       if (isRead(member)) {
         next.accept(
@@ -204,13 +215,6 @@ class BeaconModelTest {
       }
     }
 
-    private void apply(int member) {
-      published[member]++;
-      if (member == 0 && isRead(0) && bug != Bug.DELTA_IS_SHOWN_AFTER_IT_IS_TOLD) {
-        shownDelta = published[0];
-      }
-    }
-
     private void tell(int delta) {
       told = Math.max(told, delta);
     }
@@ -250,6 +254,9 @@ class BeaconModelTest {
 
     @Override
     public String broken() {
+      if (leads(0) && term[1] == 1 && changes == 0 && published[0] < told) {
+        return "a probe would miss a delta that a client was told of";
+      }
       return proven >= 0 && proven < owed
           ? "a read misses a delta that a client was told of"
           : null;

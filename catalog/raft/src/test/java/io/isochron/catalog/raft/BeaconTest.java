@@ -5,11 +5,15 @@ import static io.isochron.catalog.raft.Members.without;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.Catalog;
+import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.wire.Beacon;
 import io.isochron.catalog.wire.Standing;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.SharedWords;
+import io.isochron.core.schema.Column;
+import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Schema;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -54,6 +58,43 @@ class BeaconTest {
       members.cut("gateway-1", THREE);
       members.await("the beacons no longer serve", () -> reader.freshNow() == null);
     }
+  }
+
+  @Test
+  void aBeaconShowsWhichTablesTheLatestDeltasLeftAlone() {
+    try (Members members = new Members(root, THREE, 1000).form()) {
+      Catalog catalog = members.join("gateway-1");
+      for (String row : List.of("row-1", "row-2")) {
+        catalog.submit(new Command.AddNode(members.node(row)), members.deadline());
+        members.join(row);
+      }
+      create(members, catalog, "read");
+      create(members, catalog, "written");
+      long before = catalog.state().index();
+
+      Command.Claim claim = new Command.Claim(List.of(2), null, null, false);
+      long write = catalog.submit(new Command.Open("ada", claim), members.deadline()).index();
+      List<Command.Rows> rows = List.of(new Command.Rows(2, 0, 1, new byte[1]));
+      long delta =
+          catalog.submit(new Command.CommitRows(write, rows, null), members.deadline()).delta();
+      Beacon.View beacon = beaconOf(members, members.leaderAmong(THREE));
+      assertThat(beacon.lastDeltaIfUnchanged(beacon.readIndex(), 1, before)).hasValue(delta);
+      assertThat(beacon.lastDeltaIfUnchanged(beacon.readIndex(), 2, before)).isEmpty();
+      assertThat(beacon.lastDeltaIfUnchanged(before, 1, before))
+          .as("a look across a change")
+          .isEmpty();
+
+      create(members, catalog, "defined");
+      beacon = beaconOf(members, members.leaderAmong(THREE));
+      assertThat(beacon.lastDeltaIfUnchanged(beacon.readIndex(), 1, before)).isEmpty();
+    }
+  }
+
+  private static void create(Members members, Catalog catalog, String table) {
+    Schema schema =
+        new Schema(List.of(new Column(6, "id", DataType.BIGINT, true, null)), List.of(6));
+    catalog.submit(
+        new Command.CreateTable(table, schema, List.of("row"), "ada", null), members.deadline());
   }
 
   @Test

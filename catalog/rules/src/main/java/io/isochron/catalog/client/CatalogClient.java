@@ -31,6 +31,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -60,6 +61,7 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   private final Leader leader;
   private final Poller poller;
   private final UUID clusterId;
+  private final MajorityProbe probe;
   private final FreshReads freshReads;
   private final PastReads pastReads;
   private final Boot boot;
@@ -143,7 +145,7 @@ public final class CatalogClient implements Catalog, AutoCloseable {
               .formatted(nodeName, expected, seeds, found));
     }
     clusterId = found;
-    Freshness probe = new MajorityProbe(network, scheduler, found, seeds, feed, link);
+    probe = new MajorityProbe(network, scheduler, found, seeds, feed, link);
     freshReads = new FreshReads(probe, feed, network, scheduler);
     pastReads = new PastReads(network, scheduler, feed, freshReads, nodeName);
     poller = new Poller(network, scheduler, feed, link, found, nodeName);
@@ -253,6 +255,11 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   @Override
   public @Nullable CatalogState freshNow() {
     return freshReads.freshNow();
+  }
+
+  @Override
+  public OptionalLong latestDeltaIfUnchanged(int table, CatalogState since) {
+    return probe.latestDeltaIfUnchanged(table, since.index());
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -130,6 +131,14 @@ final class MajorityProbe implements Freshness {
       Futures.bestEffort(check(), "probing beside the beacons");
     }
     return readIndex;
+  }
+
+  /** As {@link io.isochron.catalog.Catalog#latestDeltaIfUnchanged}. */
+  OptionalLong latestDeltaIfUnchanged(int table, long stateIndex) {
+    Nearby near = nearby;
+    return near == null || clock.nanoTime() - near.since >= BEACONS_SERVE_NANOS
+        ? OptionalLong.empty()
+        : near.quorum.leader().lastDeltaIfUnchanged(near.quorum.readIndex(), table, stateIndex);
   }
 
   private boolean isPrompt(Member member, long now) {

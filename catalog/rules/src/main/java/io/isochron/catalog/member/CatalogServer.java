@@ -169,7 +169,7 @@ public final class CatalogServer {
     long term = log.term();
     Standing.Lead lead = log.lead(term);
     boolean quiet = log.isQuietAfter(probe.committed());
-    Replica.Published published = replica.published();
+    Publisher.Published published = replica.publisher().published();
     // Once deposed, a member may take another leader's voters and commit index.
     long termAfter = log.term();
     return CompletableFuture.completedFuture(
@@ -182,7 +182,7 @@ public final class CatalogServer {
                 : new Standing.Lead(Math.min(lead.committed(), published.entry()), lead.voters()),
             published.stateIndex(),
             published.readIndex(),
-            replica.beacon().name()));
+            replica.publisher().beacon().name()));
   }
 
   /**

@@ -23,15 +23,6 @@ public final class Replica {
   /** All that a replica holds, but for the files of its history. */
   public record Image(Machine.Image machine, History.Image history) {}
 
-  /**
-   * How far a replica has got. Nobody has heard of a later entry from it.
-   *
-   * @param entry the last that it has applied or skipped
-   * @param stateIndex that of its state there
-   * @param readIndex that of the last state that changed what a read of a table gives
-   */
-  record Published(long entry, long stateIndex, long readIndex) {}
-
   /** Sees each entry that makes a delta before it is published, and may hold it up briefly. */
   @FunctionalInterface
   public interface Previewer {
@@ -46,8 +37,7 @@ public final class Replica {
   private final UUID clusterId;
   private final History history;
   private final Feed feed;
-  private volatile Published published = new Published(0, 0, 0);
-  private volatile Beacon beacon = Beacon.NONE;
+  private final Publisher publisher = new Publisher();
   private volatile Previewer previewer = (_, _, _) -> {};
   private Machine machine;
   private int unannounced;
@@ -66,8 +56,7 @@ public final class Replica {
 
   /** From now on shows its states there. Not beside {@link #apply}. */
   public void showOn(Beacon own) {
-    own.showApplied(published.entry, published.readIndex);
-    beacon = own;
+    publisher.showOn(own, state());
   }
 
   public void previewWith(Previewer chosen) {
@@ -106,7 +95,7 @@ public final class Replica {
     if (!step.deltas().isEmpty()) {
       previewer.preview(state(), event, step.deltas().getLast());
     }
-    publish(index, next.index(), next.readsAs(state()) ? published.readIndex : next.index());
+    publisher.publish(index, state(), step);
     history.skip(next.gaps());
     step.deltas().forEach(history::add);
     step.events().forEach(history::add);
@@ -120,14 +109,9 @@ public final class Replica {
     return step.outcome();
   }
 
-  private void publish(long entry, long stateIndex, long readIndex) {
-    beacon.showApplied(entry, readIndex);
-    published = new Published(entry, stateIndex, readIndex);
-  }
-
   /** Passes a committed entry that is the log's own, such as the one that begins a term. */
   public void skip(long index) {
-    publish(index, published.stateIndex, published.readIndex);
+    publisher.skip(index);
     announce();
   }
 
@@ -149,8 +133,7 @@ public final class Replica {
   }
 
   public void restore(Image image, History.Source source) {
-    long index = image.machine().state().index();
-    publish(index, index, index);
+    publisher.publishWhole(image.machine().state().index(), image.machine().state());
     history.skip(image.machine().state().gaps());
     history.restore(image.history(), source);
     machine = new Machine(image.machine(), history);
@@ -171,12 +154,8 @@ public final class Replica {
     return feed;
   }
 
-  Published published() {
-    return published;
-  }
-
-  Beacon beacon() {
-    return beacon;
+  Publisher publisher() {
+    return publisher;
   }
 
   History history() {

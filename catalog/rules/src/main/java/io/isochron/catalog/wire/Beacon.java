@@ -2,6 +2,7 @@ package io.isochron.catalog.wire;
 
 import io.isochron.core.run.MemoryFile;
 import io.isochron.core.run.SharedWords;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,16 @@ public final class Beacon implements AutoCloseable {
   private static final int ENTRY = 2;
   private static final int READ_INDEX = 3;
 
+  /** The read index that the words below are for, or are being written for. */
+  private static final int CHANGE_INDEX = 4;
+
+  private static final int LAST_DELTA = 5;
+  private static final int ALL_CHANGED = 6;
+  private static final int FIRST_TABLE_CHANGED = 8;
+
+  /** Tables that share a word only wait for each other's commits. */
+  private static final int TABLE_WORDS = 256;
+
   /** Another process's beacon. */
   public record View(SharedWords words) {
     /** A run that has ended says nothing of the member, which may have voted since. */
@@ -40,6 +51,18 @@ public final class Beacon implements AutoCloseable {
 
     public long readIndex() {
       return words.get(READ_INDEX);
+    }
+
+    /**
+     * The last delta at a {@link #readIndex} just read, if a table reads the same there as in an
+     * earlier state.
+     */
+    public OptionalLong lastDeltaIfUnchanged(long readIndex, int table, long stateIndex) {
+      long delta = words.get(LAST_DELTA);
+      long changed = Math.max(words.get(ALL_CHANGED), words.get(wordOf(table)));
+      return changed <= stateIndex && words.get(CHANGE_INDEX) == readIndex
+          ? OptionalLong.of(delta)
+          : OptionalLong.empty();
     }
   }
 
@@ -66,6 +89,24 @@ public final class Beacon implements AutoCloseable {
   /** Before a leader sends anyone the entry at this index, which sets the voters. */
   public void showVoters(long index) {
     raise(VOTERS_INDEX, index);
+  }
+
+  /** Begins to show what the state at an index changes. {@link #showApplied} ends that. */
+  public void beginChange(long index, long lastDelta) {
+    raise(CHANGE_INDEX, index);
+    raise(LAST_DELTA, lastDelta);
+  }
+
+  public void showChanged(int table, long index) {
+    raise(wordOf(table), index);
+  }
+
+  public void showAllChanged(long index) {
+    raise(ALL_CHANGED, index);
+  }
+
+  private static int wordOf(int table) {
+    return FIRST_TABLE_CHANGED + Math.floorMod(table, TABLE_WORDS);
   }
 
   /** Before the member tells anyone of an entry that it has applied. */

@@ -9,6 +9,7 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.nodeapi.Peers;
 import io.isochron.sql.statement.TableName;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -55,7 +56,7 @@ abstract class EarlyRead<T> {
   /** Nothing, if the general path must answer. */
   final CompletableFuture<Optional<Found<T>>> run() {
     CatalogState proven = hasOpenWrite() ? null : session.cluster().catalog().freshNow();
-    CompletableFuture<Optional<Found<T>>> found = proven == null ? guessAndProve() : at(proven);
+    CompletableFuture<Optional<Found<T>>> found = proven == null ? aheadOfTheFeed() : at(proven);
     return found.isDone() ? found : session.cancellation().race(found);
   }
 
@@ -64,6 +65,25 @@ abstract class EarlyRead<T> {
     return table == null
         ? completedFuture(Optional.empty())
         : found(proven, lookUp(table, tableDelta(proven)));
+  }
+
+  /** Commits to other tables give the statement its delta, but need not have been heard of. */
+  private CompletableFuture<Optional<Found<T>>> aheadOfTheFeed() {
+    if (hasOpenWrite() || fixedDelta != null || session.transaction().isExplicit()) {
+      return guessAndProve();
+    }
+    CatalogState known = session.cluster().catalog().state();
+    OptionalLong latest = session.cluster().catalog().latestDeltaIfUnchanged(planned.id(), known);
+    Table table = latest.isEmpty() ? null : tableIn(known);
+    return table == null
+        ? guessAndProve()
+        : lookUp(table, tableDelta(known))
+            .thenApply(rows -> Optional.of(new Found<>(latest.getAsLong(), rows)))
+            .exceptionallyCompose(
+                failure ->
+                    Peers.is(SqlState.HISTORY_GONE, failure)
+                        ? guessAndProve()
+                        : CompletableFuture.failedFuture(failure));
   }
 
   private boolean hasOpenWrite() {

@@ -1,0 +1,89 @@
+package io.isochron.catalog.member;
+
+import io.isochron.catalog.machine.Step;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.wire.Beacon;
+import java.util.Iterator;
+
+/**
+ * Keeps how far a replica has got, for its probes and its beacon alike. Nobody has heard of a later
+ * entry from it. One thread at a time publishes; any may read.
+ */
+final class Publisher {
+  /**
+   * A place in the log.
+   *
+   * @param entry the last that has been applied or skipped
+   * @param stateIndex that of the state there
+   * @param readIndex that of the last state that changed what a read of a table gives
+   */
+  record Published(long entry, long stateIndex, long readIndex) {}
+
+  private volatile Published latest = new Published(0, 0, 0);
+  private volatile Beacon beacon = Beacon.NONE;
+
+  Beacon beacon() {
+    return beacon;
+  }
+
+  void showOn(Beacon own, CatalogState state) {
+    beacon = own;
+    publishWhole(latest.entry, state);
+  }
+
+  /** A node may act on this at once, so the beacon must not be behind it even for a moment. */
+  Published published() {
+    Published now = latest;
+    beacon.showApplied(now.entry, now.readIndex);
+    return now;
+  }
+
+  void skip(long entry) {
+    publish(new Published(entry, latest.stateIndex, latest.readIndex));
+  }
+
+  /** Publishes a state in which anything may have changed. */
+  void publishWhole(long entry, CatalogState state) {
+    beacon.beginChange(state.index(), state.lastDelta());
+    beacon.showAllChanged(state.index());
+    publish(new Published(entry, state.index(), state.index()));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // States share the parts that did not change.
+  void publish(long entry, CatalogState before, Step step) {
+    CatalogState next = step.state();
+    if (next.readsAs(before)) {
+      publish(new Published(entry, next.index(), latest.readIndex));
+    } else if (changesOnlyRows(before, step)) {
+      beacon.beginChange(next.index(), next.lastDelta());
+      Iterator<Table> older = before.tables().values().iterator();
+      for (Table table : next.tables().values()) {
+        if (table != older.next()) {
+          beacon.showChanged(table.id(), next.index());
+        }
+      }
+      publish(new Published(entry, next.index(), next.index()));
+    } else {
+      publishWhole(entry, next);
+    }
+  }
+
+  private void publish(Published next) {
+    latest = next;
+    beacon.showApplied(next.entry, next.readIndex);
+  }
+
+  /** Every definition is recorded as an event. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean changesOnlyRows(CatalogState before, Step step) {
+    CatalogState next = step.state();
+    return step.events().isEmpty()
+        && step.deltas().size() == 1
+        && DeltaRecord.WRITE.equals(step.deltas().getFirst().kind())
+        && next.access() == before.access()
+        && next.tableIds() == before.tableIds()
+        && next.tables().size() == before.tables().size();
+  }
+}
