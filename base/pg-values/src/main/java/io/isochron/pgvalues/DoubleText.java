@@ -17,6 +17,8 @@ final class DoubleText implements ValueFormat {
   /** From here on, a short decimal can lie exactly halfway between two doubles. */
   private static final double FIRST_WITH_SHORT_TIES = 0x1p53;
 
+  private static final double FIRST_REAL_WITH_SHORT_TIES = 0x1p24;
+
   private final DataType type;
   private final boolean isReal;
 
@@ -80,6 +82,9 @@ final class DoubleText implements ValueFormat {
    * the next double (1e23), and gives the smallest values two digits where one would do (5e-324).
    */
   private BigDecimal shortest(double value) {
+    if (isReal && value >= Float.MIN_NORMAL && value < FIRST_REAL_WITH_SHORT_TIES) {
+      return new BigDecimal(Float.toString((float) value));
+    }
     BigDecimal java = BigDecimal.valueOf(value);
     if (value == 0 || !isReal && value >= Double.MIN_NORMAL && value < FIRST_WITH_SHORT_TIES) {
       return java;

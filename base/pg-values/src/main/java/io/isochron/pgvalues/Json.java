@@ -126,6 +126,18 @@ public final class Json {
     return Arrays.equals(text, from, to, other.text, other.from, other.to);
   }
 
+  /**
+   * Equal JSONB values differ only in zeros at the ends of fractions, so most others fail at once.
+   */
+  public boolean mayEqual(Json other) {
+    int place = Arrays.mismatch(text, from, to, other.text, other.from, other.to);
+    return place < 0 || isPointOrZero(place) || other.isPointOrZero(place);
+  }
+
+  private boolean isPointOrZero(int place) {
+    return from + place < to && (text[from + place] == '.' || text[from + place] == '0');
+  }
+
   public boolean isTrue() {
     return text[from] == 't';
   }

@@ -67,6 +67,7 @@ final class Steps {
             List.of(input),
             run ->
                 new Repetition(
+                    repeat,
                     run.open(input),
                     run.evaluators().projection(List.of(repeat.times())),
                     run.context()::checkCancelled));

@@ -32,3 +32,7 @@ select note from paths where path = '{1}'
 select note from paths where path in ('{1}', '{}')
 delete from paths where path = array[1, 2] returning note
 select attname::text, format_type(atttypid, atttypmod) from pg_attribute where attnum > 0 and attrelid = 'lists'::regclass
+select id, u.* from lists left join unnest(tags, n) u (tag, number) on true
+select id, tag, place from lists, unnest(tags) with ordinality u (tag, place)
+select distinct unnest(tags), unnest(n) from lists order by unnest(n), 1
+select count(e), sum(e) from (select array_agg(i) a from generate_series(1, 20000) i) x, unnest(a) e

@@ -77,3 +77,4 @@ select at::date from clocks
 update clocks set ts = six, whole = at returning ts, whole
 select at from clocks where span = '1 day'
 select attname::text, format_type(atttypid, atttypmod), atttypmod, attlen from pg_attribute where attnum > 0 and attrelid in ('codes'::regclass, 'reals'::regclass, 'amounts'::regclass, 'clocks'::regclass)
+select (i * 1.37e-9)::real, (i / 7.0)::real, (i * 419.3)::real, (power(2, i % 200 - 100))::real, (i * i * 0.25)::real from generate_series(1, 20000) i

@@ -76,7 +76,10 @@ final class Comparisons {
         comparison.holds(-1) == comparison.holds(1)
             ? ValueOrder.isLoose(type)
             : !ValueOrder.sortsAsStored(type);
-    ValueOrder order = ValueOrder.of(type);
+    ValueOrder order =
+        comparison.holds(-1) == comparison.holds(1)
+            ? ValueOrder.forEquality(type)
+            : ValueOrder.of(type);
     return rows -> {
       long[] out = new long[rows.count()];
       Vector one = left.evaluate(rows);

@@ -1,6 +1,7 @@
 package io.isochron.executor.plan;
 
 import io.isochron.core.schema.DataType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,11 +66,18 @@ public sealed interface Plan {
     }
   }
 
-  /** Each row as often as an INTEGER says, with a last column that counts those times from 1. */
-  record Repeat(Plan input, Expr times) implements Plan {
+  /**
+   * Each row as often as an INTEGER says, with a last column that counts those times from 1.
+   *
+   * @param arrays how many of the last columns are arrays, whose elements take their places in
+   *     turn. A row repeats for as long as any has one.
+   */
+  record Repeat(Plan input, Expr times, int arrays) implements Plan {
     @Override
     public List<DataType> types() {
-      return concat(input.types(), List.of(DataType.INTEGER));
+      List<DataType> types = new ArrayList<>(input.types());
+      types.subList(types.size() - arrays, types.size()).replaceAll(DataType::element);
+      return concat(types, List.of(DataType.INTEGER));
     }
   }
 

@@ -8,6 +8,7 @@ import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.DataType.Kind;
 import io.isochron.core.schema.Decimals;
 import io.isochron.core.schema.Interval;
+import io.isochron.pgvalues.Json;
 import java.util.Arrays;
 
 /** An order on the values of one type. Neither value may be NULL. */
@@ -55,6 +56,17 @@ public interface ValueOrder {
       case ENUM -> new EnumOrder(type);
       default -> by(SortBytes.of(type));
     };
+  }
+
+  /** An order that may differ from SQL's, but finds the same values equal. */
+  static ValueOrder forEquality(DataType type) {
+    ValueOrder order = of(type);
+    return type.kind() != Kind.JSONB
+        ? order
+        : (one, row, other, otherRow) ->
+            Json.at(one, row).mayEqual(Json.at(other, otherRow))
+                ? order.compare(one, row, other, otherRow)
+                : 1;
   }
 
   private static ValueOrder by(SortBytes bytes) {

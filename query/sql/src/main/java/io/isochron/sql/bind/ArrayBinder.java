@@ -102,9 +102,7 @@ final class ArrayBinder {
     if (binder.expansion == null || columns.size() > 1) {
       throw SqlState.NOT_SUPPORTED.error(name + " is not supported here; put it in FROM");
     }
-    Expr array = columns.sequencedValues().getFirst();
-    return ArrayFunctions.subscript(
-        array, binder.expansion.upTo(Functions.call("cardinality", workspace.again(array))));
+    return binder.expansion.elementOf(columns.sequencedValues().getFirst());
   }
 
   private Relation unnest(List<String> names, List<Expr> arrays) {
@@ -141,6 +139,9 @@ final class ArrayBinder {
             "array_length",
             workspace.again(array),
             subscripts ? binder.bind(arguments.getLast()) : ONE);
+    if (name.equals("unnest")) {
+      return binder.expansion.elementOf(array);
+    }
     Expr index = binder.expansion.upTo(size);
     if (subscripts) {
       return Exprs.when(

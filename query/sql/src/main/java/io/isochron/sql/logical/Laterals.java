@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.schema.DataType;
+import io.isochron.executor.function.ArrayFunctions;
 import io.isochron.executor.function.Functions;
 import io.isochron.executor.plan.AggregateCall;
 import io.isochron.executor.plan.Comparison;
@@ -73,6 +74,10 @@ public final class Laterals {
       Node joined = asJoin(right, List.of());
       return joined == null ? null : Node.filter(joined, conditions);
     }
+    Node unnested = conditions.isEmpty() ? asElements(right) : null;
+    if (unnested != null) {
+      return unnested;
+    }
     if (right instanceof Node.Extend extend
         && conditions.isEmpty()
         && (kind == JoinKind.INNER || hasOneRow(extend))) {
@@ -94,6 +99,38 @@ public final class Laterals {
     return kind == JoinKind.INNER
         ? Node.filter(new Node.Join(kind, left, rest, List.of()), lifted)
         : new Node.Join(kind, left, rest, lifted);
+  }
+
+  /** {@code unnest} of the left's arrays, as a repetition of its rows. Null for anything else. */
+  private @Nullable Node asElements(Node right) {
+    if (!(right
+        instanceof
+        Node.Extend(
+            Node.Leaf(Plan.Series series, List<Expr.Input> index),
+            List<Definition<Expr>> columns))) {
+      return null;
+    }
+    List<Definition<Expr>> elements = new ArrayList<>();
+    for (Definition<Expr> column : columns) {
+      if (!(column.value() instanceof Expr.Call(String name, List<Expr> arguments, _))
+          || !name.equals(ArrayFunctions.SUBSCRIPT)
+          || !arguments.getLast().equals(index.getFirst())
+          || Nodes.hasSubquery(column.value())) {
+        return null;
+      }
+      elements.add(new Definition<>(column.column(), arguments.getFirst()));
+    }
+    Expr one = Expr.Literal.of(DataType.INTEGER, 1);
+    List<Expr> sizes =
+        elements.stream().map(it -> Functions.call("cardinality", it.value())).toList();
+    return sizes.isEmpty()
+            || !series.equals(new Plan.Series(one, Functions.call("greatest", sizes), one))
+        ? null
+        : new Node.Repeat(
+            left,
+            kind == JoinKind.LEFT ? one : Expr.Literal.of(DataType.INTEGER, 0),
+            index.getFirst(),
+            elements);
   }
 
   private static boolean hasOneRow(Node node) {

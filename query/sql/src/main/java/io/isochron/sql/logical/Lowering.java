@@ -108,12 +108,7 @@ final class Lowering {
               lower(join.right(), below).narrow(below));
       case Node.Group group -> group(group, lower(group.input(), below));
       case Node.Window window -> window(window, lower(window.input(), below).narrow(below));
-      case Node.Repeat repeat -> {
-        Lowered input = lower(repeat.input(), below).narrow(below);
-        yield new Lowered(
-            new Plan.Repeat(input.plan, input.read(repeat.times())),
-            Stream.concat(input.columns.stream(), Stream.of(repeat.index())).toList());
-      }
+      case Node.Repeat repeat -> repeat(repeat, lower(repeat.input(), below), needed);
       case Node.Sort sort -> {
         Lowered input = lower(sort.input(), below).narrow(below);
         yield new Lowered(new Plan.Sort(input.plan, input.readKeys(sort.keys())), input.columns);
@@ -259,5 +254,23 @@ final class Lowering {
             project(combine.left().node(), pick(combine.left().values(), kept)),
             project(combine.right().node(), pick(combine.right().values(), kept)));
     return new Lowered(plan, pick(combine.columns(), kept));
+  }
+
+  /** The arrays are computed below, so that what they come from is not copied for each element. */
+  private Lowered repeat(Node.Repeat repeat, Lowered input, BitSet needed) {
+    BitSet wanted = Nodes.uses(List.of(repeat.times()));
+    wanted.or(needed);
+    List<Expr.Input> columns =
+        new ArrayList<>(input.columns.stream().filter(it -> wanted.get(it.index())).toList());
+    List<Expr> values = new ArrayList<>(columns);
+    for (Definition<Expr> element : repeat.elements()) {
+      columns.add(element.column());
+      values.add(element.value());
+    }
+    columns.add(repeat.index());
+    Lowered arrays = new Lowered(input.project(values), columns);
+    return new Lowered(
+        new Plan.Repeat(arrays.plan, arrays.read(repeat.times()), repeat.elements().size()),
+        columns);
   }
 }

@@ -22,8 +22,14 @@ public sealed interface Node {
   /** The input's columns and some more. */
   record Extend(Node input, List<Definition<Expr>> definitions) implements Node {}
 
-  /** Each row so many times, which {@code index} counts from 1. */
-  record Repeat(Node input, Expr times, Expr.Input index) implements Node {}
+  /**
+   * Each row so many times, which {@code index} counts from 1.
+   *
+   * @param elements columns that go through the elements of arrays; a row repeats for as long as
+   *     any has one
+   */
+  record Repeat(Node input, Expr times, Expr.Input index, List<Definition<Expr>> elements)
+      implements Node {}
 
   record Join(JoinKind kind, Node left, Node right, List<Expr> conditions) implements Node {}
 

@@ -31,7 +31,7 @@ public final class Nodes {
       case Node.Group n -> new Node.Group(f.apply(n.input()), n.keys(), n.calls());
       case Node.Window n ->
           new Node.Window(f.apply(n.input()), n.partition(), n.order(), n.calls());
-      case Node.Repeat n -> new Node.Repeat(f.apply(n.input()), n.times(), n.index());
+      case Node.Repeat n -> new Node.Repeat(f.apply(n.input()), n.times(), n.index(), n.elements());
       case Node.Lateral n ->
           new Node.Lateral(
               f.apply(n.input()), n.right(), n.arguments(), n.keepsUnmatched(), n.columns());
@@ -87,7 +87,8 @@ public final class Nodes {
               Stream.concat(
                   Stream.concat(n.partition().stream(), n.order().stream().map(SortKey::value)),
                   n.calls().stream().flatMap(it -> operands(it.value())));
-          case Node.Repeat n -> Stream.of(n.times());
+          case Node.Repeat n ->
+              Stream.concat(Stream.of(n.times()), n.elements().stream().map(Definition::value));
           case Node.Lateral n -> n.arguments().stream();
           case Node.Recursive n ->
               Stream.concat(n.first().values().stream(), n.next().values().stream());
@@ -140,6 +141,7 @@ public final class Nodes {
       case Node.Repeat n -> {
         addColumns(n.input(), ids);
         ids.set(n.index().index());
+        add(n.elements(), ids);
       }
       case Node.Window n -> {
         addColumns(n.input(), ids);
