@@ -42,8 +42,9 @@ order of streams is lost by then: a child that was sent after its parent's delet
 
 Keeping the hidden key and enforcing the new one as a unique constraint costs nothing at the `ALTER`. But every table from `pg_dump` or
 `pgbench -i` would then lack lookups by key, `UPSERT` and loads of changes, for good. Changing a key in place would break the rule on which
-all engines and the cold files rest, that a key never changes. So a new table succeeds the old one within one delta. The cost is the old
-table's space.
+all engines and the cold files rest, that a key never changes. So a new table succeeds the old one within one delta. The cost is a second version of each row.
+At first the old table was only dropped. Its last rows then stayed current for ever: after a `DELETE` of 200,000 rows and `TRUNCATE HISTORY`, a backup still had
+4.3 MB of them. So the same delta now deletes them, and they age as other history does.
 
 A hidden key is the time in microseconds and a count from a random start. A number from the catalog would be half the size, but would
 cost each small insert a second round of Raft.

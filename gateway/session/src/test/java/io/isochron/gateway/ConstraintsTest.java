@@ -5,6 +5,7 @@ import static io.isochron.core.error.SqlState.FOREIGN_KEY_VIOLATION;
 import static io.isochron.core.error.SqlState.UNIQUE_VIOLATION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.catalog.state.Table;
 import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -161,6 +162,18 @@ class ConstraintsTest extends GatewayTest {
     assertThat(two.run("SELECT * FROM #_h FOR SYSTEM_TIME AS OF DELTA " + filled + " WHERE a = 1"))
         .isEqualTo("1,x");
     assertThat(two.run("EXPLAIN SELECT * FROM #_h WHERE a = 5")).containsIgnoringCase("lookup");
+  }
+
+  @Test
+  void theRowsBeforeARebuildEndWithItSoThatRetentionReachesThem() throws SQLException {
+    one.run("CREATE TABLE #_h (a INT)");
+    long filled = one.commit("INSERT INTO #_h SELECT g FROM generate_series(1, 9000) g");
+    long keyed = one.commit("ALTER TABLE #_h ADD PRIMARY KEY (a)");
+    Table old = SmallCluster.CATALOGS.getFirst().state().table(table + "_h", filled).orElseThrow();
+    assertThat(old.shards()).allMatch(shard -> shard.lastChange() == keyed);
+    assertThat(
+            one.run("SELECT row_count FROM sys.deltas WHERE delta = await_applied(" + keyed + ")"))
+        .isEqualTo("9000");
   }
 
   @Test

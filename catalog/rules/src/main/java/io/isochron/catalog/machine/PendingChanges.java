@@ -42,11 +42,11 @@ final class PendingChanges {
 
   /**
    * Returns false if the delta has changed that shard already. The rows of a table that the write
-   * has dropped are left out.
+   * has dropped are left out, unless it was rebuilt and so ends with the deletes of all its rows.
    */
   boolean add(int table, int shard, Maker maker) {
     Table target = draft.tables.get(table);
-    if (target == null || target.droppedAt() != 0) {
+    if (target == null || target.droppedAt() != 0 && !hasSuccessor(table)) {
       return true;
     }
     List<Shard> shards = changed.computeIfAbsent(table, this::admit);
@@ -58,8 +58,12 @@ final class PendingChanges {
     shards.set(shard, shards.get(shard).plus(change));
     bytes.merge(table, Backlog.weight(change), Long::sum);
     count++;
-    rows += change.manifest().rows();
+    rows += target.droppedAt() == 0 ? change.manifest().rows() : 0;
     return true;
+  }
+
+  private boolean hasSuccessor(int table) {
+    return draft.tables.values().stream().anyMatch(it -> it.origin().predecessor() == table);
   }
 
   private List<Shard> admit(int id) {

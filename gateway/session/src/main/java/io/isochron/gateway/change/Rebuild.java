@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.write.ChangeStream;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.ComputedDefault;
@@ -126,6 +127,26 @@ final class Rebuild {
       } finally {
         writer.fail();
       }
+      if (session.cluster().catalog().state().tables().containsKey(old.id())) {
+        empty(session, before, old);
+      }
+    }
+  }
+
+  /**
+   * Ends the old table's rows. They would else stay current, and never be archived or truncated.
+   */
+  private static void empty(SessionState session, LatestRows before, Table old) {
+    List<Column> key = old.schema().keyColumns();
+    ChangeLayout layout = new ChangeLayout(old, key);
+    ChangeStream stream = session.transaction().unseenStream(old.id());
+    try {
+      before
+          .run(LatestRows.scan(old, key))
+          .drain(rows -> stream.add(old, layout.arrange(rows, ColumnIds.DELETE)));
+      stream.finish();
+    } finally {
+      stream.fail();
     }
   }
 

@@ -557,6 +557,11 @@ public final class Transaction {
     return inTurn(List.of(), settings, () -> joined.stream(table, snapshot, explicit, settings));
   }
 
+  /** Begins changes that none of its statements will read, to a table that its own write holds. */
+  public ChangeStream unseenStream(int table) {
+    return requireNonNull(write).stream(table);
+  }
+
   private <T> T inTurn(List<Integer> tables, Settings settings, Supplier<T> attempt) {
     TableQueues.Patience wait =
         new TableQueues.Patience(
