@@ -93,4 +93,14 @@ class RolesTest extends WithUsers {
       bob.refuses(SqlState.NOT_PERMITTED, refused);
     }
   }
+
+  @Test
+  void aSequencesLastValueNeedsARightOnIt() throws SQLException {
+    String last = "SELECT last_value FROM pg_sequences WHERE sequencename = '#_s_id_seq'";
+    one.run(
+        "CREATE TABLE #_s (id SERIAL); INSERT INTO #_s DEFAULT VALUES; GRANT DELETE ON #_s TO #_ann");
+    assertThat(ann.run(last)).isEqualTo("null");
+    one.run("GRANT USAGE ON SEQUENCE #_s_id_seq TO #_ann");
+    assertThat(ann.run(last)).isEqualTo("1");
+  }
 }

@@ -257,6 +257,9 @@ record CatalogRows(CatalogObjects objects) {
 
   private List<@Nullable Object> sequence(long oid, Sequence sequence) {
     Sequence.Options options = sequence.options();
+    boolean mayRead =
+        Stream.of(Right.SELECT, Right.USAGE)
+            .anyMatch(it -> objects.rights().has(it, sequence.securable()));
     Sequences.Counter counter = objects.state().sequences().counterOf(sequence);
     return Cells.row(
         oid,
@@ -267,8 +270,8 @@ record CatalogRows(CatalogObjects objects) {
         options.min(),
         options.cache(),
         options.cycles(),
-        counter.last(),
-        counter.isCalled());
+        mayRead ? counter.last() : null,
+        mayRead ? counter.isCalled() : null);
   }
 
   private Stream<User> users() {
