@@ -1,5 +1,9 @@
 package io.isochron.simulation;
 
+import io.isochron.coordinator.history.ColdCompactor;
+import java.util.LinkedHashMap;
+import io.isochron.coordinator.history.Pace;
+import io.isochron.coordinator.history.PeriodSize;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -125,6 +129,36 @@ class BetweenTagsTest {
           assertThat(sql.run("SELECT v FROM t ORDER BY k"))
               .containsExactly("0", "5", "5", "0", "4");
         });
+  }
+
+  @Test
+  void changesAreTheSameOncePeriodsHaveClosedAndTheirSnapshotsGoWithThem() {
+    play(
+        "",
+        () -> {
+          Map<String, List<String>> before = new LinkedHashMap<>();
+          for (int first = 1; first < LAST; first++) {
+            for (int last : new int[] {first + 1, Math.min(LAST, first + 5)}) {
+              before.computeIfAbsent("SELECT *, sys_from FROM changes('t', %d, %d) ORDER BY k".formatted(first, last), sql::run);
+            }
+          }
+          for (int horizon = 4; horizon < LAST; horizon += 3) {
+            sql.run("ALTER TABLE t ARCHIVE HISTORY BEFORE DELTA " + horizon);
+            new Sessions(cluster, clock, new Ledger()).on(BetweenTagsTest::closeShortPeriod);
+          }
+          clock.sleep(Duration.ofSeconds(30));
+
+          assertThat(sql.run("SELECT cold_periods > 1 FROM sys.tables")).containsExactly("t");
+          before.forEach((query, rows) -> assertThat(sql.run(query)).as(query).isEqualTo(rows));
+          runAndSettle(THIN);
+          assertStored("18 19 10");
+          assertThat(sql.run("SELECT file FROM sys.cold_files WHERE after_delta = through_delta AND after_delta < 18")).isEmpty();
+        });
+  }
+
+  private static boolean closeShortPeriod(SimNode.Gateway gateway) {
+    return new ColdCompactor(gateway.archiver(), new PeriodSize(1, 1))
+        .step(gateway.catalog().state().tables().get(1), new Pace(8, 100, 0, Sessions.MAX_WAIT, () -> false, _ -> {}));
   }
 
   @Test
