@@ -47,3 +47,27 @@ A scan now says what it needs. `changes()` and `RESTORE` need only their two end
 ## `sys.cold_files`
 
 It read ahead as far as a rewrite could join, which failed past 65,536 files, and periods join far more. It now reads a whole table into a spool, and when a listing has gone it reads only the ranges that are new.
+
+## Measurements
+
+All are single runs, and small. [Performance](../docs/performance.md#long-runs) has the day and the 78 weeks. We did not reach seven years' count: on three shared cores, at a load average of 120, we gave up at week 230.
+
+**Regrouping.** Seven ranges that the release of format 2 had written became three periods within 45 s of the upgrade, with the same checksums, lookups and history. The snapshots were 4 to 7% of their periods' bytes, and the store grew by 2%.
+
+**Small periods closed too slowly.** At the policy's pace, with its rests, one closed for every five weeks that the benchmark archived. A move of under a million versions now takes no rests and twice the pieces; then one closed for every two, which was as often as they were due.
+
+**The heaps did not level off** in the day: 0.33 to 0.45 GB. Histograms of two engine nodes showed the cached indexes of files that rewrites had read and then deleted. The cache is bounded, but they were of no use, so moves no longer fill it. The day was not run again after that.
+
+**The catalog after seven years** of the main job, built as records alone: 36,800 periods with 147,200 listings weigh 42 MB of the 134 that a default member allows, and decode in 0.3 s. An entry that changes the ranges passes over them all, which took 65 ms on that machine. A rise of the floor now does so only when it drops a range.
+
+**Reads while versions go cold miss their targets**, of 1.5 times the idle p99 for latest reads and 3 times for old ones. `bench --history`, with 8,000 reads a second, on eight cores of a busy host:
+
+| p99, ms | Versions moved | Latest: idle | Moving | Old: idle | Moving | Freeing the disks |
+| --- | --- | --- | --- | --- | --- | --- |
+| `ARCHIVE HISTORY`; moves and cold lookups in one pool | 14 million | 1.33 | 187 | 1.57 | 16.5 | 168 |
+| The same; moves nicer, and lookups in a pool with short slices | 14 million | 1.13 | 11.5 | 1.66 | 12.8 | 108 |
+| Those pools, and `hot_history` | 9 million | 1.17 | 7.1 | 1.78 | 12.2 | 19.8 |
+
+The host's noise is large: with nothing moving, the latest p99 afterwards was 4.2, 0.95 and 2.4 ms. So the first two rows do not prove what the pools gain. We suspect that the last column is a node's first cold lookups, in code that is not yet compiled.
+
+**The scrub.** One thread read and hashed files that had been dropped from the page cache at 122, 1,170 and 358 MB/s in those three runs. At 22 bytes a version, seven years take one such thread 4 to 39 days, so eight nodes need a third of the worst speed to finish in 14. This times the files alone, in a folder; `ScrubRoundTest` checks the pace. A bucket was not timed.

@@ -45,6 +45,11 @@ public final class ColdReader {
     this.store = store;
   }
 
+  /** A reader of the same store that keeps no index. */
+  public ColdReader uncached() {
+    return new ColdReader(store);
+  }
+
   /**
    * The versions that a scan wants, by key and then by SYS_FROM.
    *

@@ -1,17 +1,17 @@
 package io.isochron.simulation;
 
-import io.isochron.coordinator.history.ColdCompactor;
-import java.util.LinkedHashMap;
-import io.isochron.coordinator.history.Pace;
-import io.isochron.coordinator.history.PeriodSize;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isochron.coordinator.history.ColdCompactor;
+import io.isochron.coordinator.history.Pace;
+import io.isochron.coordinator.history.PeriodSize;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Scheduler;
 import io.isochron.testkit.sim.SimWorld;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -139,7 +139,9 @@ class BetweenTagsTest {
           Map<String, List<String>> before = new LinkedHashMap<>();
           for (int first = 1; first < LAST; first++) {
             for (int last : new int[] {first + 1, Math.min(LAST, first + 5)}) {
-              before.computeIfAbsent("SELECT *, sys_from FROM changes('t', %d, %d) ORDER BY k".formatted(first, last), sql::run);
+              before.computeIfAbsent(
+                  "SELECT *, sys_from FROM changes('t', %d, %d) ORDER BY k".formatted(first, last),
+                  sql::run);
             }
           }
           for (int horizon = 4; horizon < LAST; horizon += 3) {
@@ -152,13 +154,18 @@ class BetweenTagsTest {
           before.forEach((query, rows) -> assertThat(sql.run(query)).as(query).isEqualTo(rows));
           runAndSettle(THIN);
           assertStored("18 19 10");
-          assertThat(sql.run("SELECT file FROM sys.cold_files WHERE after_delta = through_delta AND after_delta < 18")).isEmpty();
+          assertThat(
+                  sql.run(
+                      "SELECT file FROM sys.cold_files WHERE after_delta = through_delta AND after_delta < 18"))
+              .isEmpty();
         });
   }
 
   private static boolean closeShortPeriod(SimNode.Gateway gateway) {
     return new ColdCompactor(gateway.archiver(), new PeriodSize(1, 1))
-        .step(gateway.catalog().state().tables().get(1), new Pace(8, 100, 0, Sessions.MAX_WAIT, () -> false, _ -> {}));
+        .step(
+            gateway.catalog().state().tables().get(1),
+            new Pace(8, 100, 0, Sessions.MAX_WAIT, () -> false, _ -> {}));
   }
 
   @Test

@@ -121,6 +121,8 @@ public final class ColdHistory {
       columns = ColumnIds.union(columns, ColumnIds.KEY);
     }
     Scan cold = scan.withColumns(columns);
+    // The files that a move reads are about to be deleted, so their indexes would only take room.
+    ColdReader source = needs == Program.Needs.WHAT_IS_LEFT ? reader.uncached() : reader;
     List<Supplier<BatchCursor>> parts = new ArrayList<>();
     for (Scan hot : snapshot == null ? hotScans(cold, cut) : List.<Scan>of()) {
       ValidityBounds lives = ValidityBounds.of(hot);
@@ -132,8 +134,8 @@ public final class ColdHistory {
       int ahead = READ_AHEAD_BYTES / (scan.ordered() ? ranges.size() : 1);
       Supplier<BatchCursor> files =
           () ->
-              reader.scan(
-                  range.filesOf(id.shard(), scan.last(), reader::filesIn),
+              source.scan(
+                  range.filesOf(id.shard(), scan.last(), source::filesIn),
                   cold,
                   ahead,
                   batch -> pick(batch, scan, lives),
