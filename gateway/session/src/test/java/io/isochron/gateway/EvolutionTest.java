@@ -148,4 +148,14 @@ class EvolutionTest extends WithUsers {
     ann.refuses(SqlState.NOT_PERMITTED, "SELECT * FROM #" + asOf(loaded));
     assertThat(bob.run("SELECT sum(n) FROM #" + asOf(loaded))).isEqualTo("30");
   }
+
+  @Test
+  void aViewReadsOnAtADeltaBeforeARewrite() throws SQLException {
+    one.run("CREATE VIEW #_view AS SELECT name FROM #");
+    two.run("BEGIN; SELECT * FROM #_view");
+    one.run("ALTER TABLE # ALTER n TYPE TEXT");
+    one.run("ALTER TABLE # RENAME TO #_new; DELETE FROM #_new WHERE id = 1");
+    assertThat(two.run("SELECT * FROM #_view ORDER BY 1")).isEqualTo("a;b");
+    assertThat(two.run("COMMIT; SELECT * FROM #_view")).isEqualTo("b");
+  }
 }

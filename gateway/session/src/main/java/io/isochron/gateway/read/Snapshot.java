@@ -324,9 +324,20 @@ public final class Snapshot implements Tables {
     return reference.isLatest() && id != null ? nameOf(id) : written;
   }
 
-  /** What a table is called at the statement's delta. */
-  private String nameOf(int id) {
+  /** A table that a view reads, or at a delta before it was rebuilt, its predecessor. */
+  private Table incarnation(int id) {
     Table table = requireNonNull(state().tables().get(id));
+    return table.origin().predecessor() == 0 || readsAltered(table.name())
+        ? table
+        : state().predecessors(table).stream()
+            .filter(it -> it.existsAt(delta()))
+            .findAny()
+            .orElse(table);
+  }
+
+  /** What such a table is called at the statement's delta. */
+  private String nameOf(int id) {
+    Table table = incarnation(id);
     return table.origin().formerNames().isEmpty() || readsAltered(table.name())
         ? table.name()
         : table.nameAt(delta());
@@ -361,7 +372,8 @@ public final class Snapshot implements Tables {
     }
     boolean same =
         reference.isLatest()
-            ? holder.tables().containsValue(span.table.id())
+            ? holder.tables().values().stream()
+                .anyMatch(id -> incarnation(id).id() == span.table.id())
             : holder.zone() == null || holder.pastTables().contains(span.table.id());
     if (!same) {
       throw SqlState.UNDEFINED_TABLE.error(
@@ -484,7 +496,10 @@ public final class Snapshot implements Tables {
             (name, id) ->
                 seen.put(
                     nameOf(id),
-                    new Stored(id, name, view.schemaOf(requireNonNull(state().tables().get(id))))));
+                    new Stored(
+                        incarnation(id).id(),
+                        name,
+                        view.schemaOf(requireNonNull(state().tables().get(id))))));
     view.views()
         .forEach(
             (name, width) -> {

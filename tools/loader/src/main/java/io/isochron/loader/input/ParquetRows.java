@@ -182,7 +182,8 @@ final class ParquetRows implements Rows {
       Source source, ParquetFileReader file, TableColumns table, Dialect dialect) {
     if (!file.getFileSchema().isFlatSchema()) {
       throw SqlState.NOT_SUPPORTED.error(
-          source.name() + " has lists, maps or structs, which no column can hold");
+          source.name()
+              + " has lists, maps or structs; write each as text, such as {1,2} for an array, or as JSON");
     }
     List<String> names =
         file.getFileSchema().getColumns().stream().map(ColumnSchema::name).toList();
