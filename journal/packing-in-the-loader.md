@@ -56,3 +56,17 @@ Parquet was then the worst, and the cause was our guess that it needs the optimi
 | By columns, packed | 22.1 under a profiler, 14.0 with less profiling code | 7.7 |
 
 A third of the first figure by columns is one loop of the library, run by many threads while it counts its branches. Parquet stays with the first tier.
+
+## Before and after
+
+Commit 140da004 and then 33abd10d, once each and not alternately, while the rest of the machine grew busier. So the gains are overstated, if anything.
+
+| Five million rows | Seconds before | After | Gateways' CPU before | After |
+| --- | --- | --- | --- | --- |
+| CSV, the last three of six | 6.0, 3.5, 3.6 | 3.3, 2.7, 2.3 | 9.2, 5.8, 7.9 | 6.2, 5.4, 4.9 |
+| CSV with `--pack always` | | 3.4, 3.7, 4.1 | | 3.2, 4.0, 4.1 |
+| Parquet | 6.0, 5.5, 6.6 | 4.1, 3.8, 4.4 | 6.9, 5.7, 6.6 | 6.1, 3.6, 3.8 |
+| One gzip file | 7.2, 6.9 | 3.8, 4.6 | 9.3, 7.9 | 4.7, 4.7 |
+| CSV, a gateway killed after 0.8 s | 3.5 | 2.4 | | |
+
+That kill is too early to tell resuming from starting over: neither was slower than its usual load.

@@ -46,7 +46,10 @@ Five million rows, with seven nodes and the loader on eight cores of a busy mach
 | A gateway is killed | 2.9 |
 | One or the other is frozen | 6.9, 5.0 |
 
-The killed one is within the aim of 1.3 times. We did not separate a frozen one's time into noticing and sending. The loader waits twelve times its slowest probe, which on a full machine is seconds.
+With ten million rows and the fault halfway, undisturbed loads took 3.2 to 3.8 s, a killed gateway 4.6, and a frozen one 11.4 and 7.5. So the kill costs about 1.4 times, and **misses the aim of 1.3**.
+A whole load through the survivor alone took 4.2 s. The likely cause is that a gateway has threads for only its share of a machine's cores.
+
+We did not separate a frozen one's time into noticing and sending. The loader waits twelve times its slowest probe, which on a full machine is seconds.
 
 ## Wrong turns
 

@@ -1,5 +1,6 @@
 package io.isochron.loader.input;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -19,7 +20,11 @@ final class WholeGzip extends GZIPInputStream {
 
   @Override
   protected void fill() throws IOException {
-    super.fill();
+    try {
+      super.fill();
+    } catch (EOFException e) {
+      throw new IOException("it ends in the middle of its gzip data; it was cut short", e);
+    }
     filledTo = file.position();
   }
 
