@@ -48,7 +48,9 @@ class WritePartsTest extends GatewayTest {
     String id = begin();
     part(id, 0).run("UPSERT INTO # VALUES (3, 'c', 30)");
     part(id, 1).refuses(SqlState.NOT_NULL_VIOLATION, "UPSERT INTO # VALUES (4, 'd', NULL)");
-    one.refuses(SqlState.ROLLED_BACK, "COMMIT");
+    assertThatThrownBy(() -> one.run("COMMIT"))
+        .hasFieldOrPropertyWithValue("SQLState", SqlState.ROLLED_BACK.code())
+        .hasMessageContaining("its part 1");
     assertThat(one.rows()).isEqualTo("1,a,10;2,b,20");
   }
 

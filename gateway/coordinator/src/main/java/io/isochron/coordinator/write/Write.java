@@ -8,6 +8,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.PartStreams;
 import io.isochron.catalog.state.Patch;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
@@ -515,6 +516,12 @@ public final class Write {
   /** The write as it stands now, with no stream running. */
   private OpenWrite idle() {
     OpenWrite open = asItStands();
+    long first = open.streams().isEmpty() ? 0 : Collections.min(open.streams().keySet());
+    if (PartStreams.isPart(first)) {
+      throw SqlState.ROLLED_BACK.error(
+          "write %d was rolled back because its part %d had not finished at COMMIT; send a failed part again first"
+              .formatted(id, PartStreams.partOf(first)));
+    }
     if (!open.streams().isEmpty() || frozen != null && !frozen.staged().equals(open.staged())) {
       throw stillRunning();
     }
