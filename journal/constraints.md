@@ -58,3 +58,29 @@ a new counter, so that it can be rolled back.
 A recovery may go on from a log of any age, so no reserve that is logged ahead can be known to be enough. Refusing `nextval` until someone sets
 each sequence would be exact, but would stop every insert just after a disaster. Deltas jump to the clock, which an `INTEGER` cannot. Hence
 a skip that is bounded by a share of what is left.
+
+A statement that another has overtaken runs again. That left gaps under eight concurrent writers though none had failed, so it now gets the same numbers again.
+
+## What each costs
+
+One `\copy` of 2 million rows of four columns into an empty table, until its commit; nine nodes on eight cores of a busy machine, so only the
+ratios mean much. Three rounds, in milliseconds, after one to warm up. PostgreSQL was not timed.
+
+| Table | Rounds |
+| --- | --- |
+| A plain key | 1,223, 703, 639 |
+| CHECK | 733, 661, 572 |
+| A foreign key to 50,000 rows | 703, 629, 572 |
+| A unique text column | 1,298, 1,291, 1,107 |
+| `DEFAULT now()`, left out | 1,171, 813, 805 |
+| A serial key, left out | 2,132, 1,641, 1,295 |
+| No key | 811, 673, 827 |
+| `ADD PRIMARY KEY` on that | 2,277, 1,621, 1,051 |
+
+The serial key first took one log entry for every 4,096 rows, and 3,496 ms beside a plain 1,167. It now takes one for each segment. It is still the slowest,
+since its rows are numbered, checked for absence and sharded in the stream's order.
+
+`load` of the same rows, once each, took 862 ms plain, 894 with CHECK, 1,609 with the foreign key and 1,622 with UNIQUE. The last two read the stage back.
+
+A one-row insert with a serial key costs one more round of Raft, which doubled the time of 1,000 in a transaction. Taking numbers ahead within
+a transaction, and returning the rest at its end, would save that. It was not built, since other sessions would then see numbers out of order.
