@@ -155,4 +155,15 @@ class UtilityStatementsTest extends WithUsers {
                     + " SELECT id FROM #_x"))
         .isEqualTo("a");
   }
+
+  @Test
+  void definitionsNameTheSchemasOfTheirEnums() throws SQLException {
+    one.run(
+        "CREATE TYPE #_e AS ENUM ('a'); CREATE VIEW #_v AS SELECT 'a'::#_e AS e; CREATE TABLE #_c (e #_e CHECK (e = 'a'::#_e)); SET search_path = ''");
+    assertThat(
+            one.run(
+                "SELECT pg_get_viewdef('public.#_v'), pg_get_constraintdef(oid), '\"pg_catalog\".\"uuid\"'::\"regtype\" FROM pg_constraint WHERE conrelid = 'public.#_c'::regclass"))
+        .isEqualTo(
+            " SELECT 'a'::public.#_e AS e;,CHECK (e = 'a'::public.#_e),uuid".replace("#", table));
+  }
 }

@@ -44,7 +44,11 @@ record DefinitionTexts(CatalogObjects objects) {
   /** With today's names of its columns and sequences. */
   String expression(StoredExpression stored, Table table) {
     return Renaming.inExpression(
-        stored.text(),
+        Renaming.ofTypes(
+            stored.text(),
+            name ->
+                Optional.ofNullable(stored.types().get(name))
+                    .map(new CatalogTypes(objects)::sqlName)),
         name ->
             Optional.ofNullable(stored.columns().get(name))
                 .map(id -> table.schema().column(id).name())

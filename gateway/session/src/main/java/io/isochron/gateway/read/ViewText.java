@@ -29,7 +29,9 @@ record ViewText(CatalogObjects objects, Tables tables, View view) {
     Map<String, Table> changed = new TreeMap<>();
     view.tables().forEach((written, id) -> changed.put(written, objects.state().tables().get(id)));
     changed.entrySet().removeIf(it -> !hasChanged(it.getKey(), it.getValue()));
-    String query = Renaming.ofRelations(view.query(), name -> relation(name, changed.keySet()));
+    String query =
+        Renaming.ofRelations(
+            Renaming.ofTypes(view.query(), this::type), name -> relation(name, changed.keySet()));
     if (changed.isEmpty() && namesItsColumns()) {
       return " " + query + ";";
     }
@@ -44,6 +46,13 @@ record ViewText(CatalogObjects objects, Tables tables, View view) {
             view.columns().stream()
                 .map(it -> Statement.identifier(it.name()))
                 .collect(Collectors.joining(", ")));
+  }
+
+  private Optional<String> type(String name) {
+    return Optional.of(
+            Namespace.storedName(view.homes().getOrDefault(name, Namespace.PUBLIC), name))
+        .filter(it -> objects.state().types().containsKey(it) && !objects.isVisibleType(it))
+        .map(objects::qualifiedName);
   }
 
   private Optional<String> relation(List<String> path, Set<String> changed) {

@@ -89,6 +89,17 @@ public final class Renaming {
     return it.out.toString().strip();
   }
 
+  /** Replaces the names without a schema that follow {@code ::}. */
+  public static String ofTypes(String text, Function<String, Optional<String>> type) {
+    Renaming it = new Renaming(text);
+    for (boolean isType = false; !it.tokens.atEnd(); ) {
+      Token token = it.tokens.next();
+      it.write(token, isType && !it.tokens.at(".") ? type.apply(token.text()) : Optional.empty());
+      isType = token.is("::");
+    }
+    return it.out.toString().strip();
+  }
+
   private void writeItem(Token first, Function<List<String>, Optional<String>> relation) {
     List<String> path = new ArrayList<>(List.of(first.text()));
     Token last = first;

@@ -125,7 +125,12 @@ public final class TypeNames {
   }
 
   public static DataType read(Tokens tokens) {
-    tokens.accept("pg_catalog", ".");
+    if (tokens.peek().isName()
+        && tokens.peek().text().equals("pg_catalog")
+        && tokens.peek(1).is(".")) {
+      tokens.next();
+      tokens.next();
+    }
     DataType type = modified(base(tokens), tokens);
     if (type.equals(DataType.INTERVAL) && tokens.peek().isAny(INTERVAL_FIELDS)) {
       throw tokens.unsupported("a field after the type INTERVAL");
