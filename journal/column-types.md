@@ -40,3 +40,13 @@ other counts as replaced, which `RESTORE` already refused.
 - `RESTORE` put NULLs into a column that had become NOT NULL since: old rows had never needed a check.
 - "No array type is ever stored" was wrong. Views of formats 1 and 2 store theirs, with the element's kind as a number, and are converted as they are read.
 - Parquet's writer refuses the time 24:00:00, which PostgreSQL has. `export` now says so.
+
+## What timing found
+
+A million rows on three cores of a busy machine, best of three, in milliseconds. Each line is a separate change.
+
+| Query | Before | After | PostgreSQL | Cause |
+| --- | --: | --: | --: | --- |
+| A join with `jsonb_array_elements` | 16,525 | 1,071 | 568 | A lateral `unnest` ran a plan for each row. It now repeats the rows, and takes each array apart once |
+| REAL to text | 1,612 | 171 | 113 | The shortest digits were searched for with BigDecimal. Below 2^24, Java's own are the same |
+| JSONB equal to a constant | 642 | 81 | 113 | Both sides were encoded for sorting. Most unequal texts show it at their first unlike byte |
