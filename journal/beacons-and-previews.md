@@ -66,3 +66,37 @@ One run each on a slow host of 32 cores, with the gateway's cache in all three. 
 
 The worst windows were each one stall of all reads, in the ninth delta, while the host throttled the disk. To look for a lock of ours behind it, we preloaded a library that delayed
 syncs, deletions, closes, reads and writes at random by 700 ms. No read waited for any of them.
+It did not come back in fifty later deltas, after the nodes had stopped mapping the JVM's counters from a file. Much else had changed by then, so that cause is not proven.
+
+## A race that the first model hid
+
+The leader wrote its beacon and then the answer to its probes, and the model took the two for one step. Had it stalled between them, a gateway could have taken a previewed commit from the beacon, and then
+been given an older one by a probe. The other order fails the other way round. Now the probes' answer is written first, and each probe raises the beacon before it is answered. We found this by reading the code; no run showed it.
+The model now has both steps, and both wrong orders are planted.
+
+## Beside small commits
+
+With 300 one-row commits a second to another table, the gateway's state was often behind the leader's, and reads waited for the feed. So the beacon now shows which tables each commit changed.
+Such a read must still report the latest delta's number, which it takes from the beacon too. One run each, of the six deltas during which the commits ran:
+
+| | Stolen, % | Reads over 2 ms in a window | Those outside the burst at its commit | p99, ms |
+| --- | --: | --- | --- | --- |
+| Before | 0.6 | 9,700 to 18,600 | 3,400 to 10,200 | 62 to 116 |
+| After | 3.5 | 3,500 to 8,600 | 400 to 1,800 | 23 to 87 |
+
+A probe does not carry this yet, so across machines such reads still wait for the feed.
+
+## What remains
+
+**The goal is still missed.** With all of this, and gateways that read the memory engine in place, a slow host with 0.5% stolen gave a p99 of 2.6 to 12 ms, with a median of 4.5.
+In eight windows of ten, 50 to 85% of the slow reads were one burst that began at the commit, with single reads of up to 29 ms and seldom a safepoint. Small commits make that burst several times larger, for a reason that we did not find.
+
+Just then no read can be answered from the cache or in place. Each must wake a memory node and search its stage, while all the engines start to apply.
+
+| Guess | Test | Result |
+| --- | --- | --- |
+| The first lookup of a shard gathers its stage | Timed on 8 crowded cores | 0.2 to 1.2 ms of CPU each. But lookups through stages took 10 to 35 times as long as their CPU time |
+| Compiled code is thrown away | Logged there | Nothing in four commits of five |
+| A lookup outlasts its time slice of 0.1 ms, and then waits out a bulk thread's 20 | Slices of 0.5 and 1.5 ms | No gain shown: a median p99 of 93 ms against 4.5, but with 8% stolen against 4.7. Not kept |
+
+Not tried: letting the other engines start their applies a moment after the memory engine, and having a preview tell the gateways which cached keys the commit leaves alone.

@@ -98,3 +98,26 @@ PostgreSQL takes 9 to 16 ms in all. No one step is the gap: it is three synced r
 | Syncing on only two of a shard's four holders | 0.3 ms in that test | The commit would wait for both, where it now takes the quickest two |
 | The rows in the commit | Two round trips | 60 KB to every node, and at that rate more than their heaps keep for pending rows |
 | Committing on the lane's thread | 2 threads of 16 | It needs Ratis's private methods, in the one place that decides what is committed |
+
+## A second look
+
+The goals rose to half of PostgreSQL's rate for 1 row, all of it for 100, and twice for 1,000. **All three are missed.** Spans and profiles of a small cluster showed three faults:
+
+| Fault | Change |
+| --- | --- |
+| Every `INSERT` and `UPSERT` waited for a probe and the feed again, since holding a plan's history asked for a fresh state | A change that reads no table does without. A test now counts the proofs |
+| Writes of 100 rows fell back to staging once 32 MB of them awaited release | They travel in the commit while the room for pending changes is under two thirds full |
+| At that size the log began a new segment every 90 commits or so | Segments are four times as large |
+
+They were measured only together, in one run each on a slow host. The 1,000 rows meet none of them, and show the noise.
+
+| Rows | Before | After |
+| --: | --- | --- |
+| 1 | 1,645 of 12,685: 0.13 | 1,792 of 12,128: 0.15 |
+| 100 | 976 of 3,376: 0.29 | 1,152 of 3,184: 0.36 |
+| 1,000 | 363 of 886: 0.41 | 349 of 923: 0.38 |
+
+What is left is flat: no step takes a tenth of the leader's CPU. One row wakes about fifteen threads in series, where PostgreSQL wakes two. Four of those wake-ups are inside Ratis, and three more could go only by
+writing to sockets past Netty, which TLS rules out. At 100 and 1,000 rows the cluster keeps 17 cores busy, since a write is a change to most of 64 shards in each of four engines, and every node replays it.
+
+Beside the main job, 300 one-row commits a second had a median of 8 ms, and a p99 of 104 and 141 in two runs.
