@@ -56,7 +56,7 @@ All are single runs, and small. [Performance](../docs/performance.md#long-runs) 
 
 **Small periods closed too slowly.** At the policy's pace, with its rests, one closed for every five weeks that the benchmark archived. A move of under a million versions now takes no rests and twice the pieces; then one closed for every two, which was as often as they were due.
 
-**The heaps did not level off** in the day: 0.33 to 0.45 GB. Histograms of two engine nodes showed the cached indexes of files that rewrites had read and then deleted. The cache is bounded, but they were of no use, so moves no longer fill it. The day was not run again after that.
+**The heaps did not level off** in the day: 0.33 to 0.45 GB. Histograms of two engine nodes showed the cached indexes of files that rewrites had read and then deleted. The cache is bounded, but they were of no use, so moves no longer fill it. That did not cure it: a second run, cut short, went from 0.36 GB at delta 120 to 0.40 at delta 420. The benchmark's own scans of cold deltas fill that cache too. Untried: dropping a file's index when the file goes.
 
 **The catalog after seven years** of the main job, built as records alone: 36,800 periods with 147,200 listings weigh 42 MB of the 134 that a default member allows, and decode in 0.3 s. An entry that changes the ranges passes over them all, which took 65 ms on that machine. A rise of the floor now does so only when it drops a range.
 
