@@ -50,7 +50,7 @@ The probe was stubbed out, but for the first two lines. Rates are the best of th
 
 We had guessed that a cache and a lean miss would do. The last line showed that the misses alone missed both goals, however they were scheduled.
 
-Early hedges fail because the row engine is slower than the stall that they avoid, and one late reply sends every read there. Polling went: it cost each delta 8 of its 48 CPU-seconds.
+Early hedges fail because the row engine is slower than the stall that they avoid, and one late reply sent every read there; it now takes two in a row. Polling went: it cost each delta 8 of its 48 CPU-seconds.
 With every loop always in use, nothing is left to scale, so `LoopCount` and the moving of connections went too.
 The rehearsal stays: without it the first delta's p99 was 53 to 65 ms, and with it 2.5 to 7. While it runs, reads flat out have about half their rate.
 
@@ -77,6 +77,8 @@ The main job once the rehearsal was over, with the real proof and eight spared c
 | A delta, s: median, worst | 1.63, 1.88 | 1.58, 1.85 | 2.8, 3.1 | 1.7, 2.4 |
 
 **So the goal of 2 ms is still missed**, now from the commit until the apply, where reads still hop.
+Holding the loops or the feed to the spared cores, and making the memory node's applies nicer, showed no gain: medians of 3.4 to 7.9 ms against 3.1, in four deltas each, on a host that stole 9%.
+The next step is to share the stage's keys, or a filter of them, so that the four fifths of keys that a delta leaves alone need no hop.
 
 On eight cores of a busy machine, 256 connections got 127,000 reads a second and 2,000 got 98,000, which is 77% and not the 90% aimed at.
 With 50,000 a second offered on 2,000 connections, p50 was 1.4 ms but p99 220. Those are single runs, with the client on the same cores.

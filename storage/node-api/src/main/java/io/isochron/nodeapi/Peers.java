@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -35,6 +36,10 @@ public final class Peers {
   private final Scheduler scheduler;
   private final PageCalls pageCalls;
   private final Map<String, Long> suspectSince = new ConcurrentHashMap<>();
+
+  /** The nodes that have been late, and have answered nothing since. */
+  private final Set<String> late = ConcurrentHashMap.newKeySet();
+
   private final AtomicInteger turns = new AtomicInteger();
 
   public Peers(Catalog catalog, Network network, Scheduler scheduler) {
@@ -68,6 +73,7 @@ public final class Peers {
         (_, failure) -> {
           if (failure == null) {
             suspectSince.remove(node.name());
+            late.remove(node.name());
           } else if (is(SqlState.NODE_UNREACHABLE, failure)) {
             suspect(node);
           }
@@ -80,6 +86,13 @@ public final class Peers {
    */
   int nextTurn() {
     return turns.incrementAndGet() * 0x9E3779B9 >>> 16;
+  }
+
+  /** One late reply may be one stalled thread, so only a second in a row sends reads elsewhere. */
+  public void noteLate(Node node) {
+    if (!late.add(node.name())) {
+      suspect(node);
+    }
   }
 
   public void suspect(Node node) {

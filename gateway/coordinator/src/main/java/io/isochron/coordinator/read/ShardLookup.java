@@ -144,7 +144,7 @@ final class ShardLookup {
         reply,
         room.effort(request.keys().size()),
         () -> {
-          peers.suspect(node);
+          peers.noteLate(node);
           askNext();
         });
     Futures.when(
