@@ -179,18 +179,19 @@ class RealEnginesTest extends OnCluster {
     first.run(
         "ALTER TYPE size ADD VALUE 'large'",
         "ALTER TABLE narrow ALTER k TYPE TEXT, ALTER n TYPE BIGINT, ALTER d TYPE DECIMAL(18,2), ALTER c TYPE TEXT, ALTER r TYPE FLOAT8, ALTER a TYPE BIGINT[]",
-        "ALTER TABLE narrow RENAME TO wide");
+        "ALTER TABLE narrow RENAME TO widened");
     long after =
         first.commit(
-            "UPSERT INTO wide SELECT i * i * i, 5000000000, 1e15, 'long ', 0.1, '{5000000000}', 'large' FROM generate_series(1, 9) i");
-    assertThat(rowsOfEach("SELECT * FROM wide ORDER BY k"))
+            "UPSERT INTO widened SELECT i * i * i, 5000000000, 1e15, 'long ', 0.1, '{5000000000}', 'large' FROM generate_series(1, 9) i");
+    assertThat(rowsOfEach("SELECT * FROM widened ORDER BY k"))
         .hasSize(19)
         .contains(
             "125,5000000000,1000000000000000.00,long ,0.1,{5000000000},large",
             "2,-2,0.25,a,0.10000000149011612,{2},small");
     assertThat(rowsOfEach(old)).isEqualTo(expected);
     new OwnUsers(postgres, clickHouse, tarantool)
-        .awaitRows(first.rows("SELECT k, n, c, s FROM wide"), "wide", after, "k", "n", "c", "s");
+        .awaitRows(
+            first.rows("SELECT k, n, c, s FROM widened"), "widened", after, "k", "n", "c", "s");
   }
 
   @Test
