@@ -15,6 +15,7 @@ import io.isochron.nodeapi.Route;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -96,9 +97,10 @@ public final class Fills {
   }
 
   /** The engines that read a disk cost about the same, and one alone has too few threads. */
-  private List<Node> leastBusyFirst(List<Node> candidates) {
+  List<Node> leastBusyFirst(List<Node> candidates) {
     if (!candidates.isEmpty() && !candidates.getFirst().role().equals(IN_MEMORY)) {
-      Map<String, Integer> counts = Map.copyOf(running);
+      // Map.copyOf would refuse a key that is removed and put back meanwhile.
+      Map<String, Integer> counts = new HashMap<>(running);
       candidates.sort(
           Comparator.comparingInt(
               node ->
