@@ -57,8 +57,9 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- How many JVMs a module gets for its tests of real clusters. -->
-    <cluster-tests.jvms>1</cluster-tests.jvms>
+    <!-- How many JVMs run the fault tests, and how many each other module with minutes of tests gets. -->
+    <fault-tests.jvms>1</fault-tests.jvms>
+    <long-tests.jvms>1</long-tests.jvms>
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone>
     <nullaway>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.isochron -XepOpt:NullAway:JSpecifyMode=true</nullaway>
   </properties>

@@ -13,6 +13,10 @@
   <artifactId>isochron-gateway</artifactId>
   <description>Sessions, transactions and statements.</description>
 
+  <properties>
+    <forkCount>${long-tests.jvms}</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.isochron</groupId>

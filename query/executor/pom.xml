@@ -13,6 +13,10 @@
   <artifactId>isochron-executor</artifactId>
   <description>Evaluates query plans over column batches.</description>
 
+  <properties>
+    <forkCount>${long-tests.jvms}</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.isochron</groupId>

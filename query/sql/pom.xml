@@ -13,6 +13,10 @@
   <artifactId>isochron-sql</artifactId>
   <description>Turns statements into plans.</description>
 
+  <properties>
+    <forkCount>${long-tests.jvms}</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.isochron</groupId>

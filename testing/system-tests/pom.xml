@@ -14,7 +14,8 @@
   <description>Tests of the whole: real processes, the stored formats and the module rules.</description>
 
   <properties>
-    <forkCount>${cluster-tests.jvms}</forkCount>
+    <forkCount>${long-tests.jvms}</forkCount>
+    <env.ISOCHRON_JAVA_OPTS/>
   </properties>
 
   <dependencies>
@@ -83,6 +84,8 @@
             <endtoend.jvm>0${surefire.forkNumber}</endtoend.jvm>
           </systemPropertyVariables>
           <environmentVariables>
+            <!-- These nodes live for seconds, so optimizing them only takes cores from the fault test. -->
+            <ISOCHRON_JAVA_OPTS>-XX:TieredStopAtLevel=1 ${env.ISOCHRON_JAVA_OPTS}</ISOCHRON_JAVA_OPTS>
             <REDGATE_DISABLE_TELEMETRY>true</REDGATE_DISABLE_TELEMETRY>
           </environmentVariables>
         </configuration>

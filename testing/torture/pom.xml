@@ -14,7 +14,7 @@
   <description>The fault test.</description>
 
   <properties>
-    <forkCount>${cluster-tests.jvms}</forkCount>
+    <forkCount>${fault-tests.jvms}</forkCount>
   </properties>
 
   <dependencies>
