@@ -89,6 +89,9 @@ public sealed interface Command {
   /** Changes nothing but the catalog's time. */
   record Tick() implements Command {}
 
+  /** A copy that others contradict has stopped serving, so gateways drop what they have cached. */
+  record NoteFence() implements Command {}
+
   /**
    * What a write asks for.
    *

@@ -173,7 +173,8 @@ class ReleasesTest {
         ClientSessions.NONE,
         ClockDoubts.NONE,
         Sequences.NONE,
-        Map.of());
+        Map.of(),
+        0);
   }
 
   private static Node node(String name) {

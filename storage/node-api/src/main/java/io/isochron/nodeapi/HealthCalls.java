@@ -51,10 +51,6 @@ public final class HealthCalls {
   public static final Method<Fence, Done> FENCE =
       Method.of("fence", Lane.CONTROL, Fence.class, Done.class);
 
-  /** Has a gateway forget the rows that it has cached, since a fenced copy may have given some. */
-  public static final Method<Done, Done> CLEAR_CACHE =
-      Method.of("clear-cache", Lane.CONTROL, Done.class, Done.class);
-
   /**
    * What an engine node holds.
    *

@@ -1,5 +1,13 @@
 package io.isochron.simulation;
 
+import java.util.function.Consumer;
+import io.isochron.engine.CopyId;
+import io.isochron.nodeapi.HealthCalls;
+import io.isochron.catalog.state.Node;
+import io.isochron.nodeapi.Peers;
+import io.isochron.coordinator.read.Scrub;
+import io.isochron.testkit.sim.SimProcess;
+import io.isochron.rpc.Network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.coordinator.read.ReadOptions;
@@ -143,6 +151,36 @@ class CachedReadsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void whatAFaultyCopyAnsweredIsForgottenWhenItIsFenced(boolean inPlace) {
+    readsAreRightAfter(inPlace, scene -> scene.progress.scrub(scene.table().id(), List.of(0)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGatewayThatTheFencerCannotReachForgetsToo(boolean inPlace) {
+    readsAreRightAfter(
+        inPlace,
+        scene -> {
+          Network end = scene.network.attach((SimProcess) scene.clock, "fencer");
+          scene.network.cut("fencer", "gateway");
+          new Scrub(new Peers(scene.catalog, end, scene.clock))
+              .compare(scene.catalog.state(), scene.table(), 0);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void gatewaysForgetThoughTheFencerDiesAtOnce(boolean inPlace) {
+    readsAreRightAfter(
+        inPlace,
+        scene -> {
+          Node faulty = scene.catalog.state().nodes().get(scene.holder("memory"));
+          HealthCalls.Fence fence = new HealthCalls.Fence(new CopyId(scene.table().id(), 0), "");
+          Futures.join(scene.peers.call(faulty, HealthCalls.FENCE, fence, Scene.WAIT));
+          scene.clock.sleep(Duration.ofSeconds(1));
+        });
+  }
+
+  private static void readsAreRightAfter(boolean inPlace, Consumer<Scene> fence) {
     Scene.play(
         SimCluster.ENGINES,
         scene -> {
@@ -158,7 +196,7 @@ class CachedReadsTest {
           assertThat(keys.stream().filter(isWhole).count()).isLessThan(keys.size());
 
           scene.await(() -> scene.table().shards().getFirst().released() == delta);
-          scene.progress.scrub(scene.table().id(), List.of(0));
+          fence.accept(scene);
 
           assertThat(keys).allMatch(isWhole);
         });

@@ -83,6 +83,7 @@ final class Draft {
   Backlog backlog;
   Sequences sequences;
   PSortedMap<String, UserType> types;
+  long lastFence;
 
   /** The number that the entry's command asks for, if any. */
   long answer;
@@ -142,6 +143,7 @@ final class Draft {
     backlog = state.backlog();
     decidedAt = state.decidedAt();
     coldClaims = state.coldClaims();
+    lastFence = state.lastFence();
   }
 
   /** A draft for the next part of the same entry. It knows the label that this one has used. */
@@ -354,6 +356,7 @@ final class Draft {
         sessions,
         before.clocks(),
         sequences,
-        types);
+        types,
+        lastFence);
   }
 }

@@ -96,6 +96,7 @@ public final class Rules {
       case Command.RewindBranch rewind -> Branches.rewind(draft, sender, rewind);
       case Command.CommitBranch commit -> Branches.commitAlone(draft, sender, commit);
       case Command.Tick _ -> {}
+      case Command.NoteFence _ -> draft.lastFence = draft.index;
       case Command.Open open -> Writes.open(draft, sender, open);
       case Command.OpenLate late -> Writes.openLate(draft, sender, late);
       case Command.Extend extend -> Writes.extend(draft, extend);

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param decidedAt the index of the last entry in which a supervisor released stages or moved
  *     copies
  * @param coldClaims null until the cluster first uses a cold store
+ * @param lastFence the index of the last {@code NoteFence}, or 0
  */
 public record CatalogState(
     long index,
@@ -49,7 +50,8 @@ public record CatalogState(
     @Since(3) ClientSessions sessions,
     @Since(3) ClockDoubts clocks,
     @Since(3) Sequences sequences,
-    @Since(3) Map<String, UserType> types) {
+    @Since(3) Map<String, UserType> types,
+    @Since(3) long lastFence) {
 
   public CatalogState {
     if (backlog.bytes().isEmpty() && !stages.isEmpty()) {
@@ -86,7 +88,8 @@ public record CatalogState(
           ClientSessions.NONE,
           ClockDoubts.NONE,
           Sequences.NONE,
-          Map.of());
+          Map.of(),
+          0);
 
   /** The table that had this name at a delta. */
   public Optional<Table> table(String name, long delta) {
@@ -165,7 +168,8 @@ public record CatalogState(
         sessions,
         clocks,
         other.sequences,
-        other.types);
+        other.types,
+        lastFence);
   }
 
   public CatalogState withClocks(ClockDoubts doubts) {
@@ -193,7 +197,8 @@ public record CatalogState(
         sessions,
         doubts,
         sequences,
-        types);
+        types,
+        lastFence);
   }
 
   /** The table that has an index of this name. */
@@ -246,6 +251,7 @@ public record CatalogState(
     return lastDelta == other.lastDelta
         && access == other.access
         && recoveries == other.recoveries
+        && lastFence == other.lastFence
         && (tables == other.tables || differOnlyInLocksAndShards(tables, other.tables));
   }
 

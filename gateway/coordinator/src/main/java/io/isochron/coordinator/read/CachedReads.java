@@ -45,6 +45,7 @@ public final class CachedReads {
   private static final Codec<Scan> SCAN = Codec.of(Scan.class);
 
   private final Reads reads;
+  private final Peers peers;
   private final Catalog catalog;
   private final Scheduler scheduler;
   private final ChangedKeys changes = new ChangedKeys();
@@ -55,23 +56,17 @@ public final class CachedReads {
   private volatile int newestTable;
 
   /** Keeps at most so many bytes. */
-  CachedReads(Reads reads, Peers peers, Network network, long bytes) {
+  CachedReads(Reads reads, Peers peers, long bytes) {
     this.reads = reads;
+    this.peers = peers;
     catalog = peers.catalog();
     scheduler = peers.scheduler();
     local = new LocalCopies(peers);
     byKey =
         new RowCache<>(
-            bytes / 3 * 2, row -> row.values().length, changes, scheduler, this::refreshSoon);
-    byRange = new RowCache<>(bytes / 3, CachedReads::weight, changes, scheduler, () -> {});
-    network.serve(
-        HealthCalls.CLEAR_CACHE,
-        _ -> {
-          local.clear();
-          byKey.clear();
-          byRange.clear();
-          return completedFuture(Done.DONE);
-        });
+            bytes / 3 * 2, row -> row.values().length, changes, peers, this::refreshSoon);
+    byRange = new RowCache<>(bytes / 3, CachedReads::weight, changes, peers, () -> {});
+
   }
 
   /** As {@link Reads#lookup(Table, long, byte[], ReadOptions)}. */
@@ -186,7 +181,7 @@ public final class CachedReads {
   }
 
   private void refresh(Table table, int shard, long delta, List<byte[]> keys) {
-    RowCache.Ticket ticket = byKey.ticket();
+    RowCache.Ticket ticket = RowCache.Ticket.now(peers);
     List<StoredRow> rows =
         Futures.join(
                 reads.lookup(table, shard, delta, keys, ReplyRoom.LIGHT, WITHOUT_WAITING, _ -> {}))

@@ -1,5 +1,6 @@
 package io.isochron.coordinator.read;
 
+import io.isochron.coordinator.read.RowCache.Ticket;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.Change;
@@ -38,7 +39,7 @@ final class LocalCopies {
   /** ...or, doubling up to this many, as long as there has been none to have. */
   private static final int MOST_MISSES = 2048;
 
-  private record View(MappedCopy copy, long delta, long fetchedAt) {}
+  private record View(MappedCopy copy, long delta, Ticket ticket) {}
 
   private static final class Local {
     volatile @Nullable View view;
@@ -71,7 +72,7 @@ final class LocalCopies {
     View view = local == null ? null : local.view;
     return view != null
             && view.delta <= delta
-            && peers.scheduler().nanoTime() - view.fetchedAt < RowCache.LONGEST_KEPT.toNanos()
+            && view.ticket.isValidAt(Ticket.now(peers))
             && changes.areUnchanged(table, shard, ChangedKeys.slotOf(table, key), view.delta, delta)
         ? view.copy.find(key)
         : null;
@@ -110,7 +111,7 @@ final class LocalCopies {
     Node node = holders.get(Math.floorMod(local.turn, holders.size()));
     View before = local.view;
     MappedCopy earlier = before == null ? null : before.copy;
-    long began = peers.scheduler().nanoTime();
+    Ticket began = Ticket.now(peers);
     ReadCalls.LayoutOf request =
         new ReadCalls.LayoutOf(id, needed, earlier == null ? new long[0] : earlier.partIds());
     Futures.when(
@@ -129,20 +130,16 @@ final class LocalCopies {
         });
   }
 
-  private View view(MappedCopy.Layout layout, @Nullable MappedCopy earlier, long fetchedAt) {
+  private View view(MappedCopy.Layout layout, @Nullable MappedCopy earlier, Ticket ticket) {
     MemorySegment memory =
         mappings
             .of(layout.memory())
             .orElseThrow(() -> SqlState.UNAVAILABLE.error("the copy is on another machine"));
-    return new View(requireNonNull(engine).map(memory, layout, earlier), layout.delta(), fetchedAt);
+    return new View(requireNonNull(engine).map(memory, layout, earlier), layout.delta(), ticket);
   }
 
   /** Forgets the shards of all other tables. */
   void keepOnly(Set<Integer> tables) {
     shards.keySet().removeIf(shard -> !tables.contains(shard.table()));
-  }
-
-  void clear() {
-    shards.clear();
   }
 }

@@ -69,7 +69,7 @@ public final class Reads {
     hedges = new PerLoop<>(network, scheduler, loop -> new HedgeTimer(scheduler, loop, SLOW));
     coldHedges = new HedgeTimer(scheduler, scheduler::after, SLOW_WHEN_COLD);
     long cacheBytes = Runtime.getRuntime().maxMemory() / CACHE_SHARE;
-    cached = new CachedReads(this, peers, network, cacheBytes);
+    cached = new CachedReads(this, peers, cacheBytes);
   }
 
   public CachedReads cached() {

@@ -1,5 +1,6 @@
 package io.isochron.coordinator.read;
 
+import io.isochron.nodeapi.Peers;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -11,7 +12,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -26,7 +26,7 @@ final class RowCache<V> {
   /** The weight of an answer that is not to be kept. */
   static final int NOT_KEPT = Integer.MAX_VALUE;
 
-  /** A faulty copy's answer outlives its fence by this much, if the gateway misses the news. */
+  /** A faulty copy that is moved or lost before it is ever compared is never fenced. */
   static final Duration LONGEST_KEPT = Duration.ofMinutes(1);
 
   private static final int ENTRY_BYTES = 320;
@@ -69,25 +69,32 @@ final class RowCache<V> {
     }
   }
 
-  /** Taken before an engine is asked, so that an answer on its way does not survive a clearing. */
-  record Ticket(int clearings, long nanoTime) {}
+  /** Taken before an engine is asked, so that an answer on its way does not survive a fence. */
+  record Ticket(long lastFence, long nanoTime) {
+    static Ticket now(Peers peers) {
+      return new Ticket(peers.catalog().state().lastFence(), peers.scheduler().nanoTime());
+    }
 
-  private final Scheduler clock;
+    boolean isValidAt(Ticket now) {
+      return lastFence == now.lastFence && now.nanoTime - nanoTime < LONGEST_KEPT.toNanos();
+    }
+  }
+
+  private final Peers peers;
   private final ChangedKeys changes;
   private final ToIntFunction<V> weigher;
   private final Runnable onOutdated;
   private final long mostAnswerBytes;
   private final Cache<Key, Entry<V>> entries;
-  private final AtomicInteger clearings = new AtomicInteger();
 
   /** {@code onOutdated} is run whenever an answer that has been of use may no longer hold. */
   RowCache(
       long bytes,
       ToIntFunction<V> weigher,
       ChangedKeys changes,
-      Scheduler clock,
+      Peers peers,
       Runnable onOutdated) {
-    this.clock = clock;
+    this.peers = peers;
     this.changes = changes;
     this.weigher = weigher;
     this.onOutdated = onOutdated;
@@ -115,7 +122,7 @@ final class RowCache<V> {
       int slot,
       Supplier<CompletableFuture<V>> fetch) {
     Key key = new Key(table.id(), read);
-    Ticket now = ticket();
+    Ticket now = Ticket.now(peers);
     Entry<V> entry = entries.getIfPresent(key);
     if (entry != null && suits(entry, table, delta, now)) {
       if (holdsThrough(entry, table, delta, shards, slot)) {
@@ -140,16 +147,11 @@ final class RowCache<V> {
             });
   }
 
-  Ticket ticket() {
-    return new Ticket(clearings.get(), clock.nanoTime());
-  }
-
   @SuppressWarnings("ReferenceEquality") // States share the parts that did not change.
   private static boolean suits(Entry<?> entry, Table table, long delta, Ticket now) {
     return delta >= entry.from
         && entry.columns == table.columnsAt(delta)
-        && entry.ticket.clearings == now.clearings
-        && now.nanoTime - entry.ticket.nanoTime < LONGEST_KEPT.toNanos();
+        && entry.ticket.isValidAt(now);
   }
 
   private boolean holdsThrough(
@@ -188,9 +190,5 @@ final class RowCache<V> {
                 action.accept(key, entry.through);
               }
             });
-  }
-
-  void clear() {
-    clearings.incrementAndGet();
   }
 }

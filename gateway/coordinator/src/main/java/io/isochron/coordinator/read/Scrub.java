@@ -1,5 +1,6 @@
 package io.isochron.coordinator.read;
 
+import io.isochron.catalog.Command;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.CatalogState;
@@ -19,7 +20,6 @@ import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.Program;
 import io.isochron.nodeapi.Route;
 import io.isochron.nodeapi.ShardScan;
-import io.isochron.rpc.Method;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -39,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class Scrub {
   private static final Logger LOG = LoggerFactory.getLogger(Scrub.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(30);
 
   /** Comparing takes at most one part in this many of the time. */
   private static final int DUTY = 20;
@@ -107,17 +108,12 @@ public final class Scrub {
     LOG.error("{}; fencing the minority", finding);
     Stream<Node> outvoted =
         camps.stream().flatMap(List::stream).filter(node -> !believed.contains(node));
-    tell(outvoted, HealthCalls.FENCE, new HealthCalls.Fence(id, finding));
-    Stream<Node> nodes = peers.catalog().state().nodes().values().stream();
-    tell(
-        nodes.filter(node -> node.role().equals(Node.GATEWAY)), HealthCalls.CLEAR_CACHE, Done.DONE);
-  }
-
-  /** Waits until each node has answered or has had its time. */
-  private <Q> void tell(Stream<Node> nodes, Method<Q, Done> method, Q news) {
-    nodes
-        .map(node -> peers.call(node, method, news, TIMEOUT).exceptionally(_ -> Done.DONE))
+    HealthCalls.Fence fence = new HealthCalls.Fence(id, finding);
+    outvoted
+        .map(it -> peers.call(it, HealthCalls.FENCE, fence, TIMEOUT).exceptionally(_ -> Done.DONE))
         .toList()
         .forEach(Futures::join);
+    // Each node does this too, in case it fences late. But it may die first.
+    peers.catalog().submit(new Command.NoteFence(), peers.scheduler().deadline(CATALOG_PATIENCE));
   }
 }

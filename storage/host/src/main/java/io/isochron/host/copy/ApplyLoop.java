@@ -1,5 +1,6 @@
 package io.isochron.host.copy;
 
+import io.isochron.catalog.Command;
 import static io.isochron.core.error.Invariants.invariant;
 
 import io.isochron.catalog.state.CatalogState;
@@ -56,6 +57,7 @@ final class ApplyLoop {
   private final SmallChanges small;
   private final MissingHistory missing;
   private Deadline nextLook;
+  private boolean hasNotedDispute;
   private HistoryHolds.@Nullable Held held;
 
   /** From the change that the copy was last rebuilt as of, to the delta before the shard's next. */
@@ -136,6 +138,7 @@ final class ApplyLoop {
     switch (now.condition()) {
       case OPENING -> open(table, shard);
       case FENCED, REBUILDING -> {
+        noteDispute();
         holdHistoryFrom(shard.released());
         upkeep.excluding(() -> rebuild(now.condition()));
       }
@@ -159,9 +162,18 @@ final class ApplyLoop {
     return true;
   }
 
+  /** Gateways may have cached a disputed copy's answers until the moment that it was fenced. */
+  private void noteDispute() {
+    if (!hasNotedDispute && context.rebuilds().isDisputed(id)) {
+      context.catalog().submit(new Command.NoteFence(), context.scheduler().deadline(SETTLING));
+      hasNotedDispute = true;
+    }
+  }
+
   private void rebuild(HealthCalls.Condition reason) {
     try {
       slot.serve(context.rebuilds().rebuild(id, reason, this::tableToRebuild));
+      hasNotedDispute = false;
       upkeep.soon();
     } catch (IsochronException e) {
       if (e.state() != SqlState.UNAVAILABLE || !isWholeAfterAll()) {

@@ -62,6 +62,10 @@ public final class Rebuilds {
     return !marks(id).isEmpty();
   }
 
+  boolean isDisputed(CopyId id) {
+    return marks(id).contains(id + DISPUTED);
+  }
+
   private List<String> marks(CopyId id) {
     Set<String> names = Set.of(id.toString(), id + DISPUTED, id + DAMAGED);
     return fences.list().stream().filter(names::contains).toList();
@@ -106,7 +110,7 @@ public final class Rebuilds {
       String name = marks(id).stream().findFirst().orElse(id + DAMAGED);
       scheduler.run(Scheduler.Pool.SYNC, () -> mark(id, name));
     }
-    boolean disputed = marks(id).contains(id + DISPUTED);
+    boolean disputed = isDisputed(id);
     if (disputed) {
       keepDisputed(id);
     }

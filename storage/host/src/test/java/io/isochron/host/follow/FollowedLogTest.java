@@ -78,7 +78,8 @@ class FollowedLogTest {
             ClientSessions.NONE,
             ClockDoubts.NONE,
             Sequences.NONE,
-            Map.of());
+            Map.of(),
+            0);
   }
 
   private FollowedLog start(Stretch... stretches) {
