@@ -2,6 +2,7 @@ package io.isochron.nodeapi;
 
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.run.Done;
+import io.isochron.core.run.MemoryFile;
 import io.isochron.core.schema.Schema;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.MappedCopy;
@@ -21,8 +22,8 @@ public final class ReadCalls {
       Method.of("lookup", Lane.LOOKUP, Lookup.class, Rows.class);
 
   /** Where a copy's rows lie in its node's memory. Waits {@link #LAYOUT_PATIENCE} for an apply. */
-  public static final Method<LayoutOf, MappedCopy.Layout> LAYOUT =
-      Method.of("layout", Lane.BULK, LayoutOf.class, MappedCopy.Layout.class);
+  public static final Method<LayoutOf, Shared> LAYOUT =
+      Method.of("layout", Lane.BULK, LayoutOf.class, Shared.class);
 
   public static final Duration LAYOUT_PATIENCE = Duration.ofSeconds(2);
 
@@ -72,6 +73,9 @@ public final class ReadCalls {
   public record Rows(List<StoredRow> rows, int nextBytes) {}
 
   public record LayoutOf(CopyId copy, long needed, long[] knownParts) {}
+
+  /** A copy's rows in shared memory, and its node's {@link StageFilters}. */
+  public record Shared(MappedCopy.Layout rows, MemoryFile.Name filters) {}
 
   public record OpenScan(CopyId copy, long needed, Scan scan, Program program) {}
 

@@ -1,22 +1,22 @@
 package io.isochron.simulation;
 
-import java.util.function.Consumer;
-import io.isochron.engine.CopyId;
-import io.isochron.nodeapi.HealthCalls;
-import io.isochron.catalog.state.Node;
-import io.isochron.nodeapi.Peers;
-import io.isochron.coordinator.read.Scrub;
-import io.isochron.testkit.sim.SimProcess;
-import io.isochron.rpc.Network;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.catalog.state.Node;
 import io.isochron.coordinator.read.ReadOptions;
+import io.isochron.coordinator.read.Scrub;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.run.Futures;
+import io.isochron.engine.CopyId;
+import io.isochron.nodeapi.HealthCalls;
+import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.ReadCalls;
+import io.isochron.rpc.Network;
+import io.isochron.testkit.sim.SimProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,6 +145,31 @@ class CachedReadsTest {
             assertThat(lookups).hasValue(1);
             assertThat(versionOf(scene, KEYS.getLast(), staged - 1)).isLessThan(staged);
           }
+        });
+  }
+
+  @Test
+  void fromACommitToItsApplyOnlyItsOwnKeysAreAskedOfTheNode() {
+    Scene.play(
+        SimCluster.ENGINES,
+        scene -> {
+          scene.sharesMemory = true;
+          scene.restart(scene.holder("memory"), new Scene.Setup(256 << 20, 5, Plant.NONE));
+          scene.clock.sleep(Duration.ofSeconds(5));
+          long first = scene.upsert(KEYS, 100);
+          scene.clock.sleep(Duration.ofSeconds(90));
+          KEYS.subList(0, 20).forEach(key -> versionOf(scene, key, first));
+          scene.clock.sleep(Duration.ofSeconds(1));
+          long second = scene.upsert(KEYS.subList(0, 100), 6000);
+          long small = scene.upsert(KEYS.subList(200, 201), 10);
+          long last = scene.upsert(KEYS.subList(50, 150), 6000);
+          countLookups(scene);
+
+          for (int i = 0; i < KEYS.size(); i++) {
+            assertThat(versionOf(scene, KEYS.get(i), last))
+                .isEqualTo(i < 50 ? second : i < 150 ? last : i == 200 ? small : first);
+          }
+          assertThat(lookups).hasValueBetween(151, 165);
         });
   }
 

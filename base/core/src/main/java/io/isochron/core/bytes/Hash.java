@@ -20,6 +20,11 @@ public final class Hash {
         : XXH3.hashBytesToLong(bytes, from, length);
   }
 
+  /** The hash of a word's eight bytes, little-endian. */
+  public static long ofWord(long word) {
+    return XXH3.hashLongToLong(word);
+  }
+
   public static long of(long first, long second, long third) {
     return XXH3.hashLongLongLongToLong(first, second, third);
   }

@@ -9,6 +9,7 @@ import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Bytes;
+import io.isochron.core.bytes.Hash;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.IntConsumer;
@@ -100,6 +101,21 @@ public final class PackedBatch {
   /** In a batch sorted by KEY, the first row with this key; negative if there is none. */
   public int find(byte[] key) {
     return keys().find(key);
+  }
+
+  /** The {@link Hash} of each row's KEY. */
+  public long[] keyHashes() {
+    PackedVector keys = keys();
+    long[] hashes = new long[rows];
+    if (keys.numberLength() == Long.BYTES) {
+      keys.numbers(0, rows, hashes);
+      for (int row = 0; row < rows; row++) {
+        hashes[row] = Hash.ofWord(Long.reverseBytes(hashes[row] ^ Long.MIN_VALUE));
+      }
+    } else {
+      Arrays.setAll(hashes, ((BytesVector) keys.unpack())::hash);
+    }
+    return hashes;
   }
 
   PackedVector keys() {

@@ -88,7 +88,7 @@ public final class MemoryFile implements AutoCloseable {
     return name;
   }
 
-  MemorySegment memory() {
+  public MemorySegment memory() {
     return memory;
   }
 

@@ -1,7 +1,7 @@
 package io.isochron.engine.rows;
 
 import io.isochron.core.batch.LongVector;
-import io.isochron.core.bytes.Bytes;
+import io.isochron.core.bytes.BloomFilter;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.bytes.Since;
 import io.isochron.engine.rows.packing.Frame;
@@ -25,14 +25,13 @@ public record Section(
     byte[] filter = new byte[Long.BYTES * Math.ceilDiv(hashes.size() * bitsAKey, Long.SIZE)];
     long[] values = hashes.values();
     for (int i = 0; i < hashes.size(); i++) {
-      int at = word(filter, values[i]);
-      Bytes.setLong(filter, at, Bytes.getLong(filter, at) | bits(values[i]));
+      BloomFilter.add(filter, values[i]);
     }
     return filter;
   }
 
   boolean mayHold(long hash) {
-    return filter.length == 0 || (~Bytes.getLong(filter, word(filter, hash)) & bits(hash)) == 0;
+    return filter.length == 0 || BloomFilter.mayHold(filter, hash);
   }
 
   /** The number of the frame to which a page belongs. */
@@ -57,18 +56,5 @@ public record Section(
       bytes += frame.memoryBytes();
     }
     return bytes;
-  }
-
-  private static int word(byte[] filter, long hash) {
-    return Long.BYTES * (int) ((hash & 0xFFF_FFFF) * (filter.length / Long.BYTES) >>> 28);
-  }
-
-  /** Leaves out the top six bits of the hash, which all keys of a shard share. */
-  private static long bits(long hash) {
-    return 1L << (hash >>> 28)
-        | 1L << (hash >>> 34)
-        | 1L << (hash >>> 40)
-        | 1L << (hash >>> 46)
-        | 1L << (hash >>> 52);
   }
 }

@@ -11,15 +11,12 @@ import io.isochron.core.batch.StoredRow;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.Codec;
-import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.schema.Backfill;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
-import io.isochron.nodeapi.HealthCalls;
 import io.isochron.nodeapi.Peers;
-import io.isochron.rpc.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,7 +63,6 @@ public final class CachedReads {
         new RowCache<>(
             bytes / 3 * 2, row -> row.values().length, changes, peers, this::refreshSoon);
     byRange = new RowCache<>(bytes / 3, CachedReads::weight, changes, peers, () -> {});
-
   }
 
   /** As {@link Reads#lookup(Table, long, byte[], ReadOptions)}. */

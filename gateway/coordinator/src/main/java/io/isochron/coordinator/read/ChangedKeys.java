@@ -12,11 +12,13 @@ import io.isochron.core.bytes.Hash;
 import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.schema.KeyCodec;
 import io.isochron.engine.CopyId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Predicate;
 
 /**
  * Tells which keys a shard's changes have left alone, from the rows that small commits carry in the
@@ -33,8 +35,17 @@ final class ChangedKeys {
 
   private static final int[] ONLY_KEYS = {ColumnIds.KEY};
 
-  /** The changes to a shard after one delta and through another, whose keys are all recorded. */
-  private record Span(long after, long through) {}
+  /** A reader that is further behind than so many staged changes has no use for their filters. */
+  private static final int MOST_STAGED = 4;
+
+  /**
+   * The changes to a shard after one delta and through another.
+   *
+   * @param staged those whose keys are not recorded, newest first
+   */
+  private record Span(long after, long through, List<Change> staged) {
+    static final Span NONE = new Span(0, 0, List.of());
+  }
 
   private final Map<CopyId, Span> recorded = new ConcurrentHashMap<>();
 
@@ -63,19 +74,32 @@ final class ChangedKeys {
 
   /** Whether it is certain that no delta after one, and through another, changed a slot's keys. */
   boolean areUnchanged(Table table, int shard, int slot, long after, long through) {
+    return areUnchanged(table, shard, slot, after, through, _ -> false);
+  }
+
+  /** The same for a caller who may know that a staged change lacks the keys. */
+  boolean areUnchanged(
+      Table table, int shard, int slot, long after, long through, Predicate<Change> lacksThem) {
     long needed = table.shards().get(shard).neededFor(through);
     if (needed <= after) {
       return true;
     }
-    return slot != ANY_KEY
-        && recordThrough(table, shard, needed).after <= after
-        && changedAt.get(slot) <= after;
+    if (slot == ANY_KEY) {
+      return false;
+    }
+    Span span = recordThrough(table, shard, needed);
+    for (Change change : span.staged) {
+      if (change.delta() > after && change.delta() <= needed && !lacksThem.test(change)) {
+        return false;
+      }
+    }
+    return span.after <= after && changedAt.get(slot) <= after;
   }
 
   /** Threads that race here record the same keys, and either's span is true. */
   private Span recordThrough(Table table, int number, long needed) {
     CopyId id = new CopyId(table.id(), number);
-    Span before = recorded.getOrDefault(id, new Span(0, 0));
+    Span before = recorded.getOrDefault(id, Span.NONE);
     if (before.through >= needed) {
       return before;
     }
@@ -83,16 +107,28 @@ final class ChangedKeys {
     List<Change> changes = shard.between(before.through, shard.lastChange());
     long after = shard.lastChange();
     long rows = 0;
+    List<Change> staged = new ArrayList<>(0);
     for (Change change : changes.reversed()) {
       byte[] carried = change.rows();
-      rows += change.manifest().rows();
-      if (carried == null || rows > MOST_ROWS) {
+      rows += carried == null ? 0 : change.manifest().rows();
+      if (rows > MOST_ROWS || staged.size() > MOST_STAGED) {
         break;
       }
-      record(table, change.delta(), carried);
+      if (carried == null) {
+        staged.add(change);
+      } else {
+        record(table, change.delta(), carried);
+      }
       after = change.previous();
     }
-    Span span = new Span(after <= before.through ? before.after : after, shard.lastChange());
+    if (after <= before.through) {
+      after = before.after;
+      staged.addAll(before.staged);
+    }
+    while (staged.size() > MOST_STAGED) {
+      after = staged.removeLast().delta();
+    }
+    Span span = new Span(after, shard.lastChange(), List.copyOf(staged));
     recorded.put(id, span);
     return span;
   }

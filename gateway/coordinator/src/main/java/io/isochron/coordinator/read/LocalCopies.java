@@ -1,21 +1,24 @@
 package io.isochron.coordinator.read;
 
-import io.isochron.coordinator.read.RowCache.Ticket;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
+import io.isochron.coordinator.read.RowCache.Ticket;
 import io.isochron.core.batch.StoredRow;
+import io.isochron.core.bytes.Hash;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
+import io.isochron.core.run.MemoryFile;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.EngineProvider;
 import io.isochron.engine.MappedCopy;
 import io.isochron.nodeapi.Peers;
 import io.isochron.nodeapi.ReadCalls;
 import io.isochron.nodeapi.Route;
+import io.isochron.nodeapi.StageFilters;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +26,7 @@ import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,13 +37,13 @@ import org.jspecify.annotations.Nullable;
 final class LocalCopies {
   private static final String ENGINE = Route.FOR_KEYS.getFirst();
 
-  /** A layout is fetched once so many lookups have gone to a node for want of it... */
+  /** A layout is fetched once so many lookups have wanted it... */
   private static final int FEWEST_MISSES = 8;
 
   /** ...or, doubling up to this many, as long as there has been none to have. */
   private static final int MOST_MISSES = 2048;
 
-  private record View(MappedCopy copy, long delta, Ticket ticket) {}
+  private record View(MappedCopy copy, StageFilters filters, long delta, Ticket ticket) {}
 
   private static final class Local {
     volatile @Nullable View view;
@@ -68,17 +72,31 @@ final class LocalCopies {
 
   /** A key's stored row at a delta, or null if a node must be asked. */
   @Nullable StoredRow find(Table table, int shard, long delta, byte[] key, ChangedKeys changes) {
-    Local local = shards.get(new CopyId(table.id(), shard));
+    CopyId id = new CopyId(table.id(), shard);
+    Local local = shards.get(id);
     View view = local == null ? null : local.view;
-    return view != null
-            && view.delta <= delta
-            && view.ticket.isValidAt(Ticket.now(peers))
-            && changes.areUnchanged(table, shard, ChangedKeys.slotOf(table, key), view.delta, delta)
+    Ticket now = Ticket.now(peers);
+    if (view == null || view.delta > delta || !view.ticket.isValidAt(now)) {
+      return null;
+    }
+    if (view.ticket.endsSoonAfter(now)) {
+      missed(table, shard, delta);
+    }
+    if (table.shards().get(shard).lastChange() <= view.delta) {
+      return view.copy.find(key);
+    }
+    Predicate<Change> lacksKey =
+        staged -> {
+          missed(table, shard, delta);
+          return view.filters.lacks(id, staged, Hash.of(key));
+        };
+    int slot = ChangedKeys.slotOf(table, key);
+    return changes.areUnchanged(table, shard, slot, view.delta, delta, lacksKey)
         ? view.copy.find(key)
         : null;
   }
 
-  /** Notes that a lookup goes to a node. */
+  /** Notes that a lookup would have gained by a newer layout. */
   void missed(Table table, int shard, long delta) {
     if (engine == null || !table.copies().contains(ENGINE)) {
       return;
@@ -130,12 +148,16 @@ final class LocalCopies {
         });
   }
 
-  private View view(MappedCopy.Layout layout, @Nullable MappedCopy earlier, Ticket ticket) {
-    MemorySegment memory =
-        mappings
-            .of(layout.memory())
-            .orElseThrow(() -> SqlState.UNAVAILABLE.error("the copy is on another machine"));
-    return new View(requireNonNull(engine).map(memory, layout, earlier), layout.delta(), ticket);
+  private View view(ReadCalls.Shared shared, @Nullable MappedCopy earlier, Ticket ticket) {
+    MappedCopy.Layout layout = shared.rows();
+    MappedCopy copy = requireNonNull(engine).map(mapped(layout.memory()), layout, earlier);
+    return new View(copy, new StageFilters(mapped(shared.filters())), layout.delta(), ticket);
+  }
+
+  private MemorySegment mapped(MemoryFile.Name name) {
+    return mappings
+        .of(name)
+        .orElseThrow(() -> SqlState.UNAVAILABLE.error("the copy is on another machine"));
   }
 
   /** Forgets the shards of all other tables. */

@@ -1,13 +1,12 @@
 package io.isochron.coordinator.read;
 
-import io.isochron.nodeapi.Peers;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.bytes.Hash;
-import io.isochron.core.run.Scheduler;
+import io.isochron.nodeapi.Peers;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -78,6 +77,10 @@ final class RowCache<V> {
     boolean isValidAt(Ticket now) {
       return lastFence == now.lastFence && now.nanoTime - nanoTime < LONGEST_KEPT.toNanos();
     }
+
+    boolean endsSoonAfter(Ticket now) {
+      return now.nanoTime - nanoTime > LONGEST_KEPT.toNanos() / 4 * 3;
+    }
   }
 
   private final Peers peers;
@@ -89,11 +92,7 @@ final class RowCache<V> {
 
   /** {@code onOutdated} is run whenever an answer that has been of use may no longer hold. */
   RowCache(
-      long bytes,
-      ToIntFunction<V> weigher,
-      ChangedKeys changes,
-      Peers peers,
-      Runnable onOutdated) {
+      long bytes, ToIntFunction<V> weigher, ChangedKeys changes, Peers peers, Runnable onOutdated) {
     this.peers = peers;
     this.changes = changes;
     this.weigher = weigher;

@@ -1,8 +1,8 @@
 package io.isochron.coordinator.read;
 
-import io.isochron.catalog.Command;
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;

@@ -1,8 +1,8 @@
 package io.isochron.host.copy;
 
-import io.isochron.catalog.Command;
 import static io.isochron.core.error.Invariants.invariant;
 
+import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Shard;

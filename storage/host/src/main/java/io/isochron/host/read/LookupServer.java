@@ -8,6 +8,7 @@ import io.isochron.engine.MappedCopy;
 import io.isochron.host.cold.ColdHistory;
 import io.isochron.host.copy.Copies;
 import io.isochron.host.copy.CopyHandle;
+import io.isochron.host.stage.SharedKeys;
 import io.isochron.host.stage.Stages;
 import io.isochron.nodeapi.ReadCalls;
 import io.isochron.rpc.Network;
@@ -29,15 +30,22 @@ public final class LookupServer {
   private final Scheduler scheduler;
   private final Copies copies;
   private final ShardViews views;
+  private final SharedKeys sharedKeys;
   private final ColdHistory cold;
 
   public LookupServer(
-      Catalog catalog, Scheduler scheduler, Copies copies, Stages stages, ColdHistory cold) {
+      Catalog catalog,
+      Scheduler scheduler,
+      Copies copies,
+      Stages stages,
+      SharedKeys sharedKeys,
+      ColdHistory cold) {
 
     this.catalog = catalog;
     this.scheduler = scheduler.forRequests();
     this.copies = copies;
     views = new ShardViews(catalog, scheduler, stages);
+    this.sharedKeys = sharedKeys;
     this.cold = cold;
   }
 
@@ -51,7 +59,7 @@ public final class LookupServer {
             views.onceHeardOf(request.needed(), () -> scheduler.spawn(() -> layout(request))));
   }
 
-  private MappedCopy.Layout layout(ReadCalls.LayoutOf request) {
+  private ReadCalls.Shared layout(ReadCalls.LayoutOf request) {
     copies.awaitApplied(
         request.copy(), request.needed(), scheduler.deadline(ReadCalls.LAYOUT_PATIENCE));
     try (CopyHandle handle = copies.acquire(request.copy())) {
@@ -59,7 +67,7 @@ public final class LookupServer {
       if (layout == null || layout.delta() < request.needed()) {
         throw SqlState.UNAVAILABLE.error("its copy does not have that change in shared memory");
       }
-      return layout;
+      return new ReadCalls.Shared(layout, sharedKeys.share(request.copy().table()));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.isochron.host.stage;
 
 import io.isochron.catalog.state.Manifest;
+import io.isochron.catalog.state.Staged;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.run.Scheduler;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,6 +32,7 @@ final class Stage {
 
   private final Map<CopyId, ShardStage> shards = new ConcurrentSkipListMap<>();
   private final AtomicBoolean gaveHeadStart = new AtomicBoolean();
+  private final Set<Staged> filtered = ConcurrentHashMap.newKeySet();
   private final Signal arrived = new Signal();
   private volatile @Nullable Long lastArrival;
 
@@ -87,6 +90,11 @@ final class Stage {
   /** True the first time: other nodes get one head start in sealing it. */
   boolean takeHeadStart() {
     return !gaveHeadStart.getAndSet(true);
+  }
+
+  /** True the first time that a shard is to be sealed with this manifest. */
+  boolean takeFilterTurn(Staged staged) {
+    return filtered.add(staged);
   }
 
   /** Notes that a gateway is still sending. */

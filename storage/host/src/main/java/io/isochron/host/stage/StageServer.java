@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Answers {@link StageCalls}. */
 public final class StageServer {
@@ -46,6 +47,7 @@ public final class StageServer {
   private final Stages stages;
   private final StageFetcher fetcher;
   private final Hold waiting;
+  private volatile Consumer<StageCalls.Seal> onSeal = _ -> {};
 
   public StageServer(
       Catalog catalog,
@@ -58,6 +60,12 @@ public final class StageServer {
     this.scheduler = scheduler;
     this.stages = stages;
     this.fetcher = fetcher;
+  }
+
+  /** Tells a listener, which must not block, of each request to seal. */
+  public StageServer telling(Consumer<StageCalls.Seal> listener) {
+    onSeal = listener;
+    return this;
   }
 
   public void serve(Network network) {
@@ -126,6 +134,7 @@ public final class StageServer {
   private StageCalls.Sealed seal(StageCalls.Seal request) {
     Stage stage = stages.obtain(request.write());
     stage.noteArrival(); // The last chunks may be just behind, on another connection.
+    onSeal.accept(request);
     Map<CopyId, CompletableFuture<Done>> sealing = new TreeMap<>();
     List<CopyId> whole = new ArrayList<>();
     for (Staged staged : worthSealing(request)) {
