@@ -92,6 +92,9 @@ public sealed interface Command {
   /** A copy that others contradict has stopped serving, so gateways drop what they have cached. */
   record NoteFence() implements Command {}
 
+  /** Concerns a standby or its primary. */
+  record OfSite(SiteCommand command) implements Command {}
+
   /**
    * What a write asks for.
    *

@@ -17,6 +17,7 @@ import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Sequences;
 import io.isochron.catalog.state.Shard;
+import io.isochron.catalog.state.Site;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.core.batch.Shards;
@@ -170,6 +171,7 @@ class ReleasesTest {
         Audit.NONE,
         Lineage.NONE,
         Map.of(),
+        Site.PRIMARY,
         ClientSessions.NONE,
         ClockDoubts.NONE,
         Sequences.NONE,

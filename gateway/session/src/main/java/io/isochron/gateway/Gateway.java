@@ -6,6 +6,7 @@ import io.isochron.coordinator.history.Archiver;
 import io.isochron.coordinator.read.Progress;
 import io.isochron.coordinator.read.Reads;
 import io.isochron.coordinator.read.ScanTurns;
+import io.isochron.coordinator.write.ReplayServer;
 import io.isochron.coordinator.write.Writes;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.error.SqlState;
@@ -73,6 +74,7 @@ public final class Gateway implements AutoCloseable {
             new ScanTurns(scheduler, settings.queryMemoryBytes() / 2),
             ReportPool.of(scheduler, disk, settings.queryMemoryBytes()),
             settings.queryMemoryBytes());
+    ReplayServer.serve(network, cluster.writes());
     cluster.traffic().start();
     cluster.connections().start();
     scheduler.start(Planner::warmUp);

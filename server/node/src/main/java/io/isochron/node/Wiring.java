@@ -44,6 +44,7 @@ import io.isochron.gateway.Gateway;
 import io.isochron.gateway.GatewaySettings;
 import io.isochron.host.Host;
 import io.isochron.host.HostSettings;
+import io.isochron.host.copy.SpanServer;
 import io.isochron.host.follow.FollowedLog;
 import io.isochron.nodeapi.HealthCalls;
 import io.isochron.pgwire.Seats;
@@ -353,6 +354,7 @@ public final class Wiring {
                             .fileToTouch(
                                 CatalogMethods.Members.among(catalog.state().nodes()).addresses()))
             : coldStore(disk.clusterId());
+    SpanServer.serve(peers, catalog, scheduler, disk, node.role(), size.heapBytes());
     Encoder.serve(peers, catalog, scheduler, cold, node.role(), size.heapBytes());
     Supplier<HealthCalls.Report> reports =
         Host.start(

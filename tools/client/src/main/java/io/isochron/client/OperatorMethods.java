@@ -4,6 +4,8 @@ import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Site;
+import io.isochron.catalog.state.StreamPosition;
 import io.isochron.config.TextFiles;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Scheduler;
@@ -36,6 +38,9 @@ public final class OperatorMethods {
   public static final Method<String, Long> COPIES =
       Method.of("operator.copies", Lane.CONTROL, String.class, Long.class);
 
+  public static final Method<Done, SiteReport> SITE =
+      Method.of("operator.site", Lane.CONTROL, Done.class, SiteReport.class);
+
   /** Passes a command to the catalog. */
   public static final Method<Command, Accepted> SUBMIT =
       Method.of("operator.submit", Lane.CONTROL, Command.class, Accepted.class);
@@ -45,6 +50,9 @@ public final class OperatorMethods {
 
   /** The cluster's nodes, as of the request, and the names of those that have left. */
   public record Members(Map<String, Node> byName, List<String> former) {}
+
+  /** Whether the cluster takes writes, and the end of its stream of deltas, as of the request. */
+  public record SiteReport(Site site, StreamPosition head) {}
 
   /** Tells a node from its twin in a copy of the cluster, which has the same name and secret. */
   public record Occupant(long pid, String dataKey) {
@@ -80,6 +88,12 @@ public final class OperatorMethods {
     network.serve(
         SUBMIT,
         command -> scheduler.spawn(() -> catalog.submit(command, scheduler.deadline(PATIENCE))));
+    network.serve(
+        SITE,
+        _ ->
+            catalog
+                .fresh(PATIENCE)
+                .thenApply(it -> new SiteReport(it.site(), StreamPosition.of(it))));
     network.serve(COPIES, node -> scheduler.spawn(() -> catalog.state().copiesOn(node)));
     network.serve(SERVING, _ -> CompletableFuture.completedFuture(catalog.boot().node()));
   }

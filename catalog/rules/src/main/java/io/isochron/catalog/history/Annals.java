@@ -32,6 +32,10 @@ record Annals<T>(
     return new Annals<>(disk, series, perFile, TreePVector.empty(), TreePVector.empty());
   }
 
+  long size() {
+    return (long) files.size() * perFile + recent.size();
+  }
+
   Annals<T> plus(T record) {
     return new Annals<>(disk, series, perFile, files, recent.plus(record));
   }

@@ -10,11 +10,13 @@ import io.isochron.core.disk.Disk;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
 /**
- * The catalog's deltas and events, in order. Thread-safe; reads may wait for the disk.
+ * The catalog's deltas, events and changes of definitions, in order. Thread-safe; reads may wait
+ * for the disk.
  *
  * <p>Recent ones are in the heap and in snapshots. Each full run of older ones is a {@link
  * Segment}, which has the same contents on every member, so that any can replace another's.
@@ -33,9 +35,11 @@ public final class History implements Labels {
       int segments,
       List<DeltaRecord> recent,
       @Since(2) int eventSegments,
-      @Since(2) List<EventRecord> recentEvents) {}
+      @Since(2) List<EventRecord> recentEvents,
+      @Since(3) int definitionSegments,
+      @Since(3) List<DefinitionPiece> recentDefinitions) {}
 
-  /** One of the files of deltas or of events. */
+  /** One of the files of deltas, of events or of definitions. */
   public record File(String series, int number) {
     @Override
     public String toString() {
@@ -55,11 +59,16 @@ public final class History implements Labels {
       Annals<DeltaRecord> deltas,
       LabelIndex index,
       PSortedMap<String, DeltaRecord> labels,
-      Annals<EventRecord> events) {
+      Annals<EventRecord> events,
+      Annals<DefinitionPiece> definitions) {
     View plus(DeltaRecord delta) {
       String label = delta.label();
       return new View(
-          deltas.plus(delta), index, label == null ? labels : labels.plus(label, delta), events);
+          deltas.plus(delta),
+          index,
+          label == null ? labels : labels.plus(label, delta),
+          events,
+          definitions);
     }
   }
 
@@ -75,7 +84,8 @@ public final class History implements Labels {
             Annals.empty(disk, Series.DELTAS, segmentDeltas),
             new LabelIndex(disk),
             TreePMap.empty(),
-            Annals.empty(disk, Series.EVENTS, Math.ceilDiv(segmentDeltas, DELTAS_AN_EVENT)));
+            Annals.empty(disk, Series.EVENTS, Math.ceilDiv(segmentDeltas, DELTAS_AN_EVENT)),
+            Annals.empty(disk, Series.DEFINITIONS, Math.ceilDiv(segmentDeltas, DELTAS_AN_EVENT)));
   }
 
   /** Says which numbers no delta has. It must precede the deltas that follow a gap. */
@@ -88,7 +98,22 @@ public final class History implements Labels {
   }
 
   public synchronized void add(EventRecord event) {
-    view = new View(view.deltas, view.index, view.labels, view.events.plus(event));
+    view =
+        new View(view.deltas, view.index, view.labels, view.events.plus(event), view.definitions);
+  }
+
+  /** Keeps what the entry that made an event, as its first, did to the definitions. */
+  public synchronized void addDefinitions(EventRecord first, byte[] redefinition) {
+    Annals<DefinitionPiece> all = view.definitions;
+    for (DefinitionPiece piece : DefinitionPiece.cut(first, redefinition)) {
+      all = all.plus(piece);
+    }
+    view = new View(view.deltas, view.index, view.labels, view.events, all);
+  }
+
+  /** What {@link #addDefinitions} was given for an event; empty if nothing. */
+  public byte[] definitionsOf(long event) {
+    return DefinitionPiece.join(view.definitions, event);
   }
 
   public Image image() {
@@ -97,12 +122,15 @@ public final class History implements Labels {
         now.deltas.files().size(),
         now.deltas.recent(),
         now.events.files().size(),
-        now.events.recent());
+        now.events.recent(),
+        now.definitions.files().size(),
+        now.definitions.recent());
   }
 
   /** One entry can make many events, so they may not wait for the usual snapshot. */
   public boolean needsSpill() {
-    return view.events.recent().size() > MOST_RECENT_EVENTS;
+    return Math.max(view.events.recent().size(), view.definitions.recent().size())
+        > MOST_RECENT_EVENTS;
   }
 
   /** Moves every full run of recent records to a durable file, and describes the result. */
@@ -111,6 +139,7 @@ public final class History implements Labels {
     Annals<DeltaRecord> deltas =
         before.deltas.spilled((full, number) -> before.index.add(LabelRun.of(disk, number, full)));
     Annals<EventRecord> events = before.events.spilled((_, _) -> {});
+    Annals<DefinitionPiece> definitions = before.definitions.spilled((_, _) -> {});
     boolean labelsMoved = deltas.files().size() > before.deltas.files().size();
     synchronized (this) {
       Annals<DeltaRecord> now = view.deltas.withFilesOf(deltas);
@@ -119,7 +148,8 @@ public final class History implements Labels {
               now,
               view.index,
               labelsMoved ? labels(now) : view.labels,
-              view.events.withFilesOf(events));
+              view.events.withFilesOf(events),
+              view.definitions.withFilesOf(definitions));
     }
     return image();
   }
@@ -140,13 +170,14 @@ public final class History implements Labels {
             deltas,
             LabelIndex.restore(disk, deltas.files()),
             labels(deltas),
-            view.events.restored(image.eventSegments(), image.recentEvents(), source));
+            view.events.restored(image.eventSegments(), image.recentEvents(), source),
+            view.definitions.restored(
+                image.definitionSegments(), image.recentDefinitions(), source));
   }
 
   /** As {@link #contents}, but needs no restored history. */
   public static byte[] read(Disk disk, File file, int from) {
-    Series<?> series = isOfEvents(file) ? Series.EVENTS : Series.DELTAS;
-    return read(disk, series, file.number(), from);
+    return read(disk, Series.of(file), file.number(), from);
   }
 
   private static <T> byte[] read(Disk disk, Series<T> series, int number, int from) {
@@ -160,11 +191,12 @@ public final class History implements Labels {
 
   /** One message of what a file holds from a record on, or will hold after the next spill. */
   public byte[] contents(File file, int from) {
-    return (isOfEvents(file) ? view.events : view.deltas).contents(file.number(), from);
-  }
-
-  private static boolean isOfEvents(File file) {
-    return file.series().equals(Series.EVENTS.name());
+    View now = view;
+    return Stream.<Annals<?>>of(now.events, now.definitions)
+        .filter(it -> it.series().name().equals(file.series()))
+        .findAny()
+        .orElse(now.deltas)
+        .contents(file.number(), from);
   }
 
   /** Up to {@code limit} deltas after a number, in order. */

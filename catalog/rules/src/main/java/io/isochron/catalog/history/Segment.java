@@ -26,6 +26,8 @@ final class Segment<T> {
 
   private record EventPage(List<EventRecord> events) {}
 
+  private record DefinitionPage(List<DefinitionPiece> pieces) {}
+
   private record PageRef(BlockRef block, Instant firstCommit) {}
 
   private record Footer(List<PageRef> pages) {}
@@ -49,6 +51,19 @@ final class Segment<T> {
             events -> Codec.of(EventPage.class).encode(new EventPage(events)),
             in -> Codec.of(EventPage.class).read(in).events(),
             EventRecord::happenedAt);
+
+    static final Series<DefinitionPiece> DEFINITIONS =
+        new Series<>(
+            "definitions",
+            pieces -> Codec.of(DefinitionPage.class).encode(new DefinitionPage(pieces)),
+            in -> Codec.of(DefinitionPage.class).read(in).pieces(),
+            DefinitionPiece::happenedAt);
+
+    static Series<?> of(History.File file) {
+      return file.series().equals(EVENTS.name)
+          ? EVENTS
+          : file.series().equals(DEFINITIONS.name) ? DEFINITIONS : DELTAS;
+    }
 
     /**
      * Reads up to {@code limit} records, and stops after the page that fills a message.

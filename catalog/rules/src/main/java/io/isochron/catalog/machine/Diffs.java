@@ -158,7 +158,9 @@ final class Diffs {
     long delta = draft.nextDelta();
     Table.Columns columns = edit.columns();
     Table table = draft.tables.get(id);
-    if (table == null) {
+    if (table == null && draft.site.upstream() != null && !branch.created().containsKey(id)) {
+      return; // It was purged upstream before its rows could be read.
+    } else if (table == null) {
       table = requireNonNull(branch.created().get(id));
       table = table.withOnlyColumns(requireNonNull(columns).renumbered(delta));
       List<Integer> namesakes = draft.tableIds.getOrDefault(table.name(), List.of());

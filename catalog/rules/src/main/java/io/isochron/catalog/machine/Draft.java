@@ -17,6 +17,7 @@ import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Sequences;
+import io.isochron.catalog.state.Site;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.Tag;
 import io.isochron.catalog.state.User;
@@ -78,6 +79,7 @@ final class Draft {
   PSortedMap<String, View> views;
   Access access;
   PSortedMap<Securable, List<Comment>> comments;
+  Site site;
   ClientSessions sessions;
   @Nullable ColdClaims coldClaims;
   Backlog backlog;
@@ -139,6 +141,7 @@ final class Draft {
     types = persistent(state.types());
     access = state.access();
     comments = persistent(state.comments());
+    site = state.site();
     sessions = state.sessions();
     backlog = state.backlog();
     decidedAt = state.decidedAt();
@@ -353,6 +356,7 @@ final class Draft {
         audited ? recorder.audit(writes, tables) : before.audit(),
         lineage,
         comments,
+        site,
         sessions,
         before.clocks(),
         sequences,

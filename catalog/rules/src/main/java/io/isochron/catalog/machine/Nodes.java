@@ -3,7 +3,6 @@ package io.isochron.catalog.machine;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.Deed;
-import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.bytes.Format;
@@ -55,7 +54,7 @@ final class Nodes {
     recover.givenUp().forEach(draft.recorder::left);
     draft.recoveries =
         Stream.concat(draft.recoveries.stream(), Stream.of(draft.before.lastDelta())).toList();
-    draft.skipTo(recover.nextDelta(), recover.confirmedDelta(), DeltaRecord.RECOVER);
+    Sites.recover(draft, recover);
     draft.recorder.addOnceTimed(
         Deed.of(
             "recover",

@@ -6,6 +6,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ClientSessions;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
+import io.isochron.catalog.state.Site;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.Tag;
@@ -49,6 +50,7 @@ public final class RestoredState {
     draft.stages = TreePMap.empty();
     draft.backlog = Backlog.NONE;
     draft.sessions = ClientSessions.NONE;
+    draft.site = Site.PRIMARY;
     draft.recoveries = List.of();
     draft.lineage = old.lineage().withoutStretches();
     nodes.forEach(node -> Nodes.admit(draft, node));
@@ -78,7 +80,7 @@ public final class RestoredState {
   }
 
   /** The table's copies for which there are nodes; every engine if those are too few to be safe. */
-  private static List<String> copies(Table table, List<Node> nodes) {
+  static List<String> copies(Table table, List<Node> nodes) {
     List<Node> engines = nodes.stream().filter(Node::isEngine).toList();
     List<String> roles = new ArrayList<>(engines.stream().map(Node::role).toList());
     List<String> copies = new ArrayList<>();

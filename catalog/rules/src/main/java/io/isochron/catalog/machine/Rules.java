@@ -1,6 +1,7 @@
 package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.SiteCommand;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.core.error.IsochronException;
@@ -20,12 +21,19 @@ public final class Rules {
     if (entry.request() instanceof Request.Barrier || entry.request() instanceof Request.Padding) {
       return Step.unchanged(state, new Outcome(state.index(), state.lastDelta(), null));
     }
-    Draft draft = new Draft(state, index, entry.time(), entry.audited(), entry.format(), labels);
+    Draft draft =
+        new Draft(state, index, Replays.timeOf(entry), entry.audited(), entry.format(), labels);
     boolean recovery = entry.request() instanceof Request.Recover;
     if (entry.term() != 0 || recovery) {
       draft.beginStretch(entry.term(), recovery);
     }
     try {
+      if (entry.request() instanceof Request.Submit submit) {
+        if (submit.command() instanceof Command.OfSite(SiteCommand command)) {
+          return Sites.run(draft, submit.boot(), command);
+        }
+        Sites.requireAllowed(state, submit.command());
+      }
       if (entry.request() instanceof Request.Submit submit
           && submit.command() instanceof Command.Together together) {
         return Format2Definitions.runTogether(draft, submit.boot(), together);
@@ -82,7 +90,7 @@ public final class Rules {
         draft.decide(decided.known());
         run(draft, sender, decided.command());
       }
-      case Command.Together _, Command.Inverses _ ->
+      case Command.Together _, Command.Inverses _, Command.OfSite _ ->
           throw SqlState.INVALID_PARAMETER.error(
               "definitions that run together must be a whole entry");
       case Command.HoldLabel hold -> Writes.holdLabel(draft, sender, hold);

@@ -91,6 +91,7 @@ public final class CatalogServer {
         CatalogMethods.HISTORY, search -> search(search.known(), () -> answer(search.query())));
     network.serve(
         CatalogMethods.EVENTS, after -> search(after.known(), () -> events(after.event())));
+    new StreamServer(replica.feed(), replica.history(), scheduler).serve(network);
     Detours.offer(network, replica::state);
   }
 

@@ -5,6 +5,7 @@ import io.isochron.catalog.history.History;
 import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Machine;
 import io.isochron.catalog.machine.Outcome;
+import io.isochron.catalog.machine.Redefinition;
 import io.isochron.catalog.machine.Step;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
@@ -99,6 +100,9 @@ public final class Replica {
     history.skip(next.gaps());
     step.deltas().forEach(history::add);
     step.events().forEach(history::add);
+    if (!step.events().isEmpty() && decoded.format() >= 3) {
+      history.addDefinitions(step.events().getFirst(), Redefinition.between(state(), next));
+    }
     if (next.index() == index) {
       unannounced++;
       feed.add(List.of(new Feed.Kept(event, next.stampedAt())), next);

@@ -28,6 +28,9 @@ public record DeltaRecord(
   /** The kind of the delta that ends a gap in the numbers. */
   public static final String RECOVER = "recover";
 
+  /** The same, where a standby has taken over from a primary that it could not fence. */
+  public static final String PROMOTE = "promote";
+
   public DeltaRecord ofKind(String known) {
     return new DeltaRecord(
         delta, committedAt, write, label, user, tables, rowCount, fingerprint, known);

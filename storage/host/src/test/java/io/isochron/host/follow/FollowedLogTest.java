@@ -15,6 +15,7 @@ import io.isochron.catalog.state.Lineage;
 import io.isochron.catalog.state.Lineage.Stretch;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Sequences;
+import io.isochron.catalog.state.Site;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.disk.FileKind;
 import io.isochron.core.disk.SmallFile;
@@ -75,6 +76,7 @@ class FollowedLogTest {
             Audit.NONE,
             new Lineage(List.of(stretches)),
             Map.of(),
+            Site.PRIMARY,
             ClientSessions.NONE,
             ClockDoubts.NONE,
             Sequences.NONE,

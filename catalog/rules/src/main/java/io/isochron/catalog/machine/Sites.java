@@ -1,0 +1,219 @@
+package io.isochron.catalog.machine;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.SiteCommand;
+import io.isochron.catalog.state.Boot;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Deed;
+import io.isochron.catalog.state.DeltaGaps;
+import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.Lineage;
+import io.isochron.catalog.state.Site;
+import io.isochron.catalog.state.StreamPosition;
+import io.isochron.core.bytes.Bytes;
+import io.isochron.core.error.SqlState;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.UUID;
+
+/** Whether a cluster takes writes or follows another, and the steps from one to the other. */
+public final class Sites {
+  /** Further than any primary's log will go, so that no write's id is used at two sites. */
+  private static final long INDEX_JUMP = 1L << 40;
+
+  private static final long INDEX_SPREAD = 1L << 44;
+
+  private Sites() {}
+
+  /** The first state of a restored cluster, as one that goes on to replay a stream from a place. */
+  public static CatalogState following(CatalogState restored, StreamPosition from) {
+    return following(restored, from, Bytes.EMPTY);
+  }
+
+  /** The same for a standby, which reads that stream itself. */
+  public static CatalogState following(CatalogState restored, StreamPosition from, byte[] link) {
+    long index =
+        restored.index()
+            + INDEX_JUMP
+            + Math.floorMod(restored.clusterId().getLeastSignificantBits(), INDEX_SPREAD);
+    Draft draft = new Draft(restored, index, restored.stampedAt(), true, Labels.NONE);
+    draft.site = startingAt(from, link);
+    return draft.state();
+  }
+
+  private static Site startingAt(StreamPosition from, byte[] link) {
+    return Site.following(
+        new Site.Upstream(from, from.delta(), from.stampedAt(), link, null, false));
+  }
+
+  /** Refuses what only a primary may do. A commit needs an open write, and so is refused too. */
+  static void requireAllowed(CatalogState state, Command command) {
+    if (!state.site().takesWrites() && isForPrimary(state, command)) {
+      state.site().requireWritable();
+    }
+  }
+
+  private static boolean isForPrimary(CatalogState state, Command command) {
+    return switch (command) {
+      // A backup's tags belong to no user, and to one site.
+      case Command.CreateTag tag -> !tag.user().isEmpty();
+      case Command.DropTag drop -> !state.tag(drop.name()).user().isEmpty();
+      case Command.Definition _,
+          Command.As _,
+          Command.Together _,
+          Command.Open _,
+          Command.OpenLate _,
+          Command.HoldLabel _,
+          Command.WriteRows _,
+          Command.IfUnchanged _,
+          Command.Commit _,
+          Command.CommitRows _,
+          Command.TakeNumbers _,
+          Command.SetCounter _ ->
+          true;
+      default -> false;
+    };
+  }
+
+  static Step run(Draft draft, Boot sender, SiteCommand command) {
+    switch (command) {
+      case SiteCommand.Replay replay -> {
+        return Replays.carried(draft, sender, replay);
+      }
+      case SiteCommand.CommitReplay commit -> {
+        return Replays.staged(draft, sender, commit);
+      }
+      case SiteCommand.OpenReplay open -> Replays.open(draft, sender, open);
+      case SiteCommand.ReplayCheckpoint it -> Replays.checkpoint(draft, it.checkpoint());
+      case SiteCommand.ReportTrouble it ->
+          draft.site =
+              Site.following(
+                  Replays.requireAt(draft, it.at())
+                      .knowing(it.latestDelta(), Instant.EPOCH)
+                      .withTrouble(it.reason()));
+      case SiteCommand.Relink it ->
+          draft.site = Site.following(upstream(draft, it.upstream()).withLink(it.link()));
+      case SiteCommand.Fence fence -> fence(draft, fence.successor());
+      case SiteCommand.Demote demote -> demote(draft, demote);
+      case SiteCommand.Promote promote -> promote(draft, promote);
+    }
+    return draft.finish();
+  }
+
+  static Site.Upstream upstream(Draft draft) {
+    Site.Upstream upstream = draft.site.upstream();
+    if (upstream == null) {
+      throw SqlState.WRONG_OBJECT_TYPE.error(
+          "cluster %s is not a standby".formatted(draft.clusterId));
+    }
+    return upstream;
+  }
+
+  static Site.Upstream upstream(Draft draft, UUID cluster) {
+    Site.Upstream upstream = upstream(draft);
+    if (!upstream.position().cluster().equals(cluster)) {
+      throw SqlState.WRONG_OBJECT_TYPE.error("this standby does not follow cluster " + cluster);
+    }
+    return upstream;
+  }
+
+  static void endWrites(Draft draft) {
+    draft.writes.values().forEach(write -> Writes.end(draft, write));
+  }
+
+  private static void fence(Draft draft, UUID successor) {
+    Site.Fence earlier = draft.site.fence();
+    if (earlier != null && earlier.successor().equals(successor)) {
+      return;
+    }
+    if (!draft.site.takesWrites()) {
+      throw SqlState.OBJECT_IN_USE.error(
+          "cluster %s is not the primary; it has made way for cluster %s"
+              .formatted(
+                  draft.clusterId,
+                  earlier != null ? earlier.successor() : upstream(draft).position().cluster()));
+    }
+    endWrites(draft);
+    draft.site =
+        new Site(
+            null,
+            new Site.Fence(successor, StreamPosition.of(draft.state())),
+            draft.site.promotion());
+    record(
+        draft,
+        "fence",
+        "it takes no more writes, since cluster %s is promoted".formatted(successor));
+  }
+
+  private static void demote(Draft draft, SiteCommand.Demote demote) {
+    if (!canFollow(draft.before, demote.promotion())) {
+      throw SqlState.HISTORY_GONE.error(
+          "this cluster is not fenced, or has changes that the promoted one lacks");
+    }
+    StreamPosition from = demote.promotion().ours();
+    // The promoted cluster's stamps went on while it was a standby, and say nothing of deltas.
+    Instant complete = demote.promotion().theirs().stampedAt();
+    draft.site =
+        Site.following(new Site.Upstream(from, from.delta(), complete, demote.link(), null, false));
+    record(draft, "follow", "it is now a standby of cluster " + from.cluster());
+  }
+
+  /** Whether a former primary has nothing that its standby lacked when that was promoted. */
+  public static boolean canFollow(CatalogState former, Site.Promotion promotion) {
+    Site.Fence fence = former.site().fence();
+    return fence != null
+        && promotion.theirs().covers(fence.end())
+        && promotion.theirs().delta() == former.lastDelta();
+  }
+
+  private static void promote(Draft draft, SiteCommand.Promote promote) {
+    Site.Upstream upstream = upstream(draft);
+    endWrites(draft);
+    draft.site =
+        new Site(
+            null, null, new Site.Promotion(upstream.position(), StreamPosition.of(draft.before)));
+    draft.lineage = draft.lineage.runningAt(draft.stamp);
+    long last = draft.before.lastDelta();
+    String taken =
+        "it takes over from cluster %s after delta %d"
+            .formatted(upstream.position().cluster(), last);
+    if (promote.kind() == SiteCommand.Promote.Kind.RESTORE) {
+      draft.site = Site.PRIMARY;
+      Counters.skipLost(draft, 0);
+    } else if (promote.kind() == SiteCommand.Promote.Kind.SWITCHOVER && !upstream.recovered()) {
+      record(draft, DeltaRecord.PROMOTE, taken);
+    } else {
+      skip(draft, upstream, promote.nextDelta());
+      record(
+          draft,
+          DeltaRecord.PROMOTE,
+          taken + ", and skips the numbers below " + promote.nextDelta());
+    }
+  }
+
+  private static void skip(Draft draft, Site.Upstream upstream, long next) {
+    long last = draft.before.lastDelta();
+    if (next <= upstream.latestDelta()) {
+      throw SqlState.ROLLED_BACK.error("the primary's numbers have jumped meanwhile; try again");
+    }
+    Lineage lineage = draft.lineage;
+    draft.skipTo(next, last, DeltaRecord.PROMOTE);
+    draft.lineage =
+        lineage.plus(new DeltaGaps.Gap(last, last, next, upstream.completeUntil(), draft.stamp));
+    Counters.skipLost(draft, ChronoUnit.MICROS.between(upstream.completeUntil(), draft.stamp));
+  }
+
+  /** A standby's lost deltas come again under the same numbers, so its recovery skips none. */
+  static void recover(Draft draft, Request.Recover recover) {
+    Site.Upstream upstream = draft.site.upstream();
+    if (upstream == null) {
+      draft.skipTo(recover.nextDelta(), recover.confirmedDelta(), DeltaRecord.RECOVER);
+    } else {
+      draft.site = Site.following(upstream.afterRecovery());
+    }
+  }
+
+  private static void record(Draft draft, String kind, String detail) {
+    draft.recorder.addByOperator(Deed.of(kind, "cluster " + draft.clusterId, detail));
+  }
+}

@@ -1,0 +1,106 @@
+package io.isochron.catalog.state;
+
+import io.isochron.core.error.Failure;
+import io.isochron.core.error.SqlState;
+import java.time.Instant;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a cluster stands to those at other sites.
+ *
+ * @param upstream null unless it is a standby, or a restore is applying increments to it
+ * @param fence null unless it was a primary, and has made way for another
+ * @param promotion null unless it has stopped following, and has not followed since
+ */
+public record Site(
+    @Nullable Upstream upstream, @Nullable Fence fence, @Nullable Promotion promotion) {
+  /** That of a cluster that has always taken writes. */
+  public static final Site PRIMARY = new Site(null, null, null);
+
+  /**
+   * The cluster whose deltas this one replays.
+   *
+   * @param position how much of its stream is saved here
+   * @param latestDelta the last delta that it is known to have
+   * @param completeUntil every delta that it stamped up to this time is saved here
+   * @param link how to reach it, encrypted under this cluster's secret; empty in a restore
+   * @param trouble why this cluster is not following it now, if it is not
+   * @param recovered whether this catalog has been recovered meanwhile, and so may have lost a
+   *     promotion and the deltas after it
+   */
+  public record Upstream(
+      StreamPosition position,
+      long latestDelta,
+      Instant completeUntil,
+      byte[] link,
+      @Nullable Failure trouble,
+      boolean recovered) {
+    public Upstream at(StreamPosition reached) {
+      return new Upstream(
+          reached, Math.max(latestDelta, reached.delta()), completeUntil, link, null, recovered);
+    }
+
+    /** With news of the other cluster. Older news changes nothing. */
+    public Upstream knowing(long delta, Instant complete) {
+      return new Upstream(
+          position,
+          Math.max(latestDelta, delta),
+          complete.isAfter(completeUntil) ? complete : completeUntil,
+          link,
+          null,
+          recovered);
+    }
+
+    /** Whether the stream cannot go on from its position, so that only a new snapshot will do. */
+    public boolean needsSnapshot() {
+      return trouble != null && trouble.state() == SqlState.HISTORY_GONE;
+    }
+
+    public Upstream withLink(byte[] changed) {
+      return new Upstream(position, latestDelta, completeUntil, changed, null, recovered);
+    }
+
+    public Upstream withTrouble(Failure reason) {
+      return new Upstream(position, latestDelta, completeUntil, link, reason, recovered);
+    }
+
+    public Upstream afterRecovery() {
+      return new Upstream(position, latestDelta, completeUntil, link, trouble, true);
+    }
+  }
+
+  /**
+   * The end of a primary's writes.
+   *
+   * @param successor the only cluster that may number its deltas on from {@code end}
+   */
+  public record Fence(UUID successor, StreamPosition end) {}
+
+  /** One and the same state, as a place in the former primary's stream and in this cluster's. */
+  public record Promotion(StreamPosition theirs, StreamPosition ours) {}
+
+  public static Site following(Upstream upstream) {
+    return new Site(upstream, null, null);
+  }
+
+  public boolean takesWrites() {
+    return upstream == null && fence == null;
+  }
+
+  /** As {@code sys.replication} shows it. */
+  public String role() {
+    return upstream != null ? "standby" : fence != null ? "fenced" : "primary";
+  }
+
+  public void requireWritable() {
+    if (upstream != null) {
+      throw SqlState.READ_ONLY.error(
+          "cannot write in a read-only transaction: this cluster is a standby; write to its primary, or run `cluster promote`");
+    } else if (fence != null) {
+      throw SqlState.READ_ONLY.error(
+          "cannot write in a read-only transaction: this cluster was fenced by the promotion of its standby, cluster %s; write to that one"
+              .formatted(fence.successor));
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.isochron.catalog.stream;
+
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Sequences;
+import io.isochron.catalog.state.StreamPosition;
+import io.isochron.catalog.state.Table;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * One item of the stream of deltas. The stream is a series of batches, each a {@link Begin}, any
+ * number of {@link Rows} and an {@link End}, with a {@link Checkpoint} between some of them.
+ */
+public sealed interface StreamRecord {
+  /**
+   * Begins a batch: one commit of any size, or several plain ones whose rows fit in memory.
+   *
+   * @param tables those that the batch may have rows for
+   * @param purged tables whose rows were destroyed before they could be read. Each vanishes with
+   *     the first commit that changed its rows.
+   */
+  record Begin(
+      StreamPosition from, List<Commit> commits, List<Integer> tables, List<Integer> purged)
+      implements StreamRecord {
+    /** The place after the batch's end. */
+    public StreamPosition to() {
+      StreamPosition position = from;
+      for (Commit commit : commits) {
+        position = commit.after(position);
+      }
+      return position;
+    }
+  }
+
+  /**
+   * Some of a delta's changes to a shard. Of two changes to a key, the later in the stream wins.
+   *
+   * @param packed a {@code PackedBatch} of changes, in key order, with no key twice
+   */
+  record Rows(long delta, int table, int shard, int changes, int unpackedBytes, byte[] packed)
+      implements StreamRecord {}
+
+  /** Says that the batch is whole. */
+  record End() implements StreamRecord {}
+
+  /**
+   * What changes with neither a delta nor an event, as it stood at the source.
+   *
+   * @param head where the source stood, which may be beyond the batches so far
+   * @param counters those of the sequences, by id
+   * @param floors by table, for those that have one
+   */
+  record Checkpoint(
+      StreamPosition head, Map<Integer, Sequences.Counter> counters, Map<Integer, Long> floors)
+      implements StreamRecord {
+    public static Checkpoint of(CatalogState state) {
+      Map<Integer, Long> floors = new TreeMap<>();
+      for (Table table : state.tables().values()) {
+        if (table.floor() > 0) {
+          floors.put(table.id(), table.floor());
+        }
+      }
+      return new Checkpoint(StreamPosition.of(state), state.sequences().counters(), floors);
+    }
+
+    /** Without what a state has already. */
+    public Checkpoint newTo(CatalogState state) {
+      Checkpoint known = of(state);
+      return new Checkpoint(head, without(counters, known.counters), without(floors, known.floors));
+    }
+
+    private static <V> Map<Integer, V> without(Map<Integer, V> all, Map<Integer, V> known) {
+      Map<Integer, V> rest = new TreeMap<>(all);
+      known.forEach(rest::remove);
+      return rest;
+    }
+  }
+}

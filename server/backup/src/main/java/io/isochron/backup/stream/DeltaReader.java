@@ -1,0 +1,201 @@
+package io.isochron.backup.stream;
+
+import io.isochron.catalog.state.StreamPosition;
+import io.isochron.catalog.stream.StreamMethods;
+import io.isochron.catalog.stream.StreamMethods.Page;
+import io.isochron.catalog.stream.StreamMethods.Planned;
+import io.isochron.catalog.stream.StreamRecord;
+import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.client.Operator;
+import io.isochron.client.OperatorMethods;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Backoff;
+import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
+import io.isochron.nodeapi.Refusals;
+import io.isochron.rpc.Method;
+import io.isochron.rpc.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a cluster's stream of deltas. One thread at a time. */
+public final class DeltaReader {
+  private static final Duration ANSWER = Duration.ofSeconds(3);
+  private static final Duration LONGEST_ANSWER = Duration.ofMinutes(1);
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  /** The rows of a batch of several deltas are held whole, here and wherever it is applied. */
+  private static final long BATCH_BYTES = 32 << 20;
+
+  private final LongFunction<Network> networks;
+  private final Scheduler scheduler;
+
+  /** The addresses of the catalog's members. The first is the one to ask. */
+  private final List<String> members;
+
+  private int mostDeltas = CatalogMethods.MOST_DELTAS;
+
+  /** Grows while no member answers in time, in case the link is only slow. */
+  private Duration answer = ANSWER;
+
+  /**
+   * Asks nothing yet.
+   *
+   * @param networks gives the network for calls within an era of the catalog, or within none for 0
+   */
+  public DeltaReader(LongFunction<Network> networks, Scheduler scheduler, List<String> members) {
+    this.networks = networks;
+    this.scheduler = scheduler;
+    this.members = new ArrayList<>(members);
+  }
+
+  public static DeltaReader of(Operator operator) {
+    return new DeltaReader(
+        operator::within, operator.scheduler(), operator.file().read().catalogAddresses());
+  }
+
+  /**
+   * Gives a sink all that had committed when the call began, and perhaps more, and then one
+   * checkpoint. Returns the place after that.
+   *
+   * @throws IsochronException {@code HISTORY_GONE} if the stream cannot go on from that place.
+   *     After any error the sink may have been given part of a batch.
+   */
+  public StreamPosition readToLatest(StreamPosition from, Consumer<StreamRecord> sink) {
+    StreamPosition goal = null;
+    for (StreamPosition at = from; ; ) {
+      Page page = persist(at, goal == null);
+      goal = goal == null ? page.checkpoint().head() : goal;
+      at = read(page, at, sink, PATIENCE);
+      if (at.covers(goal)) {
+        sink.accept(page.checkpoint());
+        return at;
+      }
+    }
+  }
+
+  private Page persist(StreamPosition from, boolean isFresh) {
+    Deadline deadline = scheduler.deadline(PATIENCE);
+    Backoff pauses = new Backoff(Duration.ofMillis(5), Duration.ofSeconds(1));
+    StreamPosition latest = null;
+    while (true) {
+      try {
+        if (isFresh && latest == null) {
+          latest = ask(OperatorMethods.SITE, Done.DONE).head();
+        }
+        Page page = next(from, false);
+        if (latest == null || !page.checkpoint().head().stampedAt().isBefore(latest.stampedAt())) {
+          return page;
+        }
+        askAnother();
+        throw SqlState.UNAVAILABLE.error("the catalog's members are behind their leader");
+      } catch (IsochronException e) {
+        if (!Refusals.isRefusal(e) || deadline.hasPassed()) {
+          throw e;
+        }
+        scheduler.sleep(pauses.next());
+      }
+    }
+  }
+
+  /**
+   * Asks one member what follows a place. That member may be behind the others.
+   *
+   * @param waits whether it is to wait a moment if nothing does
+   */
+  public Page next(StreamPosition from, boolean waits) {
+    Page page = ask(StreamMethods.NEXT, new StreamMethods.Next(from, mostDeltas, waits));
+    List<String> listed = CatalogMethods.Members.among(page.nodes()).addresses();
+    listed.stream().filter(it -> !members.contains(it)).forEach(members::add);
+    return page;
+  }
+
+  /** The address of the member that is being asked. */
+  public String member() {
+    return members.getFirst();
+  }
+
+  /** Turns to the next member. */
+  public void askAnother() {
+    Collections.rotate(members, -1);
+  }
+
+  private <Q, R> R ask(Method<Q, R> method, Q request) {
+    Deadline due = scheduler.deadline(answer);
+    Deadline prompt = scheduler.deadline(ANSWER.dividedBy(2));
+    try {
+      R reply = Futures.join(networks.apply(0).call(member(), method, request, answer));
+      answer = prompt.hasPassed() ? answer : ANSWER;
+      return reply;
+    } catch (IsochronException e) {
+      if (due.hasPassed() && answer.compareTo(LONGEST_ANSWER) < 0) {
+        answer = answer.plus(ANSWER);
+      }
+      askAnother();
+      throw e;
+    }
+  }
+
+  /**
+   * Gives a sink the batches of a page, one record at a time, and returns the place after them. It
+   * stops before a batch that proves too large, which the next page will have in parts.
+   *
+   * @param patience how long to go on asking for rows that no node gives
+   */
+  public StreamPosition read(
+      Page page, StreamPosition from, Consumer<StreamRecord> sink, Duration patience) {
+    RowFetcher fetcher =
+        new RowFetcher(networks.apply(page.era()), scheduler, page.nodes(), patience);
+    StreamPosition at = from;
+    for (Planned batch : page.batches()) {
+      int commits = batch.begin().commits().size();
+      if (commits == 1) {
+        sink.accept(batch.begin());
+        fetcher.fetch(batch.shards(), sink::accept);
+      } else {
+        List<StreamRecord.Rows> rows = gather(fetcher, batch);
+        if (rows == null) {
+          mostDeltas = Math.ceilDiv(commits, 4);
+          return at;
+        }
+        sink.accept(batch.begin());
+        rows.forEach(sink);
+      }
+      sink.accept(new StreamRecord.End());
+      at = batch.begin().to();
+    }
+    mostDeltas = Math.min(CatalogMethods.MOST_DELTAS, mostDeltas + 1 + mostDeltas / 8);
+    return at;
+  }
+
+  /** All the rows of a batch, or null if they are too many. */
+  private static @Nullable List<StreamRecord.Rows> gather(RowFetcher fetcher, Planned batch) {
+    List<StreamRecord.Rows> all = new ArrayList<>();
+    AtomicLong bytes = new AtomicLong();
+    try {
+      fetcher.fetch(
+          batch.shards(),
+          rows -> {
+            if (bytes.addAndGet(rows.packed().length) > BATCH_BYTES) {
+              throw SqlState.LIMIT_EXCEEDED.error("these deltas have too many rows for one batch");
+            }
+            all.add(rows);
+          });
+      return all;
+    } catch (IsochronException e) {
+      if (e.state() == SqlState.LIMIT_EXCEEDED) {
+        return null;
+      }
+      throw e;
+    }
+  }
+}
