@@ -30,6 +30,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -47,6 +48,11 @@ public final class Restore {
 
   /** Works out the new cluster's first state, and changes nothing. */
   public Restore(BackupLocation place, ClusterConfig config) {
+    this(place, config, UnaryOperator.identity());
+  }
+
+  /** The same, with a last change to that state. */
+  public Restore(BackupLocation place, ClusterConfig config, UnaryOperator<CatalogState> change) {
     this.place = place;
     contents = place.contents();
     if (config.cold() == null
@@ -56,12 +62,13 @@ public final class Restore {
     }
     UUID cluster = UUID.randomUUID();
     state =
-        RestoredState.of(
-            contents.state(),
-            cluster,
-            config.nodes().stream().map(NodeConfig::toNode).toList(),
-            table -> renamed(cluster, table).history(),
-            tag -> !Pin.owns(tag));
+        change.apply(
+            RestoredState.of(
+                contents.state(),
+                cluster,
+                config.nodes().stream().map(NodeConfig::toNode).toList(),
+                table -> renamed(cluster, table).history(),
+                tag -> !Pin.owns(tag)));
   }
 
   private RenamedHistory renamed(UUID cluster, int table) {
