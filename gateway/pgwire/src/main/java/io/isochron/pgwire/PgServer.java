@@ -42,8 +42,10 @@ public final class PgServer implements AutoCloseable {
 
   private final Channel listener;
   private final ChannelGroup connections;
+  private final MemoryBudget memory;
 
-  private PgServer(Channel listener, ChannelGroup connections) {
+  private PgServer(Channel listener, ChannelGroup connections, MemoryBudget memory) {
+    this.memory = memory;
     this.listener = listener;
     this.connections = connections;
   }
@@ -89,7 +91,12 @@ public final class PgServer implements AutoCloseable {
           "cannot listen for clients on " + settings.address() + ": " + bound.cause().getMessage(),
           bound.cause());
     }
-    return new PgServer(bound.channel(), connections);
+    return new PgServer(bound.channel(), connections, memory);
+  }
+
+  /** The memory that all its clients share. */
+  public MemoryBudget memory() {
+    return memory;
   }
 
   public InetSocketAddress address() {

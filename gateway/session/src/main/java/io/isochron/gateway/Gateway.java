@@ -16,11 +16,15 @@ import io.isochron.gateway.activity.Connections;
 import io.isochron.gateway.change.ChangeLayout;
 import io.isochron.gateway.change.ReferentialActions;
 import io.isochron.gateway.read.PlanCache;
+import io.isochron.gateway.read.SliceRun;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.slice.OtherGateways;
+import io.isochron.gateway.slice.SliceServer;
 import io.isochron.gateway.traffic.Traffic;
 import io.isochron.gateway.users.Evictions;
 import io.isochron.gateway.users.Logins;
+import io.isochron.nodeapi.Peers;
 import io.isochron.pgwire.Backend;
 import io.isochron.pgwire.Client;
 import io.isochron.pgwire.PgServer;
@@ -32,6 +36,7 @@ import io.isochron.rpc.Network;
 import io.isochron.sql.Planner;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** A running gateway. */
@@ -73,6 +78,7 @@ public final class Gateway implements AutoCloseable {
             new Connections(catalog, network, scheduler),
             new ScanTurns(scheduler, settings.queryMemoryBytes() / 2),
             ReportPool.of(scheduler, disk, settings.queryMemoryBytes()),
+            new OtherGateways(new Peers(catalog, network, scheduler)),
             settings.queryMemoryBytes());
     ReplayServer.serve(network, cluster.writes());
     cluster.traffic().start();
@@ -85,9 +91,14 @@ public final class Gateway implements AutoCloseable {
             settings.requireTls(),
             settings.maxConnections(),
             LOGIN_TIMEOUT);
-    return new Gateway(
-        PgServer.start(listening, new Sessions(settings, cluster), scheduler, seats),
-        cluster.traffic());
+    Sessions sessions = new Sessions(settings, cluster);
+    PgServer server = PgServer.start(listening, sessions, scheduler, seats);
+    new SliceServer(
+            scheduler,
+            cluster.reports(),
+            start -> SliceRun.of(start, server.memory().open(), sessions::internal))
+        .serve(network);
+    return new Gateway(server, cluster.traffic());
   }
 
   public Traffic traffic() {
@@ -145,17 +156,22 @@ public final class Gateway implements AutoCloseable {
             "database \"%s\" does not exist; this cluster's is \"%s\""
                 .formatted(startup.database(), settings.database()));
       }
-      SessionState session =
-          new SessionState(
-              cluster,
-              startup,
-              user,
-              client,
-              ChangeLayout::rulesOf,
-              ReferentialActions::beforeCommit);
+      SessionState session = newSession(startup, user, client);
       evictions.watch(client, session.login());
       cluster.connections().add(session, client);
       return new SqlSession(session, plans);
+    }
+
+    SessionState internal(Client client) {
+      return newSession(
+          new Startup(User.ADMIN, settings.database(), Map.of("statement_timeout", "0")),
+          cluster.catalog().state().access().user(User.ADMIN),
+          client);
+    }
+
+    private SessionState newSession(Startup startup, User user, Client client) {
+      return new SessionState(
+          cluster, startup, user, client, ChangeLayout::rulesOf, ReferentialActions::beforeCommit);
     }
   }
 }

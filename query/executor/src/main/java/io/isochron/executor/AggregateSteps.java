@@ -15,7 +15,10 @@ import io.isochron.executor.plan.Plan;
 import io.isochron.executor.scan.PartialGroups;
 import io.isochron.executor.scan.Pipeline;
 import io.isochron.executor.scan.TableRead;
+import io.isochron.executor.slice.Portability;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** The steps of GROUP BY and DISTINCT, which begin on engine nodes where they can. */
 final class AggregateSteps {
@@ -41,15 +44,42 @@ final class AggregateSteps {
     }
     Step input = Steps.of(new Plan.Project(aggregate.input(), inputs));
     boolean mayBroadcast = Broadcast.suits(aggregate.input());
+    boolean maySlice =
+        !aggregate.types().isEmpty()
+            && Portability.travel(inputs)
+            && Portability.allowsSlices(aggregate.input());
+    UnaryOperator<Plan> over = rows -> new Plan.Aggregate(rows, aggregate.keys(), calls);
     return new Step(
         LABEL,
         List.of(input),
         run -> {
           Plan flat = mayBroadcast ? Broadcast.of(aggregate.input(), inputs, run) : null;
-          return flat == null
-              ? HashAggregation.run(run, keyTypes, calls, Parts.none(), run.wholeInput(input))
-              : of(new Plan.Aggregate(flat, aggregate.keys(), calls)).start().apply(run);
+          if (flat != null) {
+            return of((Plan.Aggregate) over.apply(flat)).start().apply(run);
+          }
+          Supplier<Parts> alone =
+              () -> HashAggregation.run(run, keyTypes, calls, Parts.none(), run.wholeInput(input));
+          return maySlice
+              ? run.slices()
+                  .run(
+                      run,
+                      new Slices.Operator(aggregate.input(), over, true),
+                      alone,
+                      states -> HashAggregation.run(run, keyTypes, calls, states, Parts.none()))
+              : alone.get();
         });
+  }
+
+  /** The groups of a mergeable aggregate, with the state of each call. */
+  static Step partial(Plan.Aggregate aggregate) {
+    List<Expr> inputs = Groups.inputs(aggregate.keys(), aggregate.calls());
+    Step input = Steps.of(new Plan.Project(aggregate.input(), inputs));
+    return new Step(
+        "Partial aggregate",
+        List.of(input),
+        run ->
+            HashAggregation.partially(
+                run, ExprTrees.types(aggregate.keys()), aggregate.calls(), run.wholeInput(input)));
   }
 
   private static Step ofTable(TableRead read, List<DataType> keyTypes, List<AggregateCall> calls) {

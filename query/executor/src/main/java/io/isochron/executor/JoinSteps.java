@@ -9,7 +9,6 @@ import io.isochron.executor.exchange.Task;
 import io.isochron.executor.operator.JoinCondition;
 import io.isochron.executor.operator.Joiner;
 import io.isochron.executor.order.JoinGraph;
-import io.isochron.executor.order.Statistics;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Plan;
 import io.isochron.executor.rows.RowCursor;
@@ -110,8 +109,7 @@ final class JoinSteps {
                 () -> {
                   Plan better;
                   try {
-                    better =
-                        JoinGraph.reorder(joins.input(), new Statistics(it -> sample(it, run)));
+                    better = JoinGraph.reorder(joins.input(), run.statistics());
                   } catch (IsochronException e) {
                     if (!RowErrors.mayQuoteValue(e)) {
                       throw e;
@@ -120,11 +118,6 @@ final class JoinSteps {
                   }
                   return run.parts(better == null ? planned : Steps.of(better));
                 }));
-  }
-
-  private static RowCursor sample(Plan plan, Run run) {
-    Step rows = Steps.of(plan);
-    return run.open(new Step("Sample", List.of(rows), it -> it.parts(rows)));
   }
 
   private Side side(Plan plan, List<Expr> keys, boolean mayLoseRows) {

@@ -19,6 +19,8 @@ import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.RowErrors;
 import io.isochron.executor.scan.Pipeline;
 import io.isochron.executor.scan.TableRead;
+import io.isochron.executor.slice.Portability;
+import io.isochron.executor.value.ValueOrder;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongFunction;
@@ -69,7 +71,34 @@ final class OrderedSteps {
     }
     List<DataType> types = input.types();
     List<SortKey> total = thenBy(order, ExprTrees.columns(types));
-    return limited("Sort", rows, limit, sorting(types, total, _ -> rows));
+    FirstRows sort = sorting(types, total, _ -> rows);
+    // Rows that are equal but look different would come in the order of their slices.
+    boolean maySlice =
+        limit != null
+            && !types.isEmpty()
+            && types.stream().noneMatch(ValueOrder::isLoose)
+            && Portability.travel(order.stream().map(SortKey::value).toList())
+            && Portability.allowsSlices(input);
+    return limited("Sort", rows, limit, maySlice ? sliced(input, total, sort) : sort);
+  }
+
+  /** The first rows of all are among the first of each slice. */
+  private static FirstRows sliced(Plan input, List<SortKey> order, FirstRows alone) {
+    return (run, offset, wanted) -> {
+      if (wanted > MAX_TOP_ROWS) {
+        return alone.open(run, offset, wanted);
+      }
+      Expr count = Expr.Literal.of(DataType.BIGINT, wanted);
+      return run.slices()
+          .run(
+              run,
+              new Slices.Operator(
+                  input, slice -> new Plan.Limit(new Plan.Sort(slice, order), null, count), false),
+              () -> alone.open(run, offset, wanted),
+              tops ->
+                  sorting(input.types(), order, _ -> new Step("All slices", List.of(), _ -> tops))
+                      .open(run, offset, wanted));
+    };
   }
 
   private static RowCursor between(RowCursor rows, long offset, long wanted) {

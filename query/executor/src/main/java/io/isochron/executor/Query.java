@@ -3,6 +3,7 @@ package io.isochron.executor;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.context.QueryContext;
+import io.isochron.executor.context.Slice;
 import io.isochron.executor.exchange.Resources;
 import io.isochron.executor.plan.Plan;
 import io.isochron.executor.rows.Cursors;
@@ -16,13 +17,18 @@ public final class Query {
   private final List<DataType> types;
   private final Step root;
 
-  private Query(Plan plan) {
-    types = plan.types();
-    root = Steps.of(plan);
+  private Query(List<DataType> types, Step root) {
+    this.types = types;
+    this.root = root;
   }
 
   public static Query prepare(Plan plan) {
-    return new Query(plan);
+    return new Query(plan.types(), Steps.of(plan));
+  }
+
+  /** The query of another gateway's slice. A partial one gives states, whatever its types say. */
+  public static Query prepare(Slice slice) {
+    return new Query(slice.plan().types(), Slices.step(slice.plan(), slice.isPartial()));
   }
 
   public List<DataType> types() {

@@ -15,6 +15,7 @@ import io.isochron.executor.exchange.Resources;
 import io.isochron.executor.exchange.Spool;
 import io.isochron.executor.exchange.Task;
 import io.isochron.executor.function.Allowance;
+import io.isochron.executor.order.Statistics;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Plan;
 import io.isochron.executor.rows.Cursors;
@@ -57,6 +58,7 @@ final class Run extends Worker {
   private final List<Expr.Literal> outerValues;
   private final Map<Integer, Spool> workTables;
   private final @Nullable Trace trace;
+  private final Slices slices;
 
   /** The constants that forks may ask for, and that are yet to be computed. */
   private final Deque<Expr> pending = new ArrayDeque<>(0);
@@ -75,12 +77,14 @@ final class Run extends Worker {
     subqueries = new IdentityHashMap<>(0);
     outerValues = List.of();
     workTables = Map.of();
+    slices = new Slices(true);
   }
 
   private Run(Run parent, List<Expr.Literal> outerValues, Map<Integer, Spool> workTables) {
     super(parent.resources(), parent.memory(), parent.buffers());
     context = parent.context;
     trace = parent.trace;
+    slices = new Slices(outerValues.isEmpty() && workTables.isEmpty());
     sessionValues = parent.sessionValues;
     subqueries = parent.subqueries;
     this.outerValues = outerValues;
@@ -89,6 +93,19 @@ final class Run extends Worker {
 
   QueryContext context() {
     return context;
+  }
+
+  Slices slices() {
+    return slices;
+  }
+
+  /** Those of the tables at this run's deltas, which are sampled when asked about. */
+  Statistics statistics() {
+    return new Statistics(
+        plan -> {
+          Step rows = Steps.of(plan);
+          return openFor(new Step("Sample", List.of(rows), it -> it.parts(rows)), outerValues);
+        });
   }
 
   /** The rows of a subquery's step, for one row of its arguments. */
@@ -171,7 +188,7 @@ final class Run extends Worker {
     while (!pending.isEmpty()) {
       Expr constant = pending.remove();
       try {
-        Vector value = evaluators().value(constant);
+        Vector value = slices.without(() -> evaluators().value(constant));
         prepared.put(constant, () -> value);
       } catch (IsochronException e) {
         prepared.put(
@@ -277,6 +294,7 @@ final class Run extends Worker {
   @Override
   public void checkCancelled() {
     context.checkCancelled();
+    slices.check(context);
   }
 
   @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
+import io.isochron.core.bytes.Codec;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.disk.LocalDisk;
 import io.isochron.core.error.IsochronException;
@@ -16,7 +17,9 @@ import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.Query;
 import io.isochron.executor.context.OpenTable;
+import io.isochron.executor.context.Peer;
 import io.isochron.executor.context.QueryContext;
+import io.isochron.executor.context.Slice;
 import io.isochron.executor.exchange.ReportPool;
 import io.isochron.executor.exchange.Resources;
 import io.isochron.executor.exchange.Scratch;
@@ -38,9 +41,11 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -66,7 +71,8 @@ final class MemoryDatabase implements Tables, QueryContext {
     USUAL(4, 1 << 30),
     SPLIT_ON_ONE_THREAD(1, 1 << 30),
     SPLIT_ON_THREADS(4, 1 << 30),
-    SPILLED(3, 0);
+    SPILLED(3, 0),
+    SLICED(2, 1 << 30);
 
     private final int threads;
     private final long bufferBytes;
@@ -78,6 +84,13 @@ final class MemoryDatabase implements Tables, QueryContext {
   }
 
   private Mode mode = Mode.USUAL;
+
+  /** Decides, from a statement's text, how many peers come, and when, and which of them fail. */
+  private Random fate = new Random(0);
+
+  private List<Peer> peers = List.of();
+  private boolean isPeer;
+  int slicesStarted;
   private final Map<String, MemoryTable> tables = new HashMap<>();
   private final List<Vector> parameters = new ArrayList<>();
   private int nextId;
@@ -109,10 +122,12 @@ final class MemoryDatabase implements Tables, QueryContext {
   /** As {@link #attempt}, in another mode. */
   Answer attempt(Mode other, String sql) {
     mode = other;
+    fate = new Random(sql.hashCode());
     try {
       return attempt(sql);
     } finally {
       mode = Mode.USUAL;
+      peers = List.of();
       assertThat(DISK.list()).as("scratch files left by %s", sql).isEmpty();
     }
   }
@@ -263,6 +278,41 @@ final class MemoryDatabase implements Tables, QueryContext {
     return new ReportPool(
             SCHEDULER, SCRATCH, mode == Mode.USUAL ? Sizes.STANDARD : TINY, mode.threads, 1)
         .lease();
+  }
+
+  @Override
+  public List<Peer> peers() {
+    if (mode == Mode.SLICED && peers.isEmpty() && fate.nextInt(3) == 0) {
+      peers = Collections.nCopies(1 + fate.nextInt(4), new OwnPeer());
+    }
+    return isPeer ? List.of() : peers;
+  }
+
+  private final class OwnPeer implements Peer {
+    @Override
+    public String name() {
+      return "itself";
+    }
+
+    @Override
+    public RowCursor start(Slice slice) {
+      slicesStarted++;
+      Codec<Slice> codec = Codec.of(Slice.class);
+      RowCursor rows = Query.prepare(codec.decode(codec.encode(slice))).run(MemoryDatabase.this);
+      RowCursor mortal =
+          () -> {
+            if (fate.nextInt(10) == 0) {
+              throw SqlState.NODE_UNREACHABLE.error("the peer has died");
+            }
+            isPeer = true;
+            try {
+              return rows.next();
+            } finally {
+              isPeer = false;
+            }
+          };
+      return mortal.onClose(rows::close);
+    }
   }
 
   @Override

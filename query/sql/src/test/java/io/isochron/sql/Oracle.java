@@ -53,7 +53,7 @@ final class Oracle implements AutoCloseable {
       assertThat(ordered ? spilled : spilled.sorted())
           .as("spilled: %s", sql)
           .isEqualTo(ordered ? expected : expected.sorted());
-      for (Mode mode : List.of(Mode.SPLIT_ON_ONE_THREAD, Mode.SPLIT_ON_THREADS)) {
+      for (Mode mode : List.of(Mode.SPLIT_ON_ONE_THREAD, Mode.SPLIT_ON_THREADS, Mode.SLICED)) {
         assertThat(ours.attempt(mode, sql)).as("%s: %s", mode, sql).isEqualTo(spilled);
       }
     }

@@ -15,6 +15,7 @@ import io.isochron.gateway.change.ReferentialActions;
 import io.isochron.gateway.read.PlanCache;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.slice.OtherGateways;
 import io.isochron.pgvalues.ValueFormat;
 import io.isochron.pgwire.Client;
 import io.isochron.pgwire.Result;
@@ -70,6 +71,7 @@ final class SqlClient implements Client {
             gateway.connections(),
             new ScanTurns(gateway.process(), 0),
             ReportPool.of(gateway.process(), new SimDisk(0).mount(), 64 << 20),
+            new OtherGateways(gateway.peers()),
             64 << 20);
     Startup startup =
         new Startup(User.ADMIN, "db", Map.of("max_wait", "" + Sessions.MAX_WAIT.toMillis()));

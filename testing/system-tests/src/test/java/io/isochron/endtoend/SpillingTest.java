@@ -1,8 +1,11 @@
 package io.isochron.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.isochron.config.ClusterConfig;
+import io.isochron.core.run.Cores;
+import io.isochron.testkit.tools.Tools;
 import java.io.File;
 import java.nio.file.Path;
 import java.sql.PreparedStatement;
@@ -13,6 +16,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** Reports over many times the 32 MB that a query may hold on a gateway with a heap of 256 MB. */
@@ -73,6 +77,39 @@ class SpillingTest extends OnCluster {
     assertThat(first.rows("EXPLAIN ANALYZE " + join))
         .anyMatch(it -> it.startsWith("Scratch files"));
     assertThat(scratchFiles()).isEmpty();
+  }
+
+  @Test
+  void aGatewayWithOtherCoresComputesASliceAndItsDeathChangesNoAnswer() throws Exception {
+    int[] cores = Cores.ofProcess().stream().toArray();
+    assumeTrue(cores.length > 1);
+    second.run(
+        "CREATE TABLE sliced (i int PRIMARY KEY, name text, payer int)",
+        "UPSERT INTO sliced SELECT * FROM " + ROWS + " r");
+    String join = "SELECT sum(a.i + b.payer) FROM sliced a JOIN sliced b USING (name)";
+    String sum = Long.toString(800_000L * 800_001 / 2 + 800L * 999 * 1000 / 2);
+    assertThat(second.rows("EXPLAIN ANALYZE " + join)).noneMatch(it -> it.contains("Slice on"));
+
+    for (int i = 0; i < 2; i++) {
+      long pid = cluster.pids().get("gateway-" + (i + 1));
+      Tools.run(cluster.folder(), List.of("taskset", "-pc", "" + cores[i], "" + pid));
+    }
+    // A gateway that is slow to offer its help is left out.
+    Pattern whole = Pattern.compile("Slice on gateway-1  \\(rows=1 ");
+    while (second.rows("EXPLAIN ANALYZE " + join).stream().noneMatch(whole.asPredicate())) {
+      Thread.sleep(100);
+    }
+    assertThat(second.rows(join)).containsExactly(sum);
+
+    try (ExecutorService client = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<List<String>> answer = client.submit(() -> rowsOf(1, join));
+      Thread.sleep(150);
+      cluster.kill(GATEWAY);
+      assertThat(answer.get()).containsExactly(sum);
+    } finally {
+      cluster.start(GATEWAY);
+      cluster.awaitServing(GATEWAY);
+    }
   }
 
   @Test

@@ -70,6 +70,11 @@ public final class Cores {
     return Linux.IS_RUNNING ? Linux.affinity().cardinality() : 0;
   }
 
+  /** Those that this process's first thread may run on; none if that is not known. */
+  public static BitSet ofProcess() {
+    return Linux.IS_RUNNING ? Linux.affinityOf((int) ProcessHandle.current().pid()) : new BitSet();
+  }
+
   /** Whether the spared cores have room for more than the lookups of a whole local cluster. */
   public boolean sparesMany() {
     return sparedCount() >= MANY_SPARED;

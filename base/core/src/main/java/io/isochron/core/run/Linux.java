@@ -252,9 +252,13 @@ public final class Linux {
 
   /** The cores of the calling thread; none if the system will not say. */
   static BitSet affinity() {
+    return affinityOf(CALLER);
+  }
+
+  static BitSet affinityOf(int thread) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment mask = arena.allocate(MASK_BYTES);
-      call(Affinity.GET, CALLER, (long) MASK_BYTES, mask);
+      call(Affinity.GET, thread, (long) MASK_BYTES, mask);
       return BitSet.valueOf(mask.toArray(JAVA_BYTE));
     }
   }

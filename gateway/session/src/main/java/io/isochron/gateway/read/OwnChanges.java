@@ -60,6 +60,10 @@ public final class OwnChanges implements AutoCloseable {
     }
   }
 
+  boolean isEmpty() {
+    return tables.isEmpty();
+  }
+
   /** A table as the statement reads it at, or up to, its own delta. */
   public OpenTable over(TableAccess committed, TableRef.Period period) {
     if (period == TableRef.Period.HISTORY) {

@@ -1,9 +1,13 @@
 package io.isochron.gateway.read;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Deadline;
 import io.isochron.core.run.MemoryBudget.Account;
 import io.isochron.executor.context.OpenTable;
+import io.isochron.executor.context.Peer;
 import io.isochron.executor.context.QueryContext;
 import io.isochron.executor.exchange.Resources;
 import io.isochron.executor.plan.Expr;
@@ -12,11 +16,17 @@ import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.gateway.settings.Settings;
+import java.time.Duration;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One run of one statement, as the executor sees it. */
 public class Run implements QueryContext {
+  /** A query that ends sooner than this would gain little from other gateways. */
+  private static final Duration SHORT = Duration.ofMillis(50);
+
   private final SessionState session;
   private final Settings settings;
   private final Snapshot snapshot;
@@ -24,6 +34,8 @@ public class Run implements QueryContext {
   private final SessionCalls calls;
   private final Answerers answerers = new Answerers();
   private final OwnChanges own;
+  private @Nullable Deadline provesLong;
+  private @Nullable List<Peer> peers;
 
   public Run(
       SessionState session,
@@ -103,6 +115,27 @@ public class Run implements QueryContext {
   public void checkCancelled() {
     session.cancellation().check();
     snapshot.requireRightsKept();
+  }
+
+  /**
+   * Other gateways know nothing of a write's rows and definitions, or of what a change has read.
+   */
+  @Override
+  public List<Peer> peers() {
+    if (provesLong == null) {
+      provesLong = session.cluster().scheduler().deadline(SHORT);
+    }
+    if (peers == null && provesLong.hasPassed()) {
+      peers =
+          readsOnlyCommitted()
+              ? session.cluster().otherGateways().free(settings.readOptions(), this::checkCancelled)
+              : List.of();
+    }
+    return requireNonNullElse(peers, List.of());
+  }
+
+  private boolean readsOnlyCommitted() {
+    return own.isEmpty() && session.readSet() == null && !snapshot.hasDefinitions();
   }
 
   @Override

@@ -149,7 +149,11 @@ public final class Snapshot implements Tables {
     return catalog().state();
   }
 
-  /** The latest state, without them. */
+  boolean hasDefinitions() {
+    return catalog().hasDefinitions();
+  }
+
+  /** The latest state, without the transaction's definitions. */
   public CatalogState committed() {
     requireLatest();
     return catalog().committed();

@@ -14,6 +14,7 @@ import io.isochron.core.run.Scheduler;
 import io.isochron.executor.exchange.ReportPool;
 import io.isochron.gateway.activity.Connections;
 import io.isochron.gateway.settings.Settings;
+import io.isochron.gateway.slice.OtherGateways;
 import io.isochron.gateway.traffic.Traffic;
 import java.time.Duration;
 import java.util.List;
@@ -39,6 +40,7 @@ public record Cluster(
     Connections connections,
     ScanTurns scanTurns,
     ReportPool reports,
+    OtherGateways otherGateways,
     long queryMemoryBytes) {
   /** The engines that a table is in unless it names others, as far as the cluster has them. */
   private static final List<String> STANDARD_ENGINES =

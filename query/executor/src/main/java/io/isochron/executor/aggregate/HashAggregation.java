@@ -38,6 +38,7 @@ public final class HashAggregation implements HashPartitions.Operator {
   private final List<DataType> keyTypes;
   private final List<AggregateCall> calls;
   private final Task leader;
+  private final boolean givesStates;
 
   /** The tables that no thread is using, which are paid for by {@link #spare}. */
   private final Queue<Table> idle = new ConcurrentLinkedQueue<>();
@@ -56,7 +57,9 @@ public final class HashAggregation implements HashPartitions.Operator {
     long paid;
   }
 
-  private HashAggregation(List<DataType> keyTypes, List<AggregateCall> calls, Task leader) {
+  private HashAggregation(
+      List<DataType> keyTypes, List<AggregateCall> calls, Task leader, boolean givesStates) {
+    this.givesStates = givesStates;
     this.keyTypes = keyTypes;
     this.calls = calls;
     this.leader = leader;
@@ -71,7 +74,10 @@ public final class HashAggregation implements HashPartitions.Operator {
    */
   public static Parts run(
       Task task, List<DataType> keyTypes, List<AggregateCall> calls, Parts partial, Parts raw) {
-    HashAggregation aggregation = new HashAggregation(keyTypes, calls, task);
+    return run(new HashAggregation(keyTypes, calls, task, false), partial, raw);
+  }
+
+  private static Parts run(HashAggregation aggregation, Parts partial, Parts raw) {
     try (partial;
         raw;
         Memory.Share _ = aggregation.spare) {
@@ -106,7 +112,13 @@ public final class HashAggregation implements HashPartitions.Operator {
     }
     Stage.run(leader, tables.size(), (i, task) -> send(tables.get(i).groups, sources + i, task));
     Parts hashed = HashPartitions.of(exchanges, this);
-    return hasMany ? hashed : inKeyOrderIfFew(hashed);
+    return hasMany || givesStates ? hashed : inKeyOrderIfFew(hashed);
+  }
+
+  /** As {@link #run}, but gives the groups in any order, for {@link Groups#merge}. */
+  public static Parts partially(
+      Task task, List<DataType> keyTypes, List<AggregateCall> calls, Parts raw) {
+    return run(new HashAggregation(keyTypes, calls, task, true), Parts.none(), raw);
   }
 
   private void feed(RowCursor input, int kind, int source, Task task) {
@@ -205,9 +217,12 @@ public final class HashAggregation implements HashPartitions.Operator {
         .onClose(ahead::close);
   }
 
-  private static RowCursor results(Groups groups, boolean byKey, Task task) {
+  private RowCursor results(Groups groups, boolean byKey, Task task) {
     Memory.Share share = task.memory().share("grouping");
-    RowCursor rows = byKey ? groups.inKeyOrder(task.memory()) : groups.inHashOrder();
+    RowCursor rows =
+        givesStates
+            ? RowCursor.of(groups.partial())
+            : byKey ? groups.inKeyOrder(task.memory()) : groups.inHashOrder();
     share.set(groups.byteSize());
     return rows.onClose(share::close);
   }

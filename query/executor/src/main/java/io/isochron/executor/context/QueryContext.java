@@ -9,6 +9,7 @@ import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.Rows;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -57,6 +58,14 @@ public interface QueryContext {
   /** The threads and the scratch space for one query, which closes them. */
   default Resources newResources() {
     return Resources.NONE;
+  }
+
+  /**
+   * The gateways that can help. Called for every batch: there are none until the query has proved
+   * long, and from then on they are the same.
+   */
+  default List<Peer> peers() {
+    return List.of();
   }
 
   /** Where those bytes count too, together with those of other statements. */

@@ -216,6 +216,7 @@ public final class Evaluators {
           return Logic.unknownWhereNull(KeyBits.test(in.filter(), values), values);
         };
       }
+      case Expr.InBuckets in -> HashBuckets.test(in, of(in.operand()));
       case Expr.Mapped mapped -> new Mapping(mapped, this);
       case Expr.IsNull isNull -> Logic.isNull(of(isNull.operand()));
       case Expr.Fails fails -> Logic.fails(branches(List.of(fails.operand())).getFirst());

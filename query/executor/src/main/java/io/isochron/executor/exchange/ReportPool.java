@@ -37,6 +37,7 @@ public final class ReportPool {
   private final Scratch scratch;
   private final Sizes sizes;
   private final int threads;
+  private final int reports;
   private final Turns turns;
 
   /** When a thread last took a job. */
@@ -55,6 +56,7 @@ public final class ReportPool {
     this.scratch = scratch;
     this.sizes = sizes;
     this.threads = threads;
+    this.reports = reports;
     turns = new Turns(reports);
     lastMove = scheduler.nanoTime();
   }
@@ -72,6 +74,11 @@ public final class ReportPool {
   /** The resources of one run of a query. */
   public Resources lease() {
     return new Lease();
+  }
+
+  /** How many more reports could run at once. */
+  public synchronized int freeTurns() {
+    return reports - admitted.size();
   }
 
   private synchronized boolean isAdmitted(Lease lease) {

@@ -53,8 +53,13 @@ public final class Pages {
     if (in.remaining() == 0) {
       return new Content(new Rows(0), failure);
     }
+    return new Content(unpack(in), failure);
+  }
+
+  /** The rows of a packed {@link #toBatch}. */
+  public static Rows unpack(ByteSource in) {
     Batch batch = PackedBatch.wrap(in).unpack();
-    return new Content(new Rows(batch.rows(), batch.vectors()), failure);
+    return new Rows(batch.rows(), batch.vectors());
   }
 
   /** The rows as a batch whose vectors are in the same order. */

@@ -41,10 +41,20 @@ public final class Statistics {
     this.reader = reader;
   }
 
+  /** Going by the first shard alone, which counts as having at least one. */
+  public double rows(Pipeline table) {
+    return (double) Shards.COUNT * Math.max(1, count(table.inShards(0, 1)));
+  }
+
+  /** Of an expression over the pipeline's output. */
+  public double distinctValues(Pipeline table, Expr key) {
+    return of(table, List.of(List.of(key))).distinct.getFirst();
+  }
+
   /** Each key is some expressions over the pipeline's output. */
   Estimate of(Pipeline table, List<List<Expr>> keys) {
     List<Expr> values = keys.stream().flatMap(List::stream).toList();
-    Pipeline read = table.inShard(0);
+    Pipeline read = table.inShards(0, 1);
     List<Rows> sample = sample(read, values);
     boolean isOfOneShard = count(sample) >= LEAST_ROWS;
     if (!isOfOneShard) {

@@ -195,4 +195,13 @@ public sealed interface Expr {
 
   /** An argument of the nearest enclosing {@link Subquery}. */
   record Outer(int index, DataType type) implements Expr {}
+
+  /**
+   * Whether a value, NULL included, hashes into a range of buckets. Only the executor makes it.
+   *
+   * @param asKey whether its bucket is the shard that it would have as the key of a table
+   */
+  record InBuckets(Expr operand, boolean asKey, int from, int to) implements Condition {
+    public static final int COUNT = 64;
+  }
 }

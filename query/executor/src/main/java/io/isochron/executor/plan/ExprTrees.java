@@ -24,6 +24,8 @@ public final class ExprTrees {
           new Expr.Compare(e.comparison(), f.apply(e.left()), f.apply(e.right()));
       case Expr.In e -> new Expr.In(f.apply(e.operand()), map(e.candidates(), f));
       case Expr.MayBeIn e -> new Expr.MayBeIn(f.apply(e.operand()), e.filter());
+      case Expr.InBuckets e ->
+          new Expr.InBuckets(f.apply(e.operand()), e.asKey(), e.from(), e.to());
       case Expr.Mapped e -> new Expr.Mapped(map(e.keys(), f), e.entries(), e.type());
       case Expr.IsNull e -> new Expr.IsNull(f.apply(e.operand()));
       case Expr.Fails e -> new Expr.Fails(f.apply(e.operand()));

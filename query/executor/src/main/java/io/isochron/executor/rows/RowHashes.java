@@ -66,6 +66,11 @@ public final class RowHashes {
     return mix(hash, OF_NULL);
   }
 
+  /** Another hash of the same key, whose top bits tell nothing of this one's. */
+  public static long again(long hash) {
+    return mix(mix(hash, OF_NULL), OF_NULL);
+  }
+
   private static long mix(long hash, long word) {
     long mixed = (hash ^ word) * GOLDEN;
     return mixed ^ mixed >>> Integer.SIZE;

@@ -98,17 +98,17 @@ public record Pipeline(Plan.TableScan scan, List<Expr> conditions, List<Expr> co
         scanAlso(ScanColumn.Hidden.KEY, ScanColumn.Hidden.SYS_FROM), conditions, columns);
   }
 
-  /** This pipeline with only the rows of one shard. */
-  public Pipeline inShard(int shard) {
+  /** This pipeline with only the rows of the shards from one up to another. */
+  public Pipeline inShards(int from, int to) {
     DataType type = ScanColumn.Hidden.SYS_SHARD.type();
-    Expr isThere =
-        Exprs.compare(
-            Comparison.EQUAL,
-            new Expr.Input(scan.columns().size(), type),
-            Expr.Literal.of(type, shard));
+    Expr shard = new Expr.Input(scan.columns().size(), type);
+    Stream<Expr> isThere =
+        Stream.of(
+            Exprs.compare(Comparison.GREATER_OR_EQUAL, shard, Expr.Literal.of(type, from)),
+            Exprs.compare(Comparison.LESS, shard, Expr.Literal.of(type, to)));
     return new Pipeline(
         scanAlso(ScanColumn.Hidden.SYS_SHARD),
-        Stream.concat(conditions.stream(), Stream.of(isThere)).toList(),
+        Stream.concat(conditions.stream(), isThere).toList(),
         columns);
   }
 

@@ -269,6 +269,10 @@ public final class TableRead {
 
   /** The values of the table's {@link TableRef#arguments}. */
   public long[] arguments(Evaluators evaluators) {
+    return arguments(table, evaluators);
+  }
+
+  public static long[] arguments(TableRef table, Evaluators evaluators) {
     long[] arguments = new long[table.arguments().size()];
     for (int i = 0; i < arguments.length; i++) {
       Vector value = evaluators.value(table.arguments().get(i));
