@@ -1,5 +1,6 @@
 package io.isochron.catalog;
 
+import io.isochron.catalog.state.Table;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.Node;
@@ -88,17 +89,15 @@ public final class Placement {
    *
    * <p>An excluded node keeps a copy that no other can take. A leaving one does so only if its
    * engine would otherwise have none or has no room, or the shard would be in one failure domain.
-   *
-   * @param copies an engine's name for each copy that it should have
    */
-  public List<String> wanted(int table, List<String> copies, List<String> present, Loads loads) {
-    return wanted(table, copies, present, loads, _ -> true);
+  public List<String> wanted(Table table, List<String> present, Loads loads) {
+    return wanted(table, present, loads, _ -> true);
   }
 
   /** The same, where only some nodes may take a new copy. */
   public List<String> wanted(
-      int table, List<String> copies, List<String> present, Loads loads, Predicate<Node> mayTake) {
-    Choice choice = new Choice(copies, present, mayTake);
+      Table table, List<String> present, Loads loads, Predicate<Node> mayTake) {
+    Choice choice = new Choice(table.copies(), present, mayTake);
     choice.fillEngines(table, loads);
     choice.keepSpares();
     choice.addMachines(table, loads);
@@ -109,9 +108,9 @@ public final class Placement {
     if (order.size() == present.size()) {
       return order.stream().filter(names::contains).toList();
     }
-    nodes(order.subList(present.size(), order.size())).forEach(node -> loads.add(node, table));
+    nodes(order.subList(present.size(), order.size())).forEach(node -> loads.add(node, table.id()));
     // A node that was added for its machine may make an earlier one of its engine needless.
-    return wanted(table, copies, order, loads, mayTake);
+    return wanted(table, order, loads, mayTake);
   }
 
   /** A node that could take a copy, with what speaks for and against it. */
@@ -162,7 +161,7 @@ public final class Placement {
     }
 
     /** The engines with the least choice go first, so that the others can avoid their machines. */
-    void fillEngines(int table, Loads loads) {
+    void fillEngines(Table table, Loads loads) {
       List<String> wanting =
           engines.stream()
               .filter(engine -> lacking(engine) > 0)
@@ -187,14 +186,14 @@ public final class Placement {
       keepSecondDomain(spares);
     }
 
-    void addMachines(int table, Loads loads) {
+    void addMachines(Table table, Loads loads) {
       for (int more = WANTED_MACHINES - Separation.allMachines(chosen); more > 0; more--) {
         Stream<Node> candidates = engines.stream().flatMap(engine -> usable(engine).stream());
         best(candidates.filter(this::isOnNewMachine), table, loads).ifPresent(chosen::add);
       }
     }
 
-    void addDomain(int table, Loads loads) {
+    void addDomain(Table table, Loads loads) {
       if (!domains.keepSafe(chosen)) {
         Stream<Node> candidates = engines.stream().flatMap(engine -> usable(engine).stream());
         best(candidates.filter(this::isInSecondDomain), table, loads).ifPresent(chosen::add);
@@ -242,7 +241,7 @@ public final class Placement {
     /**
      * For a new shard, a fourth machine is worth less than an even spread; the first three are not.
      */
-    private Optional<Node> best(Stream<Node> candidates, int table, Loads loads) {
+    private Optional<Node> best(Stream<Node> candidates, Table table, Loads loads) {
       List<Node> with = new ArrayList<>(chosen);
       Set<String> machines =
           chosen.stream().filter(Node::durable).map(Node::machine).collect(Collectors.toSet());
@@ -253,12 +252,12 @@ public final class Placement {
                 with.add(node);
                 Separation separation = Separation.of(with);
                 with.removeLast();
-                int held = loads.copies(node, table);
+                int held = loads.copies(node, table.id());
                 return new Candidate(
                     node,
                     separation,
                     shunned.contains(node.name()),
-                    latestFirst.isEmpty() && held >= fairShare(node),
+                    latestFirst.isEmpty() && held >= fairShare(node, table),
                     !node.durable() || machines.contains(node.machine()),
                     held,
                     loads.bytes(node));
@@ -267,9 +266,9 @@ public final class Placement {
           .map(Candidate::node);
     }
 
-    private int fairShare(Node node) {
+    private int fairShare(Node node, Table table) {
       return Math.ceilDiv(
-          Shards.COUNT * Collections.frequency(copies, node.role()), usable(node.role()).size());
+          table.shardCount() * Collections.frequency(copies, node.role()), usable(node.role()).size());
     }
   }
 }

@@ -1,5 +1,9 @@
 package io.isochron.catalog;
 
+import io.isochron.catalog.state.TableHistory;
+import io.isochron.catalog.state.Shard;
+import io.isochron.catalog.state.Table;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.state.Node;
@@ -29,10 +33,15 @@ class PlacementTest {
     return nodes;
   }
 
+  private static Table table(List<String> copies) {
+    List<Shard> shards = Collections.nCopies(Shards.DEFAULT, new Shard(List.of(), 0, List.of()));
+    return new Table(1, "t", List.of(), copies, 0, 0, 0, TableHistory.whole(null, null), shards);
+  }
+
   private static List<String> wanted(
       Map<String, Node> nodes, List<String> copies, List<String> present, Set<String> excluded) {
     return new Placement(nodes, FailureDomains.ZONES, excluded, Set.of())
-        .wanted(1, copies, present, new Loads(Loads.Weights.EQUAL));
+        .wanted(table(copies), present, new Loads(Loads.Weights.EQUAL));
   }
 
   @Test
@@ -42,12 +51,12 @@ class PlacementTest {
       for (int engines = 1; engines <= 4; engines++) {
         Map<String, Integer> copies = new TreeMap<>();
         Loads loads = new Loads(Loads.Weights.EQUAL);
-        for (int shard = 0; shard < Shards.COUNT; shard++) {
+        for (int shard = 0; shard < Shards.DEFAULT; shard++) {
           new Placement(nodes, FailureDomains.ZONES)
-              .wanted(1, ENGINES.subList(0, engines), List.of(), loads)
+              .wanted(table(ENGINES.subList(0, engines)), List.of(), loads)
               .forEach(name -> copies.merge(name, 1, Integer::sum));
         }
-        int fair = Shards.COUNT * Math.max(3, engines) / (4 * engines);
+        int fair = Shards.DEFAULT * Math.max(3, engines) / (4 * engines);
         assertThat(copies.values())
             .as("%d engines on %d machines: %s", engines, machines, copies)
             .hasSize(4 * engines)

@@ -66,7 +66,7 @@ final class Absences {
         nodes.stream().filter(node -> !node.up()).map(Node::name).collect(Collectors.toSet());
     LongSummaryStatistics copies = new LongSummaryStatistics();
     for (Table table : state.tables().values()) {
-      for (int shard = 0; shard < Shards.COUNT; shard++) {
+      for (int shard = 0; shard < table.shardCount(); shard++) {
         for (String holder : table.shards().get(shard).holders()) {
           if (absent.contains(holder)) {
             copies.accept(sizes.bytes(new CopyId(table.id(), shard), engine));

@@ -87,7 +87,7 @@ final class Plan {
     paces.moving.recount();
     paces.healing.recount();
     for (Table table : tables) {
-      for (int shard = 0; shard < Shards.COUNT; shard++) {
+      for (int shard = 0; shard < table.shardCount(); shard++) {
         shards.add(new Placed(table, shard, placement.nodes(table.shards().get(shard).holders())));
         count(shards.getLast());
       }
@@ -184,7 +184,7 @@ final class Plan {
 
   private List<String> wanted(
       Placed shard, List<String> present, Loads counted, Predicate<Node> mayTake) {
-    return placement.wanted(shard.table.id(), shard.table.copies(), present, counted, mayTake);
+    return placement.wanted(shard.table, present, counted, mayTake);
   }
 
   /** An operator who removes a node has chosen to have the others serve from disk if they must. */

@@ -58,9 +58,9 @@ final class Releases {
         state.nodes().values().stream().filter(Node::leaving).map(Node::name).toList();
     List<Command.Release> releases = new ArrayList<>();
     for (Table table : state.tables().values()) {
-      long[] through = new long[Shards.COUNT];
+      long[] through = new long[table.shardCount()];
       boolean any = false;
-      for (int number = 0; number < Shards.COUNT; number++) {
+      for (int number = 0; number < table.shardCount(); number++) {
         Shard shard = table.shards().get(number);
         long safe =
             shard.pending().isEmpty()

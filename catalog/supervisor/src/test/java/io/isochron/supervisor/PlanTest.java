@@ -72,14 +72,15 @@ class PlanTest {
       int id = tables.size() + 1;
       Loads loads = loads(Loads.Weights.EQUAL);
       Placement placement = new Placement(nodes, domains());
+      Table table = new Table(id, "t", List.of(), copies, 0, 0, 0, TableHistory.whole(null, null), Collections.nCopies(Shards.DEFAULT, new Shard(List.of(), 0, List.of())));
       List<Shard> shards =
           Stream.generate(
-                  () -> new Shard(placement.wanted(id, copies, List.of(), loads), 0, List.of()))
-              .limit(Shards.COUNT)
+                  () -> new Shard(placement.wanted(table, List.of(), loads), 0, List.of()))
+              .limit(Shards.DEFAULT)
               .toList();
       tables.put(
           id,
-          new Table(id, "t", List.of(), copies, 0, 0, 0, TableHistory.whole(null, null), shards));
+          table.withShards(shards));
       shardBytes.put(id, bytes);
     }
 
@@ -126,7 +127,7 @@ class PlanTest {
       Map<String, Map<CopyId, Long>> held = new HashMap<>();
       tables.forEach(
           (id, table) -> {
-            for (int shard = 0; shard < Shards.COUNT; shard++) {
+            for (int shard = 0; shard < Shards.DEFAULT; shard++) {
               for (String holder : table.shards().get(shard).holders()) {
                 held.computeIfAbsent(holder, _ -> new HashMap<>())
                     .put(new CopyId(id, shard), weight(id, ""));

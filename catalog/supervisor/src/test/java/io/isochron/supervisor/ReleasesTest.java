@@ -101,7 +101,7 @@ class ReleasesTest {
   private static Watch watching(CatalogState state, SimWorld world, Scheduler clock) {
     SimNetwork wires = new SimNetwork(world);
     Map<CopyId, HealthCalls.CopyReport> copies = new TreeMap<>();
-    for (int shard = 0; shard < Shards.COUNT; shard++) {
+    for (int shard = 0; shard < Shards.DEFAULT; shard++) {
       copies.put(
           new CopyId(1, shard),
           new HealthCalls.CopyReport(
@@ -134,11 +134,11 @@ class ReleasesTest {
     Map<Long, Integer> stages = new TreeMap<>();
     List<Change> pending = new ArrayList<>();
     for (long delta = 1; delta <= writes; delta++) {
-      stages.put(delta, Shards.COUNT);
+      stages.put(delta, Shards.DEFAULT);
       pending.add(
           new Change(delta, delta - 1, delta, new Manifest(1, 10, 1000, Long.MIN_VALUE), PRESENT));
     }
-    List<Shard> shards = Collections.nCopies(Shards.COUNT, new Shard(HOLDERS, 0, pending));
+    List<Shard> shards = Collections.nCopies(Shards.DEFAULT, new Shard(HOLDERS, 0, pending));
     Table table =
         new Table(
             1,

@@ -54,8 +54,8 @@ final class JoinSteps {
    */
   private final int first;
 
-  /** Whether both inputs are scans whose rows can match only within a shard. */
-  private final boolean byShard;
+  /** The shards of both inputs, if they are scans whose rows can match only within one; else 1. */
+  private final int sharedShards;
 
   private final Joiner joiner;
   private final Externals externals;
@@ -80,10 +80,10 @@ final class JoinSteps {
             ? 0
             : 1;
     Pipeline right = Pipeline.of(join.right());
-    byShard =
+    sharedShards =
         left != null
             && right != null
-            && left.sharesShard(condition.leftKeys(), right, condition.rightKeys());
+            && left.sharesShard(condition.leftKeys(), right, condition.rightKeys()) ? left.shardCount() : 1;
   }
 
   static Step of(Plan.Join join) {
@@ -93,7 +93,7 @@ final class JoinSteps {
         method
             + " join ("
             + join.kind().name().toLowerCase(Locale.ROOT)
-            + (steps.byShard ? ", by shard)" : ")"),
+            + (steps.sharedShards > 1 ? ", by shard)" : ")"),
         steps.sides.stream().map(Side::step).toList(),
         steps::start);
   }
@@ -150,14 +150,14 @@ final class JoinSteps {
     boolean isFiltered =
         filterByOther(1 - first, inputs, run, task) || filterByOther(first, inputs, run, task);
     if (isFiltered
-        || !byShard
+        || sharedShards == 1
         || isAtMost(inputs[first], FEW_ROWS)
         || isAtMost(inputs[1 - first], FEW_ROWS)
-        || Stream.of(inputs).anyMatch(it -> it.count() != Shards.COUNT)) {
+        || Stream.of(inputs).anyMatch(it -> it.count() != sharedShards)) {
       return joiner.run(task, inputs[0], inputs[1]);
     }
     return Parts.of(
-        Shards.COUNT,
+        sharedShards,
         (shard, reader) ->
             joiner.run(reader, inputs[0].open(shard, reader), inputs[1].open(shard, reader)));
   }

@@ -206,7 +206,7 @@ final class FakeCluster implements QueryContext {
     table.versions.forEach(
         (key, versions) -> {
           for (History.Version version :
-              Sharding.BY_WHOLE_KEY.of(key) == shard ? versions : List.<History.Version>of()) {
+              Sharding.DEFAULT.of(key) == shard ? versions : List.<History.Version>of()) {
             if (scan.keys().contains(BytesVector.of(key), 0)
                 && scan.wants(version.from, version.to)
                 && (!usesBounds

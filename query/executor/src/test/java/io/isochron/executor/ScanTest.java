@@ -247,7 +247,7 @@ class ScanTest {
     assertThat(cluster.run(select(where(scan, equal(charge, most)), delta, id, delta)))
         .containsExactly("1|499|1");
     assertThat(cluster.sessionCalls).isEqualTo(1);
-    assertThat(cluster.scans).hasSize(2 * Shards.COUNT);
+    assertThat(cluster.scans).hasSize(2 * Shards.DEFAULT);
   }
 
   @Test

@@ -48,7 +48,7 @@ final class MemoryTable {
   int scans;
   private final List<TreeMap<byte[], List<Version>>> shards =
       Stream.generate(() -> new TreeMap<byte[], List<Version>>(Arrays::compareUnsigned))
-          .limit(Shards.COUNT)
+          .limit(Shards.DEFAULT)
           .toList();
 
   MemoryTable(int id, Statement.CreateTable create) {
@@ -81,7 +81,7 @@ final class MemoryTable {
         schema.keyCodec().encode(schema.keyColumns().stream().map(value).toArray(Vector[]::new));
     List<Version> versions =
         shards
-            .get(Sharding.BY_WHOLE_KEY.of(key, 0))
+            .get(Sharding.DEFAULT.of(key, 0))
             .computeIfAbsent(key.get(0), _ -> new ArrayList<>());
     versions.forEach(version -> version.to = Math.min(version.to, delta));
     if (!delete) {
@@ -119,7 +119,7 @@ final class MemoryTable {
   }
 
   StoredRow find(byte[] key, long delta) {
-    return shards.get(Sharding.BY_WHOLE_KEY.of(key)).getOrDefault(key, List.of()).stream()
+    return shards.get(Sharding.DEFAULT.of(key)).getOrDefault(key, List.of()).stream()
         .filter(it -> it.from <= delta && delta < it.to)
         .map(it -> StoredRow.of(it.from, it.row, 0))
         .findAny()

@@ -197,7 +197,7 @@ final class PlannerTest {
         .containsExactly("150");
     assertThat(rows("select k in (select v from many), count(*) from many group by 1"))
         .containsExactly("f|150", "t|150");
-    assertThat(database.table("many").scans).isLessThan(10 * Shards.COUNT);
+    assertThat(database.table("many").scans).isLessThan(10 * Shards.DEFAULT);
   }
 
   /** In the order of the text, the first join has 12.5 million rows. */

@@ -243,7 +243,7 @@ public final class Backup {
     }
     for (Table table : state.tables().values()) {
       floors.put(table.id(), table.floor());
-      for (int number = 0; number < Shards.COUNT; number++) {
+      for (int number = 0; number < table.shardCount(); number++) {
         CopyId shard = new CopyId(table.id(), number);
         if (table.shards().get(number).lastChange() > 0) {
           tasks.add(() -> encode(hot(table, shard), 0));
@@ -328,7 +328,7 @@ public final class Backup {
   private void copyListed(Table table, ColdRange range) {
     List<ColdFile> saved = new ArrayList<>();
     Map<String, List<ColdFile>> read = new HashMap<>();
-    for (int number = 0; number < Shards.COUNT; number++) {
+    for (int number = 0; number < table.shardCount(); number++) {
       CopyId shard = new CopyId(table.id(), number);
       copyCold(shard, range, it -> read.computeIfAbsent(it.name(), _ -> filesIn(shard, it)));
       saved.addAll(requireNonNull(files.remove(cold(shard, range))));
@@ -449,7 +449,7 @@ public final class Backup {
   }
 
   private List<List<ColdFile>> byShard(Table table, Function<CopyId, Span> span) {
-    return IntStream.range(0, Shards.COUNT)
+    return IntStream.range(0, table.shardCount())
         .mapToObj(shard -> files.getOrDefault(span.apply(new CopyId(table.id(), shard)), List.of()))
         .toList();
   }

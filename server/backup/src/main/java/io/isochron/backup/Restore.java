@@ -153,7 +153,7 @@ public final class Restore {
         }
         tasks.add(() -> part.get().stream().skip(stored).forEach(it -> storeCold(calls, it, 1)));
       }
-      IntStream.range(0, Shards.COUNT)
+      IntStream.range(0, table.shardCount())
           .filter(shard -> table.shards().get(shard).released() > 0)
           .forEach(shard -> tasks.add(() -> seed(calls, new CopyId(table.id(), shard))));
     }

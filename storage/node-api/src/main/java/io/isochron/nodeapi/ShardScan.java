@@ -50,7 +50,7 @@ public final class ShardScan implements PageCursor {
   private static final long READING_BYTES = 14 << 10;
 
   /** What the scans of all a table's shards take as they begin. */
-  public static final long TABLE_BYTES = Shards.COUNT * (OPEN_BYTES + READING_BYTES);
+  public static final long TABLE_BYTES = Shards.DEFAULT * (OPEN_BYTES + READING_BYTES);
 
   /** After this long, a scan that every copy refuses is waiting, and no longer beginning. */
   private static final Duration BEGINNING = Duration.ofSeconds(1);

@@ -128,7 +128,7 @@ class ArchivingTest {
           scene.archive(delta);
 
           ROW_NODES.forEach(node -> scene.restart(node, Scene.Setup.USUAL));
-          long[] through = new long[Shards.COUNT];
+          long[] through = new long[Shards.DEFAULT];
           through[0] = delta;
           scene.clock.sleep(Duration.ofSeconds(10));
           scene.catalog.submit(

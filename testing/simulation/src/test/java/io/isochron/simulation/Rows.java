@@ -100,7 +100,7 @@ final class Rows {
   private Rows() {}
 
   static int shard(String key) {
-    return Sharding.BY_WHOLE_KEY.of(keys(List.of(key)).get(0));
+    return Sharding.DEFAULT.of(keys(List.of(key)).get(0));
   }
 
   static BytesVector keys(List<String> keys) {

@@ -53,7 +53,7 @@ final class Moves {
           var _ = freight.keepLoading()) {
         readers.beginWindow();
         for (String engine : ENGINES) {
-          awaitCopies(rig.add(engine), Shards.COUNT / 2);
+          awaitCopies(rig.add(engine), Shards.DEFAULT / 2);
           if (engine.equals("memory")) {
             doubleAndHalve();
           }
@@ -86,10 +86,10 @@ final class Moves {
     try (Connection connection = rig.settings().connect(0)) {
       String alter = "ALTER TABLE " + ShipmentsTable.NAME;
       Sql.run(connection, alter + " SET (engines = 'row,column,memory*2,analytic')");
-      awaitCopies("memory-1", Shards.COUNT);
-      awaitCopies("memory-2", Shards.COUNT);
+      awaitCopies("memory-1", Shards.DEFAULT);
+      awaitCopies("memory-2", Shards.DEFAULT);
       Sql.run(connection, alter + " RESET (engines)");
-      awaitCopies("memory-1", Shards.COUNT / 2);
+      awaitCopies("memory-1", Shards.DEFAULT / 2);
     }
   }
 

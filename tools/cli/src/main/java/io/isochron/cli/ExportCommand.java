@@ -46,8 +46,8 @@ final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws SQLException {
-    if (streams < 1 || streams > Shards.COUNT) {
-      throw SqlState.INVALID_PARAMETER.error("--streams takes a number from 1 to " + Shards.COUNT);
+    if (streams < 1 || streams > Export.MOST_STREAMS) {
+      throw SqlState.INVALID_PARAMETER.error("--streams takes a number from 1 to " + Export.MOST_STREAMS);
     }
     long written =
         new Export(table, delta, Export.Format.ofName(file), streams, spreadsheet)

@@ -3,13 +3,13 @@ package io.isochron.core.batch;
 /** The row numbers of some keys, grouped by shard, and in their first order within each shard. */
 public record ByShard(int[] rows, int[] starts) {
   public static ByShard of(BytesVector keys, Sharding sharding) {
-    byte[] shards = new byte[keys.size()];
-    int[] starts = new int[Shards.COUNT + 1];
+    short[] shards = new short[keys.size()];
+    int[] starts = new int[sharding.count() + 1];
     for (int row = 0; row < shards.length; row++) {
-      shards[row] = (byte) sharding.of(keys, row);
+      shards[row] = (short) sharding.of(keys, row);
       starts[shards[row] + 1]++;
     }
-    for (int shard = 0; shard < Shards.COUNT; shard++) {
+    for (int shard = 0; shard < sharding.count(); shard++) {
       starts[shard + 1] += starts[shard];
     }
     int[] next = starts.clone();

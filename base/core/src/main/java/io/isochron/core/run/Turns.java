@@ -58,14 +58,18 @@ public final class Turns {
   }
 
   /** Leaves the line, or gives the turn back if it has come. */
-  @SuppressWarnings("ReferenceEquality") // It is that very future that is looked for.
   public void abandon(CompletableFuture<Done> turn) {
+    abandon(turn, 1);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // It is that very future that is looked for.
+  public void abandon(CompletableFuture<Done> turn, long count) {
     synchronized (this) {
       if (line.removeIf(waiter -> waiter.turn == turn)) {
         return;
       }
     }
-    giveBack();
+    giveBack(count);
   }
 
   public void giveBack() {

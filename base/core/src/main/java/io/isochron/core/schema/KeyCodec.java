@@ -32,8 +32,8 @@ public final class KeyCodec {
   }
 
   /** Shards keys by their first few columns. */
-  Sharding shardingBy(int columns) {
-    return new Sharding(Arrays.copyOf(widths, columns));
+  Sharding shardingBy(int columns, int shards) {
+    return new Sharding(Arrays.copyOf(widths, columns), shards);
   }
 
   /** The bytes that a column takes in a key, or {@link Sharding#TERMINATED}. */

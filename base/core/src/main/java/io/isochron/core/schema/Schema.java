@@ -1,5 +1,6 @@
 package io.isochron.core.schema;
 
+import io.isochron.core.batch.Shards;
 import io.isochron.core.batch.Sharding;
 import io.isochron.core.bytes.Since;
 import java.util.Comparator;
@@ -20,13 +21,15 @@ import org.jspecify.annotations.Nullable;
  * @param shardBy how many leading columns of the key decide a row's shard, or 0 if all do
  * @param defaults those that are not constants, by the ids of their columns
  * @param constraints in the order in which they were added; an older table's key is not among them
+ * @param shards how many the table has, or 0 for the default
  */
 public record Schema(
     List<Column> columns,
     List<Integer> keyIds,
     @Since(2) int shardBy,
     @Since(3) Map<Integer, ComputedDefault> defaults,
-    @Since(3) List<Constraint> constraints) {
+    @Since(3) List<Constraint> constraints,
+    @Since(3) int shards) {
   /** The key of a table that was given none. It is always the last column. */
   public static final String HIDDEN_KEY = "sys_row";
 
@@ -35,6 +38,10 @@ public record Schema(
   /** The most that one row's values may take. */
   public static final int MAX_ROW_BYTES = 8 << 20;
 
+  public Schema {
+    shards = shards == 0 ? Shards.DEFAULT : shards;
+  }
+
   /** Of a table that is sharded by its whole key. */
   public Schema(List<Column> columns, List<Integer> keyIds) {
     this(columns, keyIds, 0);
@@ -42,7 +49,7 @@ public record Schema(
 
   /** Of a table with only constant defaults, and no constraint but its key. */
   public Schema(List<Column> columns, List<Integer> keyIds, int shardBy) {
-    this(columns, keyIds, shardBy, Map.of(), List.of());
+    this(columns, keyIds, shardBy, Map.of(), List.of(), Shards.DEFAULT);
   }
 
   /** The same key, among other columns. A default or a constraint goes with any of its columns. */
@@ -55,7 +62,7 @@ public record Schema(
         keyIds,
         shardBy,
         kept,
-        constraints.stream().filter(it -> ids.containsAll(it.usedColumns())).toList());
+        constraints.stream().filter(it -> ids.containsAll(it.usedColumns())).toList(), shards);
   }
 
   /** With another column in the place of one, whose default and constraints it takes over. */
@@ -68,11 +75,15 @@ public record Schema(
         keyIds.stream().map(ids::applyAsInt).toList(),
         shardBy,
         moved,
-        constraints.stream().map(it -> it.with(it.name(), ids)).toList());
+        constraints.stream().map(it -> it.with(it.name(), ids)).toList(), shards);
   }
 
   public Schema withConstraints(List<Constraint> changed) {
-    return new Schema(columns, keyIds, shardBy, defaults, changed);
+    return new Schema(columns, keyIds, shardBy, defaults, changed, shards);
+  }
+
+  public Schema withShards(int count) {
+    return new Schema(columns, keyIds, shardBy, defaults, constraints, count);
   }
 
   /** With a constant default for a column, or a computed one, or none. */
@@ -80,7 +91,7 @@ public record Schema(
       Column column, @Nullable String constant, @Nullable ComputedDefault computed) {
     Map<Integer, ComputedDefault> changed = new TreeMap<>(defaults);
     changed.compute(column.id(), (_, _) -> computed);
-    return new Schema(columns, keyIds, shardBy, changed, constraints)
+    return new Schema(columns, keyIds, shardBy, changed, constraints, shards)
         .withColumnReplaced(
             column,
             new Column(column.id(), column.name(), column.type(), column.notNull(), constant));
@@ -118,7 +129,7 @@ public record Schema(
   }
 
   public Sharding sharding() {
-    return shardBy == 0 ? Sharding.BY_WHOLE_KEY : keyCodec().shardingBy(shardBy);
+    return shardBy == 0 ? Sharding.byWholeKey(shards) : keyCodec().shardingBy(shardBy, shards);
   }
 
   public Optional<Column> column(String name) {

@@ -137,11 +137,11 @@ public final class LongHistory {
       int table = 1 + (int) (number % TABLES);
       Command.Claim claim = new Command.Claim(List.of(table), null, "label-" + number, false);
       Command.Rows row =
-          new Command.Rows(table, (int) (number / TABLES % Shards.COUNT), 1, new byte[100]);
+          new Command.Rows(table, (int) (number / TABLES % Shards.DEFAULT), 1, new byte[100]);
       Command.OpenLate open = new Command.OpenLate(new Command.Open("ada", claim), Long.MAX_VALUE);
       long delta = submit(new Command.WriteRows(open, List.of(row), null)).delta();
       if (number % RELEASE_EVERY == 0) {
-        long[] through = new long[Shards.COUNT];
+        long[] through = new long[Shards.DEFAULT];
         Arrays.fill(through, delta);
         submit(
             new Command.ReleaseAll(

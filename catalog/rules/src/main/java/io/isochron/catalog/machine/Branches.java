@@ -1,5 +1,6 @@
 package io.isochron.catalog.machine;
 
+import io.isochron.core.batch.Shards;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
@@ -38,7 +39,7 @@ public final class Branches {
   /** A node that starts gets the whole state in one message. */
   private static final int MOST_BYTES_OF_ALL = 16 << 20;
 
-  /** Roughly what a new table's placement takes, and a lock or an event beyond its text. */
+  /** Roughly what the placement of 64 new shards takes, and a lock or an event beyond its text. */
   private static final int PLACEMENT_BYTES = 3000;
 
   private static final int ITEM_BYTES = 30;
@@ -240,7 +241,7 @@ public final class Branches {
       Map<Integer, Table> created) {
     long bytes =
         EDITS.encode(edits).length
-            + (long) PLACEMENT_BYTES * created.size()
+            + PLACEMENT_BYTES * created.values().stream().mapToLong(Table::shardCount).sum() / Shards.DEFAULT
             + (long) ITEM_BYTES * locks.size()
             + events.stream().mapToLong(it -> ITEM_BYTES + it.detail().length()).sum();
     draft.put(write.withBranch(new Branch(step, edits, locks, events, created, bytes)));
@@ -326,7 +327,7 @@ public final class Branches {
     }
     try {
       List<String> engines = Tables.engines(draft, table.copies());
-      draft.put(table.withShards(Tables.place(draft, table.id(), engines, table.shards())));
+      draft.put(Tables.place(draft, table.withCopies(engines)));
     } catch (IsochronException e) {
       throw SqlState.ROLLED_BACK.error(
           "nodes have left since table \"%s\" was given its engines, and nothing was saved: %s"

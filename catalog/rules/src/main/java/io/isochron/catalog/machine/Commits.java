@@ -25,7 +25,7 @@ final class Commits {
       rollBack(draft, write, "one of its streams was still running");
       return;
     }
-    if (!isSealedExactly(write, staged, commit.seals())) {
+    if (!isSealedExactly(draft, write, staged, commit.seals())) {
       rollBack(draft, write, "what was sealed is not what its streams sent");
       return;
     }
@@ -62,13 +62,13 @@ final class Commits {
    * One seal for each staged shard, with its manifest, and only for tables that the write holds.
    */
   private static boolean isSealedExactly(
-      OpenWrite write, List<Staged> staged, List<Command.Seal> seals) {
+      Draft draft, OpenWrite write, List<Staged> staged, List<Command.Seal> seals) {
     return seals.size() == staged.size()
         && Writes.sum(List.of(), seals.stream().map(Command.Seal::staged).toList()).equals(staged)
         && staged.stream()
             .allMatch(
                 part ->
-                    write.holds(part.table()) && part.shard() >= 0 && part.shard() < Shards.COUNT);
+                    write.holds(part.table()) && part.shard() >= 0 && part.shard() < write.shardCount(part.table(), draft.before.tables()));
   }
 
   /** A sealer that has restarted since may have come back with an old or an empty disk. */

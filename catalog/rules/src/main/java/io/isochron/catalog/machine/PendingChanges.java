@@ -98,7 +98,7 @@ final class PendingChanges {
   static void letGo(Draft draft, Table table, IntToLongFunction through) {
     Map<Long, Integer> byWrite = new HashMap<>();
     long freed = 0;
-    for (int shard = 0; shard < Shards.COUNT; shard++) {
+    for (int shard = 0; shard < table.shardCount(); shard++) {
       for (Change change : table.shards().get(shard).between(0, through.applyAsLong(shard))) {
         byWrite.merge(change.write(), 1, Integer::sum);
         freed += Backlog.weight(change);

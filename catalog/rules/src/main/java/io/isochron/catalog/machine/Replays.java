@@ -148,9 +148,7 @@ final class Replays {
 
   private static Table onOwnEngines(Draft draft, Table table) {
     List<String> copies = ownEngines(draft, table);
-    return table
-        .withCopies(copies)
-        .withShards(Tables.place(draft, table.id(), copies, table.shards()));
+    return Tables.place(draft, table.withCopies(copies));
   }
 
   private static List<String> ownEngines(Draft draft, Table table) {

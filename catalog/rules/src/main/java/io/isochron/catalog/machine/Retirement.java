@@ -59,7 +59,7 @@ final class Retirement {
     Loads loads = new Loads(Loads.Weights.EQUAL);
     return placement.nodes(shard.holders()).stream().anyMatch(Node::leaving)
         && placement
-            .nodes(placement.wanted(table.id(), table.copies(), shard.holders(), loads))
+            .nodes(placement.wanted(table, shard.holders(), loads))
             .stream()
             .anyMatch(Node::leaving);
   }

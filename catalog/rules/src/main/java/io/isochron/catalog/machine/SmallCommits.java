@@ -45,7 +45,7 @@ final class SmallCommits {
                   draft.nextDelta(), previous, write.id(), manifest, List.of(), part.packed());
       if (!write.holds(part.table())
           || part.shard() < 0
-          || part.shard() >= Shards.COUNT
+          || part.shard() >= write.shardCount(part.table(), draft.before.tables())
           || !changes.add(part.table(), part.shard(), change)) {
         throw SqlState.INVALID_PARAMETER.error(
             "a commit may change each shard of the tables that its write holds, once");

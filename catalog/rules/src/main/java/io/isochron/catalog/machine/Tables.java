@@ -33,6 +33,9 @@ final class Tables {
 
   /** Creates a table whose name is free, and returns its id. */
   static int add(Draft draft, Command.CreateTable create) {
+    if (!Shards.isValidCount(create.schema().shards())) {
+      throw SqlState.INVALID_PARAMETER.error("a table cannot have %d shards".formatted(create.schema().shards()));
+    }
     List<String> engines = engines(draft, create.engines());
     int id = draft.before.nextTableId(draft.committing);
     if (id == 0) {
@@ -41,13 +44,7 @@ final class Tables {
               .formatted(draft.committing));
     }
     long delta = draft.nextDelta();
-    List<Shard> shards =
-        place(
-            draft,
-            id,
-            engines,
-            Collections.nCopies(Shards.COUNT, new Shard(List.of(), 0, List.of())));
-    draft.put(
+    Table unplaced =
         new Table(
             id,
             create.name(),
@@ -58,7 +55,8 @@ final class Tables {
             0,
             TableHistory.whole(null, null)
                 .withPolicies(create.hotFor(), create.retainFor(), create.passesTags()),
-            shards));
+            Collections.nCopies(create.schema().shards(), new Shard(List.of(), 0, List.of())));
+    draft.put(place(draft, unplaced));
     Columns.requireRoom(draft);
     draft.tableIds =
         draft.tableIds.plus(
@@ -95,13 +93,14 @@ final class Tables {
     Table table = draft.livingTable(set.table());
     List<String> engines = engines(draft, set.engines());
     draft.put(
-        table.withCopies(engines).withShards(place(draft, table.id(), engines, table.shards())));
+        place(draft, table.withCopies(engines)));
   }
 
   /**
-   * The shards with the holders that they lack. Sizes are not known here, so copies are counted.
+   * The table with the holders that its shards lack. Sizes are not known here, so copies are counted.
    */
-  static List<Shard> place(Draft draft, int table, List<String> engines, List<Shard> shards) {
+  static Table place(Draft draft, Table table) {
+List<String> engines = table.copies();
     FailureDomains domains = draft.domains();
     Placement placement = new Placement(draft.nodes, domains);
     Loads loads = new Loads(Loads.Weights.EQUAL);
@@ -111,8 +110,8 @@ final class Tables {
       }
     }
     List<Shard> placed = new ArrayList<>();
-    for (Shard shard : shards) {
-      List<String> wanted = placement.wanted(table, engines, shard.holders(), loads);
+    for (Shard shard : table.shards()) {
+      List<String> wanted = placement.wanted(table, shard.holders(), loads);
       if (Separation.allMachines(placement.nodes(wanted)) < Placement.FEWEST_MACHINES) {
         throw SqlState.UNAVAILABLE.error(
             "a table needs durable copies on two machines, which the engines %s do not have; add a node, or name more engines"
@@ -127,7 +126,7 @@ final class Tables {
           Stream.concat(shard.holders().stream(), wanted.stream()).distinct().toList();
       placed.add(new Shard(holders, shard.released(), shard.pending()));
     }
-    return List.copyOf(placed);
+    return table.withShards(List.copyOf(placed));
   }
 
   /** Refuses if a leaving node has a copy that could go nowhere else. */
@@ -138,7 +137,7 @@ final class Tables {
       for (Shard shard : table.shards()) {
         if (shard.holders().contains(leaving)
             && placement
-                .wanted(table.id(), table.copies(), shard.holders(), loads)
+                .wanted(table, shard.holders(), loads)
                 .contains(leaving)) {
           throw nowhereToGo(table, leaving);
         }
@@ -174,12 +173,12 @@ final class Tables {
 
   static void release(Draft draft, Command.Release release) {
     Table table = draft.tables.get(release.table());
-    if (release.through().length != Shards.COUNT) {
-      throw SqlState.INVALID_PARAMETER.error(
-          "a release names one delta for each of a table's shards");
-    }
     if (table == null) {
       return;
+    }
+    if (release.through().length != table.shardCount()) {
+      throw SqlState.INVALID_PARAMETER.error(
+          "a release names one delta for each of a table's shards");
     }
     PendingChanges.letGo(draft, table, shard -> release.through()[shard]);
     List<Shard> shards = new ArrayList<>();
@@ -187,7 +186,7 @@ final class Tables {
       long through = release.through()[shards.size()];
       shards.add(shard.releasedThrough(through));
     }
-    if (IntStream.range(0, Shards.COUNT)
+    if (IntStream.range(0, table.shardCount())
         .anyMatch(i -> shards.get(i).released() != table.shards().get(i).released())) {
       draft.put(table.withShards(List.copyOf(shards)));
     }
@@ -195,7 +194,7 @@ final class Tables {
 
   static void move(Draft draft, Command.Move move) {
     Table table = draft.tables.get(move.table());
-    if (table == null || move.shard() < 0 || move.shard() >= Shards.COUNT) {
+    if (table == null || move.shard() < 0 || move.shard() >= table.shardCount()) {
       return;
     }
     Shard shard = table.shards().get(move.shard());

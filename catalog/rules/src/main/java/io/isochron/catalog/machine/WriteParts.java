@@ -70,7 +70,7 @@ final class WriteParts {
       Set<Integer> tables = new TreeSet<>(write.tables());
       tables.addAll(write.newTables());
       for (int table : tables) {
-        for (int shard = 0; shard < Shards.COUNT; shard++) {
+        for (int shard = 0; shard < write.shardCount(table, draft.tables); shard++) {
           discards.add(new Staged(table, shard, discarding));
         }
       }

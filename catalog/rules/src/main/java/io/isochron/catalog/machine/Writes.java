@@ -171,7 +171,7 @@ final class Writes {
     boolean changed = table.schemas().getLast().since() > since;
     for (long read = shards; read != 0 && !changed; read &= read - 1) {
       // As in Shards.bit, a bit stands for every 64th shard.
-      for (int shard = Long.numberOfTrailingZeros(read); shard < Shards.COUNT; shard += Long.SIZE) {
+      for (int shard = Long.numberOfTrailingZeros(read); shard < table.shardCount(); shard += Long.SIZE) {
         changed |= table.shards().get(shard).lastChange() > since;
       }
     }

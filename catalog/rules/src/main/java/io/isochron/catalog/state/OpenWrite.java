@@ -1,5 +1,6 @@
 package io.isochron.catalog.state;
 
+import io.isochron.core.batch.Shards;
 import io.isochron.core.bytes.Since;
 import java.time.Instant;
 import java.util.List;
@@ -192,6 +193,13 @@ public record OpenWrite(
   /** Its branch, which is empty if it has none. */
   public Branch definitions() {
     return branch == null ? Branch.EMPTY : branch;
+  }
+
+  /** How many shards of a table it may stage rows for, given the committed tables. */
+  public int shardCount(int table, Map<Integer, Table> committed) {
+    Table held = definitions().created().getOrDefault(table, committed.get(table));
+    // In format 2 a write could hold a table that it had purged or had yet to create.
+    return held == null ? Shards.DEFAULT : held.shardCount();
   }
 
   /** Whether it may stage rows for a table: one that it has locked or created. */

@@ -137,6 +137,10 @@ public record Table(
     return schemas.getLast().schema();
   }
 
+  public int shardCount() {
+    return shards.size();
+  }
+
   /** It never changes. */
   public Sharding sharding() {
     return schema().sharding();

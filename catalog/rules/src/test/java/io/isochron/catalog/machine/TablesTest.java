@@ -45,7 +45,7 @@ class TablesTest {
     long write = script.begin(null, orders);
     long delta = script.submit(script.commit(write, orders, 0, 1)).delta();
     long next = script.write(orders, 0);
-    long[] through = new long[Shards.COUNT];
+    long[] through = new long[Shards.DEFAULT];
     through[0] = delta;
     script.submit(new Command.Release(orders, through));
     assertThat(script.state().isSpent(write)).isFalse();
@@ -63,7 +63,7 @@ class TablesTest {
     Random random = new Random(1);
     List<Map.Entry<byte[], Table>> seen = new ArrayList<>();
     for (int i = 0; i < 200; i++) {
-      long[] through = new long[Shards.COUNT];
+      long[] through = new long[Shards.DEFAULT];
       through[0] = script.write(orders, 0) - random.nextInt(40);
       long write = script.begin(null, orders);
       // The second shard is unsealed, so the first one's change is made and then thrown away.
@@ -124,7 +124,7 @@ class TablesTest {
     List<String> after = List.of("row-2", "column-1", "memory-1");
     Command place =
         new Command.Place(
-            IntStream.range(0, Shards.COUNT)
+            IntStream.range(0, Shards.DEFAULT)
                 .mapToObj(shard -> new Command.Move(orders, shard, before, after))
                 .toList());
     script.submit(place);
@@ -189,7 +189,7 @@ class TablesTest {
 
   @Test
   void ofAReleaseAndAMoveDecidedFromTheSameStateOnlyTheFirstRuns() {
-    long[] through = new long[Shards.COUNT];
+    long[] through = new long[Shards.DEFAULT];
     through[0] = script.write(orders, 0);
     List<String> holders = script.table(orders).shards().getFirst().holders();
     Command release = new Command.Release(orders, through);

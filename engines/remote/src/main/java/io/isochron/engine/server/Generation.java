@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
  * @param token random, so that a backup of an earlier life never passes for this one
  */
 public record Generation(CopyId copy, long token) {
-  private static final Pattern NAME = Pattern.compile("t(\\d{1,9})_s(\\d\\d)_([0-9a-f]{16})");
+  private static final Pattern NAME = Pattern.compile("t(\\d{1,9})_s(\\d{2,4})_([0-9a-f]{16})");
 
   /** The inverse of {@link #toString}; empty for any other text. */
   public static Optional<Generation> parse(String name) {

@@ -3,7 +3,6 @@
 import {byId, el, legend, show, titled} from './dom.js';
 import {bytes, count, span, whole} from './words.js';
 
-const SHARDS = 64;
 const MOST_TABLES = 120;
 const ROOMY_TABLES = 6;
 const ENGINE_ORDER = ['row', 'column', 'memory', 'analytic'];
@@ -31,7 +30,7 @@ const copiesOf = (table, engine) => model.get(table)?.get(engine)?.flat() ?? [];
 
 /** A node that is down reports nothing, so its copies keep what this page last saw of them. */
 function remember(row, shard) {
-  const before = model.get(row.table_name)?.get(row.engine)?.[shard].find(it => it.node === row.node);
+  const before = model.get(row.table_name)?.get(row.engine)?.[shard]?.find(it => it.node === row.node);
   if (row.state !== 'down' || !before) return row;
   const wasBehind = before.state !== 'current' && before.state !== 'down';
   return {...row, state: wasBehind ? 'stranded' : 'down', applied_delta: before.applied_delta};
@@ -43,8 +42,12 @@ export function updateMap(next) {
   for (const row of next.shards) {
     if (!built.has(row.table_name)) built.set(row.table_name, new Map());
     const engines = built.get(row.table_name);
-    if (!engines.has(row.engine)) engines.set(row.engine, Array.from({length: SHARDS}, () => []));
-    for (const shard of row.shards.split(',')) engines.get(row.engine)[shard].push(remember(row, shard));
+    if (!engines.has(row.engine)) engines.set(row.engine, []);
+    const shards = engines.get(row.engine);
+    for (const shard of row.shards.split(',')) {
+      while (shards.length <= Number(shard)) shards.push([]);
+      shards[shard].push(remember(row, shard));
+    }
   }
   model = built;
   overview = next;
@@ -140,10 +143,10 @@ function drawCopies(cell, table, engine, roomy) {
   const shards = model.get(table)?.get(engine);
   cell.dataset.engine = engine;
   if (!shards) return cell.replaceChildren();
-  if (!cell.firstChild) {
+  if (cell.firstChild?.firstChild.children.length !== shards.length) {
     const strip = el('div', 'strip', ...shards.map(() => el('i')));
     strips.set(strip, {table, engine});
-    cell.append(el('div', 'copies', strip, el('span', 'word')));
+    cell.replaceChildren(el('div', 'copies', strip, el('span', 'word')));
   }
   const [strip, words] = cell.firstChild.children;
   shards.forEach((copies, shard) => {

@@ -54,7 +54,7 @@ public final class Resilience {
     room = new Room(sizes, state.nodes(), state.tables().values());
     Placement placement = new Placement(state.nodes(), domains);
     for (Table table : state.tables().values()) {
-      for (int shard = 0; shard < Shards.COUNT; shard++) {
+      for (int shard = 0; shard < table.shardCount(); shard++) {
         List<Node> holders = placement.nodes(table.shards().get(shard).holders());
         shards.add(new Placed(table, new CopyId(table.id(), shard), holders));
       }
@@ -157,9 +157,7 @@ public final class Resilience {
       List<Node> wanted =
           placement.nodes(
               placement.wanted(
-                  shard.id.table(),
-                  shard.table.copies(),
-                  present,
+                  shard.table, present,
                   loads,
                   it -> trial.fits(it, shard.id)));
       for (Node node : wanted) {

@@ -42,7 +42,7 @@ public final class Room {
       }
     }
     for (Table table : tables) {
-      for (int shard = 0; shard < Shards.COUNT; shard++) {
+      for (int shard = 0; shard < table.shardCount(); shard++) {
         CopyId id = new CopyId(table.id(), shard);
         for (String holder : table.shards().get(shard).holders()) {
           Node node = nodes.get(holder);

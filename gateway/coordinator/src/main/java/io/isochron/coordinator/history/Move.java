@@ -80,7 +80,7 @@ final class Move {
 
   private List<Integer> shards() {
     long since = step.isSnapshot() ? 0 : step.after();
-    return IntStream.range(0, Shards.COUNT)
+    return IntStream.range(0, table.shardCount())
         .filter(shard -> table.shards().get(shard).lastChange() > since)
         .boxed()
         .toList();
@@ -112,7 +112,7 @@ final class Move {
   ColdRange export() {
     List<Integer> shards = shards();
     List<Piece> pieces =
-        step.rows() / Shards.COUNT > pace.pieceRows()
+        step.rows() / table.shardCount() > pace.pieceRows()
             ? forEach(shards, "shards are cut into pieces", this::cut)
             : shards.stream().map(shard -> new Piece(shard, 0, KeyRange.ALL)).toList();
     // Taking the shards in turn keeps all the nodes at work.

@@ -1,5 +1,6 @@
 package io.isochron.coordinator.read;
 
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -128,11 +129,11 @@ public final class CachedReads {
   private static byte[] describe(Scan scan, Map<Integer, Vector> values, List<Integer> shards) {
     ByteSink out = new ByteSink(128);
     SCAN.write(scan.over(0, 0, false), out);
-    long shardBits = 0;
-    for (int shard : shards) {
-      shardBits |= 1L << shard;
-    }
-    out.writeSigned(shardBits);
+    BitSet asked = new BitSet();
+    shards.forEach(asked::set);
+    byte[] shardBits = asked.toByteArray();
+    out.writeUnsigned(shardBits.length);
+    out.write(shardBits);
     values.forEach(
         (column, value) -> {
           byte[] bytes = Backfill.valueOf(value);

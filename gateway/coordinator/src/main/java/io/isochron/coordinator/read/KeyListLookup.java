@@ -32,16 +32,18 @@ final class KeyListLookup {
   private final StoredRow[] rows;
 
   /** For each shard, the place in {@link #byShard} of its first key with no answer. */
-  private final int[] next = new int[Shards.COUNT];
+  private final int[] next;
 
   /** For each shard, the size of that key's row. */
-  private final int[] nextBytes = new int[Shards.COUNT];
+  private final int[] nextBytes;
 
   private KeyListLookup(BytesVector keys, Sharding sharding, Hold memory, Asker asker) {
     this.keys = keys;
     this.memory = memory;
     this.asker = asker;
     byShard = ByShard.of(keys, sharding);
+next = new int[sharding.count()];
+nextBytes = new int[sharding.count()];
     rows = new StoredRow[keys.size()];
     Arrays.setAll(next, byShard::start);
   }
@@ -53,7 +55,7 @@ final class KeyListLookup {
 
   private CompletableFuture<List<StoredRow>> askAll() {
     List<CompletableFuture<Done>> parts = new ArrayList<>();
-    for (int shard = 0; shard < Shards.COUNT; shard++) {
+    for (int shard = 0; shard < next.length; shard++) {
       if (next[shard] < byShard.end(shard)) {
         parts.add(ask(shard, ReplyRoom.LIGHT));
       }
@@ -63,7 +65,7 @@ final class KeyListLookup {
   }
 
   private CompletableFuture<List<StoredRow>> askTheRest() {
-    for (int shard = 0; shard < Shards.COUNT; shard++) {
+    for (int shard = 0; shard < next.length; shard++) {
       if (next[shard] < byShard.end(shard)) {
         long alike = (long) nextBytes[shard] * (byShard.end(shard) - next[shard]);
         int mostBytes = Math.clamp(alike, ReplyRoom.LIGHT.mostBytes(), ReadCalls.Lookup.MOST_BYTES);

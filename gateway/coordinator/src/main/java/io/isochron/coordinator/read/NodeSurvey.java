@@ -121,7 +121,7 @@ final class NodeSurvey {
     int needed = 0;
     for (Table table : state.tables().values()) {
       int wanted = Collections.frequency(table.copies(), absent.role());
-      for (int shard = 0; shard < Shards.COUNT; shard++) {
+      for (int shard = 0; shard < table.shardCount(); shard++) {
         if (table.shards().get(shard).holders().contains(absent.name())) {
           List<Node> others = Peers.holders(state, new CopyId(table.id(), shard));
           others.removeIf(it -> !it.up() || it.equals(absent));

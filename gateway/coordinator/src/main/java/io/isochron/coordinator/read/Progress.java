@@ -180,7 +180,7 @@ public final class Progress {
     Map<String, HealthCalls.Report> reports = reports(state);
     List<CopyStatus> copies = new ArrayList<>();
     for (Table table : state.tables().values()) {
-      for (int shard = 0; shard < Shards.COUNT; shard++) {
+      for (int shard = 0; shard < table.shardCount(); shard++) {
         for (Node node : Peers.holders(state, new CopyId(table.id(), shard))) {
           copies.add(status(state, table, shard, node, reports.get(node.name())));
         }
@@ -194,7 +194,7 @@ public final class Progress {
     List<CopyStatus> copies = new ArrayList<>();
     Node node = state.nodes().get(report.boot().node());
     for (Table table : state.tables().values()) {
-      for (int shard = 0; shard < Shards.COUNT; shard++) {
+      for (int shard = 0; shard < table.shardCount(); shard++) {
         if (node != null && table.shards().get(shard).holders().contains(node.name())) {
           copies.add(status(state, table, shard, node, report));
         }

@@ -58,8 +58,7 @@ final class RangeLookup {
   private final CompletableFuture<Optional<List<KeyedRow>>> result = new CompletableFuture<>();
 
   // Guarded by this.
-  private final List<List<KeyedRow>> rowsByShard =
-      new ArrayList<>(Collections.nCopies(Shards.COUNT, List.of()));
+  private final List<List<KeyedRow>> rowsByShard;
   private int unanswered;
   private long rows;
   private long bytes;
@@ -77,6 +76,7 @@ final class RangeLookup {
     this.table = table;
     this.scan = scan;
     this.served = served;
+rowsByShard = new ArrayList<>(Collections.nCopies(table.shardCount(), List.of()));
   }
 
   /** The rows by shard and then by key, or nothing if it gave up. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ReplyRoom(int mostBytes, @Nullable Hold payer) {
   /** Such replies arrive one to a connection at a time, which bounds them well enough. */
-  static final ReplyRoom LIGHT = new ReplyRoom(ReadCalls.Lookup.MOST_BYTES / Shards.COUNT, null);
+  static final ReplyRoom LIGHT = new ReplyRoom(ReadCalls.Lookup.MOST_BYTES / Shards.DEFAULT, null);
 
   /** A reply is held as it arrived and as it is decoded. */
   private static final int COPIES = 2;

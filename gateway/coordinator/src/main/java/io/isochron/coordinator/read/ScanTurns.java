@@ -1,5 +1,6 @@
 package io.isochron.coordinator.read;
 
+import io.isochron.core.batch.Shards;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
@@ -31,12 +32,18 @@ public final class ScanTurns {
     turns = new Turns(Math.clamp(bytes / ShardScan.TABLE_BYTES, LEAST_TURNS, MOST_TURNS));
   }
 
-  /** One statement's read of one table. */
+  /** One statement's read of one table. It takes a turn for each 64 of the table's shards. */
   public final class Reader {
+    private final int weight;
+
     // Guarded by this.
     private boolean admitted;
     private boolean hasTurn;
     private int unanswered;
+
+    public Reader(int shards) {
+      weight = Math.ceilDiv(shards, Shards.DEFAULT);
+    }
 
     /**
      * Starts a shard's scan. The first waits for a turn for as long as the line moves.
@@ -49,7 +56,7 @@ public final class ScanTurns {
         Duration patience,
         UnaryOperator<CompletableFuture<Done>> cancellable) {
       if (join()) {
-        await(patience.compareTo(LEAST_PATIENCE) < 0 ? LEAST_PATIENCE : patience, cancellable);
+        await(weight, patience.compareTo(LEAST_PATIENCE) < 0 ? LEAST_PATIENCE : patience, cancellable);
         synchronized (this) {
           hasTurn = true;
         }
@@ -80,13 +87,13 @@ public final class ScanTurns {
         hasTurn &= !last;
       }
       if (last) {
-        turns.giveBack();
+        turns.giveBack(weight);
       }
     }
   }
 
-  private void await(Duration patience, UnaryOperator<CompletableFuture<Done>> cancellable) {
-    CompletableFuture<Done> turn = turns.take();
+  private void await(int weight, Duration patience, UnaryOperator<CompletableFuture<Done>> cancellable) {
+    CompletableFuture<Done> turn = turns.take(weight);
     try {
       CompletableFuture<Done> wait = turn.isDone() ? turn : cancellable.apply(turn);
       for (long ended = turns.ended();
@@ -99,7 +106,7 @@ public final class ScanTurns {
       }
       Futures.join(wait);
     } catch (RuntimeException e) {
-      turns.abandon(turn);
+      turns.abandon(turn, weight);
       throw e;
     }
   }

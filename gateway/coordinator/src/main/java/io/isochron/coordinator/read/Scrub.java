@@ -58,8 +58,12 @@ public final class Scrub {
     List<Table> tables = List.copyOf(state.tables().values());
     if (!tables.isEmpty()) {
       long began = peers.scheduler().nanoTime();
-      int place = Math.floorMod(turn++, tables.size() * Shards.COUNT);
-      compare(state, tables.get(place / Shards.COUNT), place % Shards.COUNT);
+      int place = Math.floorMod(turn++, tables.stream().mapToInt(Table::shardCount).sum());
+      int table = 0;
+      while (place >= tables.get(table).shardCount()) {
+        place -= tables.get(table++).shardCount();
+      }
+      compare(state, tables.get(table), place);
       peers.scheduler().sleep(Duration.ofNanos((peers.scheduler().nanoTime() - began) * DUTY));
     }
   }

@@ -44,6 +44,7 @@ final class InlineRows {
   private long rows;
   private long bytes;
   private int columns;
+  private int shards;
   private boolean spilled;
 
   InlineRows(SendBudget couriers) {
@@ -60,6 +61,7 @@ final class InlineRows {
       rows += changes.rows();
       bytes += changes.byteSize();
       columns = Math.max(columns, changes.columns());
+shards = Math.max(shards, changes.shardCount());
     }
     return fits;
   }
@@ -87,7 +89,7 @@ final class InlineRows {
 
   /** What it holds, for a commit to carry; or null if that is too much. */
   @Nullable List<Command.Rows> forCommit(CatalogState state) {
-    long size = bytes + Math.min(rows, Shards.COUNT) * columns * COLUMN_BYTES;
+    long size = bytes + Math.min(rows, shards) * columns * COLUMN_BYTES;
     List<StagedChunk> chunks =
         size <= mostBytes / 8
                 && size * state.nodes().size() <= BROADCAST_BYTES

@@ -87,7 +87,8 @@ public final class ShardedBatch {
   private static final int LEAST_POOLED_BYTES = 256 << 10;
 
   // About what the objects take, apart from the values.
-  private static final int BATCH_BYTES = 512;
+  private static final int BATCH_BYTES = 256;
+  private static final int SHARD_BYTES = Integer.BYTES + Short.BYTES;
   private static final int COLUMN_BYTES = 48;
 
   private static final BufferPool<Reordering> REORDERINGS =
@@ -102,8 +103,8 @@ public final class ShardedBatch {
 
   private final Column[] columns;
 
-  /** A bit for each shard that has rows. */
-  private long shards;
+  /** For each shard that has rows, its place among those. */
+  private short[] ranks = {};
 
   // For each of those shards; the first has one more place, for the end.
   private int[] firstWords = {};
@@ -131,6 +132,7 @@ public final class ShardedBatch {
       deal(changes.vectors(), byShard, reordering);
     }
     memoryBytes += room.byteSize() + BATCH_BYTES + (long) COLUMN_BYTES * ids.length;
+memoryBytes += (long) SHARD_BYTES * shardCount();
   }
 
   /**
@@ -162,9 +164,10 @@ public final class ShardedBatch {
   }
 
   private void deal(Vector[] vectors, ByShard byShard, Reordering reordering) {
-    int[] touched = IntStream.range(0, Shards.COUNT).filter(shard -> rowsOf(shard) > 0).toArray();
-    for (int shard : touched) {
-      shards |= 1L << shard;
+    int[] touched = IntStream.range(0, shardCount()).filter(shard -> rowsOf(shard) > 0).toArray();
+    ranks = new short[shardCount()];
+    for (short rank = 0; rank < touched.length; rank++) {
+      ranks[touched[rank]] = rank;
     }
     shardBytes = new long[touched.length];
     firstWords = place(touched, byShard.rows(), reordering);
@@ -329,12 +332,12 @@ public final class ShardedBatch {
 
   /** The memory that a shard's rows take once they are collected. */
   long memoryBytesOf(int shard) {
-    return rowsOf(shard) == 0 ? 0 : shardBytes[rank(shard)];
+    return rowsOf(shard) == 0 ? 0 : shardBytes[ranks[shard]];
   }
 
-  /** The shards that have rows in any of these. */
+  /** The shards that have rows in any of these, which are of one table. */
   static int[] shardsOf(List<ShardedBatch> batches) {
-    return IntStream.range(0, Shards.COUNT)
+    return IntStream.range(0, batches.getFirst().shardCount())
         .filter(shard -> batches.stream().anyMatch(batch -> batch.rowsOf(shard) > 0))
         .toArray();
   }
@@ -343,9 +346,8 @@ public final class ShardedBatch {
     return starts[shard + 1] - starts[shard];
   }
 
-  /** A shard's place among those that have rows. */
-  private int rank(int shard) {
-    return Long.bitCount(shards & ((1L << shard) - 1));
+  int shardCount() {
+    return starts.length - 1;
   }
 
   /**
@@ -353,7 +355,7 @@ public final class ShardedBatch {
    */
   void collect(int place, int shard, Vector into) {
     Column column = columns[place];
-    int span = 2 * (rank(shard) * columns.length + place);
+    int span = 2 * (ranks[shard] * columns.length + place);
     int from = spans[span];
     int count = spans[span + 1];
     if (!(into instanceof LongVector numbers)) {
@@ -383,7 +385,7 @@ public final class ShardedBatch {
    * firstRow} on. Returns the next value's number.
    */
   int markValues(int place, int shard, int firstRow, int value, Reordering reordering) {
-    int first = firstWord(rank(shard), columns[place].group);
+    int first = firstWord(ranks[shard], columns[place].group);
     int next = value;
     for (int word = 0; word < Reordering.words(rowsOf(shard)); word++) {
       next = reordering.markValues(present[first + word], firstRow + word * Long.SIZE, next);

@@ -81,7 +81,7 @@ final class Stager {
   private final boolean isRemote;
   private long flushedBytes;
   private long gatheredBytes;
-  private final long[] shardBytes = new long[Shards.COUNT];
+  private long[] shardBytes = {};
 
   /** What the last flush's rows packed to, as a share of their size. At first, the worst. */
   private volatile double packedShare = 1;
@@ -141,8 +141,11 @@ final class Stager {
    */
   private long count(ShardedBatch changes, int sign) {
     gatheredBytes += sign * changes.memoryBytes();
+    if (shardBytes.length < changes.shardCount()) {
+shardBytes = Arrays.copyOf(shardBytes, changes.shardCount());
+}
     long largestShard = 0;
-    for (int shard = 0; shard < Shards.COUNT; shard++) {
+    for (int shard = 0; shard < changes.shardCount(); shard++) {
       shardBytes[shard] += sign * changes.memoryBytesOf(shard);
       largestShard = Math.max(largestShard, shardBytes[shard]);
     }

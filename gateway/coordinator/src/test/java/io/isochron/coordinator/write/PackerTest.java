@@ -44,14 +44,14 @@ class PackerTest {
               .toList();
       Sharding sharding =
           keyShape == 0 && random.nextBoolean()
-              ? new Sharding(new int[] {7})
-              : Sharding.BY_WHOLE_KEY;
+              ? new Sharding(new int[] {7}, Shards.DEFAULT)
+              : Sharding.DEFAULT;
       List<ShardedBatch> sharded =
           batches.stream().map(it -> ShardedBatch.of(it, sharding, spares)).toList();
       Batch all = Batch.concat(batches);
       List<TreeMap<byte[], Integer>> lastRows =
           Stream.generate(() -> new TreeMap<byte[], Integer>(Arrays::compareUnsigned))
-              .limit(Shards.COUNT)
+              .limit(Shards.DEFAULT)
               .toList();
       for (int row = 0; row < all.rows(); row++) {
         lastRows.get(sharding.of(all.keys(), row)).put(all.keys().get(row), row);

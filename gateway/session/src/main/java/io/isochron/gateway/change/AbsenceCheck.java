@@ -96,7 +96,7 @@ final class AbsenceCheck {
     AtomicInteger first = new AtomicInteger(keys.size());
     Futures.inParallel(
         scheduler,
-        IntStream.range(0, Shards.COUNT)
+        IntStream.range(0, table.table().shardCount())
             .filter(shard -> byShard.start(shard) < byShard.end(shard))
             .boxed()
             .toList(),

@@ -218,7 +218,7 @@ public final class Alterations {
     Scan keys = Scan.at(delta, ColumnIds.KEY).inOrder();
     try (StagedRows staged =
         session.transaction().hasOwnChanges(table.id()) ? session.stagedRows(table) : null) {
-      for (int shard = 0; shard < Shards.COUNT; shard++) {
+      for (int shard = 0; shard < table.shardCount(); shard++) {
         try (BatchCursor rows =
             staged == null
                 ? committed.rows(shard, keys)
@@ -247,9 +247,11 @@ public final class Alterations {
     List<String> named = new ArrayList<>(reset);
     named.addAll(set.keySet());
     Definitions.requireKnown(named);
-    if (named.contains(Definitions.SHARD_BY_OPTION)) {
+    for (String fixed : List.of(Definitions.SHARDS_OPTION, Definitions.SHARD_BY_OPTION)) {
+    if (named.contains(fixed)) {
       throw SqlState.NOT_SUPPORTED.error(
-          "shard_by cannot be changed; create another table, and copy the rows into it");
+          fixed + " cannot be changed; create another table, and copy the rows into it");
+}
     }
     named.remove(Definitions.FILLFACTOR_OPTION);
     boolean anyPolicy = named.removeAll(HistoryStatements.POLICIES);

@@ -1,5 +1,6 @@
 package io.isochron.gateway.change;
 
+import io.isochron.core.batch.Shards;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
@@ -42,6 +43,7 @@ import java.util.Set;
 public final class Definitions {
   private static final String ENGINES_OPTION = "engines";
   static final String SHARD_BY_OPTION = "shard_by";
+  static final String SHARDS_OPTION = "shards";
 
   /** It tunes PostgreSQL's pages, and has no effect here. */
   static final String FILLFACTOR_OPTION = "fillfactor";
@@ -162,7 +164,7 @@ public final class Definitions {
     ConstraintDefinition.PrimaryKey key = statement.key();
     List<String> names = key == null ? List.of() : key.columns();
     List<Integer> ids = names.stream().map(name -> requireNonNull(columns.get(name)).id()).toList();
-    Schema schema = new Schema(List.copyOf(columns.values()), ids, shardBy(statement, names));
+    Schema schema = new Schema(List.copyOf(columns.values()), ids, shardBy(statement, names)).withShards(shards(statement.options()));
     if (key == null) {
       return Rebuild.withHiddenKey(schema, columns.size());
     }
@@ -174,6 +176,15 @@ public final class Definitions {
           state, Namespace.storedName(state.access().schemaOf(table), name));
     }
     return schema.withConstraints(List.of(new Constraint.PrimaryKey(name, ids)));
+  }
+
+  private static int shards(Map<String, String> options) {
+    String given = options.getOrDefault(SHARDS_OPTION, Integer.toString(Shards.DEFAULT)).strip();
+    if (!given.matches("[0-9]{1,9}") || !Shards.isValidCount(Integer.parseInt(given))) {
+      throw SqlState.INVALID_PARAMETER.error(
+          "shards must be a power of two from 1 to %d, not \"%s\"".formatted(Shards.MOST, given));
+    }
+    return Integer.parseInt(given);
   }
 
   private static int shardBy(Statement.CreateTable statement, List<String> key) {
@@ -196,13 +207,13 @@ public final class Definitions {
   static void requireKnown(Collection<String> options) {
     for (String option : options) {
       if (!option.equals(ENGINES_OPTION)
-          && !option.equals(SHARD_BY_OPTION)
+          && !option.equals(SHARDS_OPTION) && !option.equals(SHARD_BY_OPTION)
           && !option.equals(FILLFACTOR_OPTION)
           && !HistoryStatements.POLICIES.contains(option)) {
         throw SqlState.INVALID_PARAMETER.error(
             "unrecognized parameter \""
                 + option
-                + "\"; a table takes \"engines\", \"shard_by\", \"hot_history\", \"retain_history\" and \"keep_between_tags\"");
+                + "\"; a table takes \"engines\", \"shards\", \"shard_by\", \"hot_history\", \"retain_history\" and \"keep_between_tags\"");
       }
     }
   }

@@ -176,7 +176,7 @@ final class PatchWriter {
 
   private void fill(List<Part> parts) {
     List<Integer> shards =
-        IntStream.range(0, Shards.COUNT)
+        IntStream.range(0, committed.table().shardCount())
             .filter(shard -> parts.stream().anyMatch(part -> part.rowsOf(shard) > 0))
             .boxed()
             .toList();

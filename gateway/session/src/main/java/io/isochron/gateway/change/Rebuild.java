@@ -47,7 +47,7 @@ final class Rebuild {
             List.of(key.id()),
             0,
             schema.defaults(),
-            others)
+            others, schema.shards())
         .withDefault(
             key,
             null,
@@ -73,7 +73,7 @@ final class Rebuild {
         Stream.concat(old.constraints().stream(), Stream.of(key)).toList();
     run(
         held,
-        new Schema(columns, key.columns(), 0, old.defaults(), constraints).withColumns(columns),
+        new Schema(columns, key.columns(), 0, old.defaults(), constraints, old.shards()).withColumns(columns),
         Map.of(),
         false);
   }

@@ -218,7 +218,7 @@ public final class Undo {
     requireNoneReplaced(history.table(), then, after);
     int[] kept = ColumnIds.union(then.valueIds(), ColumnIds.KEY, ColumnIds.OP);
     ChangeLayout layout = writer.layout(sharedColumns(history.table().schema(), then));
-    for (int shard = 0; shard < Shards.COUNT; shard++) {
+    for (int shard = 0; shard < history.table().shardCount(); shard++) {
       if (history.table().shards().get(shard).neededFor(through) > after) {
         stage(
             new Part(history, shard, through),

@@ -263,7 +263,7 @@ public final class Queries {
                     table.schemaAt(delta),
                     TableRef.Period.AS_OF_DELTA,
                     List.of(Expr.Literal.of(DataType.BIGINT, delta)))));
-    TableCheck check = new TableCheck();
+    TableCheck check = new TableCheck(table.shardCount());
     Map<String, CompletableFuture<Map<Integer, TableCheck.Totals>>> sums = new LinkedHashMap<>();
     snapshot.noteRead();
     try (var _ = session.cluster().reads().holdHistory(Stream.of(table))) {

@@ -89,7 +89,7 @@ enum SysView {
       TEXT,
       INTEGER),
   TABLES(
-      "table_name engines last_delta oldest_hot_delta oldest_delta table_id hot_history retain_history cold_files cold_rows cold_bytes damaged_cold_files shard_by created_delta cold_periods keep_between_tags",
+      "table_name engines last_delta oldest_hot_delta oldest_delta table_id hot_history retain_history cold_files cold_rows cold_bytes damaged_cold_files shard_by created_delta cold_periods keep_between_tags shards",
       TEXT,
       TEXT,
       BIGINT,
@@ -105,7 +105,7 @@ enum SysView {
       TEXT,
       BIGINT,
       BIGINT,
-      BOOLEAN),
+      BOOLEAN, INTEGER),
   COLD_FILES(
       "table_name table_id file shard after_delta through_delta row_count bytes damaged",
       TEXT,
@@ -430,7 +430,7 @@ enum SysView {
         String.join(",", table.schema().shardColumns().stream().map(Column::name).toList()),
         table.createdAt(),
         (long) history.snapshots().size(),
-        !history.passesTags());
+        !history.passesTags(), table.shardCount());
   }
 
   private static List<@Nullable Object> row(Progress.CopyStatus copy) {

@@ -70,7 +70,7 @@ public record TableAccess(
         last,
         options,
         answerers,
-        session.cluster().scanTurns().new Reader());
+        session.cluster().scanTurns().new Reader(table.shardCount()));
   }
 
   /** Whether the table is yet to be created, so that no node has it and it is empty. */

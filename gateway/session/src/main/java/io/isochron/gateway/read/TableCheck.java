@@ -35,6 +35,12 @@ final class TableCheck {
 
   private final Map<String, Map<Integer, Totals>> engines = new LinkedHashMap<>();
 
+  private final int shardCount;
+
+  TableCheck(int shardCount) {
+    this.shardCount = shardCount;
+  }
+
   /** Reads an engine's answer to {@code Checksums.ofShards}. */
   static Map<Integer, Totals> byShard(RowCursor shards) {
     Map<Integer, Totals> totals = new HashMap<>();
@@ -61,7 +67,7 @@ final class TableCheck {
         (engine, shards) -> {
           Totals sum = shards.values().stream().reduce(Totals.EMPTY, Totals::plus);
           boolean agrees =
-              IntStream.range(0, Shards.COUNT).allMatch(shard -> majority(shard).contains(engine));
+              IntStream.range(0, shardCount).allMatch(shard -> majority(shard).contains(engine));
           rows.add(Cells.row(engine, delta, sum.rows, "%032x".formatted(sum.checksum), agrees));
         });
     return rows;
@@ -69,7 +75,7 @@ final class TableCheck {
 
   /** The shards on which the engines differ. */
   List<Integer> disputed() {
-    return IntStream.range(0, Shards.COUNT)
+    return IntStream.range(0, shardCount)
         .filter(shard -> camps(shard).size() > 1)
         .boxed()
         .toList();
@@ -78,7 +84,7 @@ final class TableCheck {
   /** Names the shards on which the engines differ, and who is the odd one out; null if none. */
   @Nullable IsochronException warning(String table) {
     Map<String, List<Integer>> findings = new LinkedHashMap<>();
-    for (int shard = 0; shard < Shards.COUNT; shard++) {
+    for (int shard = 0; shard < shardCount; shard++) {
       List<String> majority = majority(shard);
       List<String> odd = engines.keySet().stream().filter(it -> !majority.contains(it)).toList();
       if (!odd.isEmpty()) {

@@ -20,8 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     here, and cannot be read.
  */
 public record CatalogView(CatalogState committed, CatalogState state) {
-  private static final List<Shard> UNHELD =
-      Collections.nCopies(Shards.COUNT, new Shard(List.of(), 0, List.of()));
+  private static final Shard UNHELD = new Shard(List.of(), 0, List.of());
 
   /** For a transaction that has defined nothing. */
   public static CatalogView of(CatalogState state) {
@@ -60,7 +59,7 @@ public record CatalogView(CatalogState committed, CatalogState state) {
         new Table.Columns(delta, table.schema(), table.schemas().getLast().backfills());
     return stored != null
         ? stored.withColumns(columns)
-        : table.withOnlyColumns(columns).withIndexes(List.of()).withShards(UNHELD);
+        : table.withOnlyColumns(columns).withIndexes(List.of()).withShards(Collections.nCopies(table.shardCount(), UNHELD));
   }
 
   /** A tag's delta. That of the transaction itself is known only once it has committed. */

@@ -16,7 +16,7 @@ class TableCheckTest {
           .map(type -> new ResultColumn("", type))
           .toList();
 
-  private final TableCheck check = new TableCheck();
+  private final TableCheck check = new TableCheck(64);
 
   @Test
   void eachShardHasItsOwnOddOneOut() {

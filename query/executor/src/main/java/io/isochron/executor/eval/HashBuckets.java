@@ -14,7 +14,7 @@ import java.util.List;
 
 /** Evaluates an {@link Expr.InBuckets}. */
 final class HashBuckets {
-  private static final Sharding AS_KEYS = Sharding.BY_WHOLE_KEY;
+  private static final Sharding AS_KEYS = Sharding.byWholeKey(Expr.InBuckets.COUNT);
 
   private HashBuckets() {}
 

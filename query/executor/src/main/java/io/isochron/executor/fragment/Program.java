@@ -50,19 +50,19 @@ public record Program(
 
   /** The bytes for each shard. */
   public IntFunction<byte[]> encoder() {
-    ByteSink out = HEADER.begin(0);
-    int placeOfShard = out.extend(1);
-    CODEC.write(this, out);
+    ByteSink body = new ByteSink();
+    CODEC.write(this, body);
     return shard -> {
-      byte[] bytes = out.toArray();
-      bytes[placeOfShard] = (byte) shard;
-      return bytes;
+      ByteSink out = HEADER.begin(body.size() + Short.BYTES);
+      out.writeUnsigned(shard);
+      out.write(body.array(), 0, body.size());
+      return out.toArray();
     };
   }
 
   static Program decode(byte[] bytes) {
     ByteSource in = HEADER.open(bytes);
-    in.skip(1); // The shard.
+    var _ = in.readUnsigned(); // The shard.
     return CODEC.read(in);
   }
 
@@ -71,7 +71,7 @@ public record Program(
     BatchCursor rows = source.onClose(memory::close);
     try {
       ByteSource in = HEADER.open(bytes);
-      int shard = in.readByte();
+      int shard = (int) in.readUnsigned();
       return new ShardRun(CODEC.read(in), shard, rows, memory, bytes.length, check).pages();
     } catch (IsochronException e) {
       rows.close();

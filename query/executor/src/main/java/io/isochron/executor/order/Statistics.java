@@ -28,8 +28,6 @@ import java.util.stream.IntStream;
 public final class Statistics {
   private static final int SAMPLE_ROWS = 20_000;
 
-  /** A table with fewer rows in a shard is about small enough to be the sample itself. */
-  private static final int LEAST_ROWS = SAMPLE_ROWS / Shards.COUNT;
 
   /** The rows, and the distinct values of each key that was asked about. */
   record Estimate(double rows, List<Double> distinct) {}
@@ -43,7 +41,7 @@ public final class Statistics {
 
   /** Going by the first shard alone, which counts as having at least one. */
   public double rows(Pipeline table) {
-    return (double) Shards.COUNT * Math.max(1, count(table.inShards(0, 1)));
+    return (double) table.shardCount() * Math.max(1, count(table.inShards(0, 1)));
   }
 
   /** Of an expression over the pipeline's output. */
@@ -56,7 +54,8 @@ public final class Statistics {
     List<Expr> values = keys.stream().flatMap(List::stream).toList();
     Pipeline read = table.inShards(0, 1);
     List<Rows> sample = sample(read, values);
-    boolean isOfOneShard = count(sample) >= LEAST_ROWS;
+    // A table with fewer rows in a shard is about small enough to be the sample itself.
+    boolean isOfOneShard = count(sample) >= SAMPLE_ROWS / table.shardCount();
     if (!isOfOneShard) {
       read = table;
       sample = sample(read, values);
@@ -67,11 +66,11 @@ public final class Statistics {
     for (List<Expr> key : keys) {
       // Where the key decides the shard, each shard has values of its own.
       boolean isLocal = isOfOneShard && table.sharesShard(key, table, key);
-      double among = isOfOneShard && !isLocal ? Shards.COUNT * rows : rows;
-      distinct.add((isLocal ? Shards.COUNT : 1) * distinct(sample, from, key, among));
+      double among = isOfOneShard && !isLocal ? table.shardCount() * rows : rows;
+      distinct.add((isLocal ? table.shardCount() : 1) * distinct(sample, from, key, among));
       from += key.size();
     }
-    return new Estimate(isOfOneShard ? Shards.COUNT * rows : rows, distinct);
+    return new Estimate(isOfOneShard ? table.shardCount() * rows : rows, distinct);
   }
 
   /** Of the first rows in key order. */

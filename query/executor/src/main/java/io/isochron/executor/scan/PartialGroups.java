@@ -26,7 +26,7 @@ public record PartialGroups(Parts partial, Parts raw, boolean hasRaw) {
     try {
       int shard = 0;
       try (Parts shards = scans.byShard()) {
-        for (; shard < Shards.COUNT; shard++) {
+        for (; shard < scans.shardCount(); shard++) {
           List<Rows> batches = groupsOf(shards.open(shard, task));
           if (batches == null) {
             break;
@@ -36,8 +36,8 @@ public record PartialGroups(Parts partial, Parts raw, boolean hasRaw) {
       }
       return new PartialGroups(
           partial.drainParts(task).onClose(store::close),
-          shard == Shards.COUNT ? Parts.none() : scans.withoutWork(shard).byShard(),
-          shard < Shards.COUNT);
+          shard == scans.shardCount() ? Parts.none() : scans.withoutWork(shard).byShard(),
+          shard < scans.shardCount());
     } catch (RuntimeException e) {
       store.close();
       throw e;

@@ -123,12 +123,12 @@ public record Pipeline(Plan.TableScan scan, List<Expr> conditions, List<Expr> co
 
   /**
    * Whether rows of two pipelines that agree on these pairs of expressions have the same bytes in
-   * the columns that decide their shard.
+   * the columns that decide their shard, among as many shards.
    */
   public boolean sharesShard(List<Expr> mine, Pipeline other, List<Expr> theirs) {
     List<Column> key = scan.table().schema().shardColumns();
     List<Column> otherKey = other.scan.table().schema().shardColumns();
-    return key.size() == otherKey.size()
+    return shardCount() == other.shardCount() && key.size() == otherKey.size()
         && IntStream.range(0, key.size())
             .allMatch(
                 part ->
@@ -139,6 +139,10 @@ public record Pipeline(Plan.TableScan scan, List<Expr> conditions, List<Expr> co
                                     gives(mine.get(i), ScanColumn.of(key.get(part)))
                                         && other.gives(
                                             theirs.get(i), ScanColumn.of(otherKey.get(part)))));
+  }
+
+  public int shardCount() {
+    return scan.table().schema().shards();
   }
 
   private boolean gives(Expr expr, ScanColumn column) {

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One program, to be run over some shards of a table. */
-record ShardScans(OpenTable table, Scan scan, Program program, List<Integer> shards) {
+record ShardScans(OpenTable table, Scan scan, Program program, List<Integer> shards, int shardCount) {
   /** In the order of their first column, which is then the key. */
   RowCursor byKey(Task task) {
     List<PageCursor> pages = start();
@@ -42,7 +42,7 @@ record ShardScans(OpenTable table, Scan scan, Program program, List<Integer> sha
   Parts byShard() {
     List<PageCursor> pages = start();
     return Parts.light(
-            Shards.COUNT,
+            shardCount,
             (shard, task) -> {
               int position = Collections.binarySearch(shards, shard);
               return position < 0 ? () -> null : orError(shard, pages.get(position), task);
@@ -73,7 +73,7 @@ record ShardScans(OpenTable table, Scan scan, Program program, List<Integer> sha
             List.of(),
             new Work.Pass(columns, Work.ALL),
             program.zone());
-    return new ShardScans(table, ordered(), plain, shards);
+    return new ShardScans(table, ordered(), plain, shards, shardCount);
   }
 
   /** The scans of the shards from one on, giving the columns of their work without doing it. */
@@ -82,7 +82,7 @@ record ShardScans(OpenTable table, Scan scan, Program program, List<Integer> sha
         table,
         ordered(),
         program.rowByRow(),
-        shards.stream().filter(shard -> shard >= firstShard).toList());
+        shards.stream().filter(shard -> shard >= firstShard).toList(), shardCount);
   }
 
   private List<PageCursor> start() {

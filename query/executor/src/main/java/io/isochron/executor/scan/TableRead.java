@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The way to the rows of one pipeline, with some work done on them. Thread-safe. */
 public final class TableRead {
-  private static final List<Integer> ALL_SHARDS = IntStream.range(0, Shards.COUNT).boxed().toList();
+  private static final List<Integer> ALL_SHARDS = IntStream.range(0, Shards.MOST).boxed().toList();
 
   private static final int SMALL_PROGRAM_BYTES = 16 << 10;
   private static final String COPIES = "the copies of a query";
@@ -198,7 +198,7 @@ public final class TableRead {
 
   /** Starts a read whose work is to group. The groups of all shards may take {@code bytes}. */
   public PartialGroups openGroups(QueryContext context, Task task, long bytes) {
-    return switch (source(context, task, bytes / Shards.COUNT, false)) {
+    return switch (source(context, task, bytes / sharding.count(), false)) {
       case AtHand(RowCursor columns) ->
           new PartialGroups(
               Parts.of(work.over(columns, task.evaluators(), task.memory())), Parts.none(), false);
@@ -311,7 +311,7 @@ public final class TableRead {
             limited.map(it -> bind(it, evaluators)),
             context.timeZone().getId());
 
-    return new ShardScans(open, scan, program, shards(ranges, scan.keys(), evaluators));
+    return new ShardScans(open, scan, program, shards(ranges, scan.keys(), evaluators), sharding.count());
   }
 
   /** Replaces what only the gateway knows with its value, or with the error that it gives. */
@@ -345,7 +345,7 @@ public final class TableRead {
   /** The shards that may hold a wanted row, ascending. */
   private List<Integer> shards(Ranges ranges, KeyRange keys, Evaluators evaluators) {
     List<Integer> shards =
-        ranges.fixedColumns() >= shardColumns ? List.of(sharding.of(keys.from())) : ALL_SHARDS;
+        ranges.fixedColumns() >= shardColumns ? List.of(sharding.of(keys.from())) : ALL_SHARDS.subList(0, sharding.count());
     if (onShard.isEmpty()) {
       return shards;
     }

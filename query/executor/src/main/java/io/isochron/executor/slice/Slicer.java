@@ -173,7 +173,7 @@ public final class Slicer {
   }
 
   private Optional<Cut> byShards(Pipeline table) {
-    int each = Shards.COUNT / Expr.InBuckets.COUNT;
+    int each = table.shardCount() / Expr.InBuckets.COUNT;
     Function<Cut.Buckets, Plan> slice =
         it -> table.inShards(each * it.from(), each * it.to()).toPlan();
     return each == 0 ? Optional.empty() : Optional.of(new Cut(slice, rows(table), 0, 0));

@@ -95,9 +95,9 @@ public final class Copies {
 
   /** Waits until every copy that is placed here can answer at a delta without the stage. */
   public boolean awaitApplied(long delta, Deadline deadline) {
-    for (int table : context.catalog().state().tables().keySet()) {
-      for (int shard = 0; shard < Shards.COUNT; shard++) {
-        CopyId id = new CopyId(table, shard);
+    for (Table table : context.catalog().state().tables().values()) {
+      for (int shard = 0; shard < table.shardCount(); shard++) {
+        CopyId id = new CopyId(table.id(), shard);
         if (!hasApplied(id, delta) && !advanced.await(() -> hasApplied(id, delta), deadline)) {
           return false;
         }
@@ -189,7 +189,7 @@ public final class Copies {
 
   @SuppressWarnings("ReferenceEquality") // What an entry leaves alone stays the same object.
   private void wakeChanged(@Nullable Table before, Table table) {
-    for (int number = 0; before != table && number < Shards.COUNT; number++) {
+    for (int number = 0; before != table && number < table.shardCount(); number++) {
       CopyId id = new CopyId(table.id(), number);
       Shard shard = table.shards().get(number);
       if (before != null && before.droppable(number) != table.droppable(number)) {

@@ -101,7 +101,7 @@ final class RangeServer {
     CatalogState state = catalog.state();
     if (state.index() < request.entry()) {
       catalog.hurry();
-      return Shards.COUNT;
+      return Shards.MOST;
     }
     Table table = state.tables().get(request.table());
     return table == null ? 0 : copies.lackingIndexes(table);

@@ -40,7 +40,7 @@ final class ShardViews {
   /** A read of stages on disk is slow, and must not take every thread that commits sync on. */
   private final Semaphore diskTurns = new Semaphore(2, true);
 
-  private final Semaphore diskQueue = new Semaphore(4 * Shards.COUNT);
+  private final Semaphore diskQueue = new Semaphore(4 * Shards.DEFAULT);
 
   ShardViews(Catalog catalog, Scheduler scheduler, Stages stages) {
     this.catalog = catalog;

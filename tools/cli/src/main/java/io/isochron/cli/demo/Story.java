@@ -135,18 +135,18 @@ final class Story {
     ProcessHandle victim =
         ProcessHandle.of(requireNonNull(cluster.pids().get(VICTIM))).orElseThrow();
     Progress last =
-        watch(table, delta, now -> now.count(ENGINE, ShardState.APPLIED) >= Shards.COUNT / 2 - 1);
+        watch(table, delta, now -> now.count(ENGINE, ShardState.APPLIED) >= Shards.DEFAULT / 2 - 1);
     victim.destroyForcibly();
     cluster.kill(VICTIM);
     int applied = last.count(ENGINE, ShardState.APPLIED);
-    if (applied > Shards.COUNT * 3 / 4) {
+    if (applied > Shards.DEFAULT * 3 / 4) {
       throw SqlState.UNAVAILABLE.error(
           "the moment was missed: %s had applied %d shards; try again on a less busy machine"
               .formatted(VICTIM, applied));
     }
     display.step(
         "kill -9 %d: %s dies with delta %d in %d of its %d shards.",
-        victim.pid(), VICTIM, delta, applied, Shards.COUNT);
+        victim.pid(), VICTIM, delta, applied, Shards.DEFAULT);
   }
 
   private long load(ConnectionSettings settings) throws SQLException {

@@ -53,7 +53,7 @@ public final class ShipmentsTable implements AutoCloseable {
     }
 
     public boolean isApplied(String engine) {
-      return count(engine, ShardState.APPLIED) == Shards.COUNT;
+      return count(engine, ShardState.APPLIED) == Shards.DEFAULT;
     }
 
     public boolean isAppliedEverywhere() {
@@ -104,7 +104,7 @@ public final class ShipmentsTable implements AutoCloseable {
                 ? ShardState.DOWN
                 : copies.getLong(3) >= delta ? ShardState.APPLIED : ShardState.BEHIND;
         ShardState[] shards =
-            states.computeIfAbsent(copies.getString(1), _ -> new ShardState[Shards.COUNT]);
+            states.computeIfAbsent(copies.getString(1), _ -> new ShardState[Shards.DEFAULT]);
         int shard = copies.getInt(2);
         if (shards[shard] == null || state.compareTo(shards[shard]) > 0) {
           shards[shard] = state;

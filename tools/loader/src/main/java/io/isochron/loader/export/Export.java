@@ -9,7 +9,7 @@ import io.isochron.client.wire.Connections;
 import io.isochron.client.wire.Login;
 import io.isochron.client.wire.Retries;
 import io.isochron.client.wire.ServerError;
-import io.isochron.client.wire.ShardRange;
+import io.isochron.client.wire.ShardShare;
 import io.isochron.client.wire.WireConnection;
 import io.isochron.client.wire.WireConnection.Field;
 import io.isochron.client.wire.WorkerGroup;
@@ -35,6 +35,8 @@ import java.util.Locale;
  */
 public record Export(
     String table, String delta, Format format, int streams, boolean forSpreadsheet) {
+  public static final int MOST_STREAMS = 64;
+
   public Export {
     if (forSpreadsheet && format == Format.PARQUET) {
       throw SqlState.INVALID_PARAMETER.error("--spreadsheet is for CSV files");
@@ -142,7 +144,7 @@ public record Export(
             ? String.join(", ", fields.stream().map(Spreadsheets::values).toList())
             : String.join(", ", fields.stream().map(Export::values).toList());
     WorkerGroup workers = new WorkerGroup(connections::close);
-    for (ShardRange shards : ShardRange.split(streams)) {
+    for (ShardShare shards : ShardShare.split(streams)) {
       String copy = setUp + shards.copy(Sql.tableName(table), selectList, file.copyFormat());
       workers.start(
           () -> {

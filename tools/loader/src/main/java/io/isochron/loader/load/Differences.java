@@ -6,7 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.isochron.client.Sql;
 import io.isochron.client.wire.Connections;
 import io.isochron.client.wire.ServerError;
-import io.isochron.client.wire.ShardRange;
+import io.isochron.client.wire.ShardShare;
 import io.isochron.client.wire.WireConnection.Field;
 import io.isochron.client.wire.WorkerGroup;
 import io.isochron.core.batch.Vector;
@@ -83,7 +83,7 @@ final class Differences {
       }
     }
     WorkerGroup workers = new WorkerGroup(connections::close);
-    for (ShardRange shards : ShardRange.split(THREADS)) {
+    for (ShardShare shards : ShardShare.split(THREADS)) {
       workers.start(() -> readTable(shards, turn + shards.part()));
     }
     long[] digests = new long[pieces.size()];
@@ -95,7 +95,7 @@ final class Differences {
     return digests;
   }
 
-  private void readTable(ShardRange shards, int turn) throws SQLException {
+  private void readTable(ShardShare shards, int turn) throws SQLException {
     Buckets.Writer writer = buckets.new Writer();
     connections
         .open(turn, Duration.ZERO)
