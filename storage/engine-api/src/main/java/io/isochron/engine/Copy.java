@@ -1,5 +1,6 @@
 package io.isochron.engine;
 
+import java.util.function.LongFunction;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
@@ -56,6 +57,23 @@ public interface Copy extends AutoCloseable {
    */
   default void applyAll(Schema schema, List<Delta> deltas) {
     deltas.forEach(it -> apply(it.delta, schema, BatchCursor.of(List.of(it.changes))));
+  }
+
+  /**
+   * The same for deltas between which the table may have been altered. An engine that pays for each
+   * change of columns can skip those that are past by the last delta.
+   *
+   * @param schemas gives the table's columns at a delta, and its latest at {@code Long.MAX_VALUE}
+   */
+  default void applyAcross(LongFunction<Schema> schemas, List<Delta> deltas) {
+    for (int from = 0, to; from < deltas.size(); from = to) {
+      Schema schema = schemas.apply(deltas.get(from).delta);
+      to = from + 1;
+      while (to < deltas.size() && schemas.apply(deltas.get(to).delta).equals(schema)) {
+        to++;
+      }
+      applyAll(schema, deltas.subList(from, to));
+    }
   }
 
   /** For each key, its version valid at {@code delta}, or {@link StoredRow#ABSENT}. */

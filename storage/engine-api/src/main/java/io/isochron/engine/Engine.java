@@ -8,6 +8,8 @@ import java.util.Optional;
 
 /** The copies on one node. Thread-safe across copies; calls about one copy never overlap. */
 public interface Engine extends AutoCloseable {
+  Duration USUAL_GATHERING = Duration.ofMillis(300);
+
   /** The copies that have anything stored. */
   List<CopyId> stored();
 
@@ -39,6 +41,11 @@ public interface Engine extends AutoCloseable {
   /** How many copies may apply small changes at once, if each such apply is slow; else 0. */
   default int smallAppliesAtOnce() {
     return 0;
+  }
+
+  /** How long a busy node may let small changes gather, while no read waits for them. */
+  default Duration gathering() {
+    return USUAL_GATHERING;
   }
 
   /** The least time between two rises of a copy's floor, where each costs a pass over the copy. */

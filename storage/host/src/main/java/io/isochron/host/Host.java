@@ -131,7 +131,7 @@ public final class Host {
             redo,
             followed,
             deletions,
-            new ApplyRounds(scheduler, engine.smallAppliesAtOnce()),
+            new ApplyRounds(scheduler, engine.smallAppliesAtOnce(), engine.gathering()),
             exports::confirmLate,
             settings.checkpointDelay());
     ColdHistory cold =

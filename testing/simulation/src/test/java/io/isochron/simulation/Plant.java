@@ -1,5 +1,6 @@
 package io.isochron.simulation;
 
+import java.util.function.LongFunction;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.member.AgreedTime;
@@ -316,12 +317,12 @@ enum Plant {
     return intercept(
         Copy.class,
         copy,
-        "applyAll",
+        "applyAcross",
         (_, arguments) -> {
           for (Object each : (List<?>) arguments[1]) {
             Copy.Delta delta = (Copy.Delta) each;
-            copy.apply(
-                delta.delta(), (Schema) arguments[0], BatchCursor.of(List.of(delta.changes())));
+            Schema schema = (Schema) ((LongFunction<?>) arguments[0]).apply(delta.delta());
+            copy.apply(delta.delta(), schema, BatchCursor.of(List.of(delta.changes())));
           }
           return null;
         });

@@ -90,19 +90,23 @@ final class ClickHouseStore implements Store {
 
   @Override
   public void apply(long previous, long delta, Schema schema, BatchCursor changes) {
-    prepare(previous, schema);
-    add(changes.map(batch -> ChangeLog.at(delta, batch)), last -> last.applied(delta));
+    Layout layout = head.layout().with(schema);
+    add(previous, delta, layout, changes.map(batch -> ChangeLog.at(delta, batch)));
   }
 
   /** One insert, however many the deltas are. */
   @Override
   public void applyAll(long previous, Schema schema, List<Copy.Delta> deltas) {
-    prepare(previous, schema);
-    long delta = deltas.getLast().delta();
-    add(BatchCursor.of(List.of(ChangeLog.of(deltas))), last -> last.applied(delta));
+    Layout layout = head.layout().with(schema, deltas);
+    add(previous, deltas.getLast().delta(), layout, BatchCursor.of(List.of(ChangeLog.of(deltas))));
   }
 
-  private void prepare(long previous, Schema schema) {
+  private void add(long previous, long delta, Layout layout, BatchCursor changes) {
+    prepare(previous, layout);
+    add(layout, changes, last -> last.with(layout).applied(delta));
+  }
+
+  private void prepare(long previous, Layout wider) {
     requireUnmoved();
     if (head.mark().applied() != previous) {
       throw Mark.moved();
@@ -113,13 +117,12 @@ final class ClickHouseStore implements Store {
       insert(new Rows(head.layout()), Head::undone);
     }
     Layout layout = head.layout();
-    if (!layout.holds(schema)) {
-      Layout wider = layout.with(schema);
-      if (wider.values().size() > layout.values().size()) {
-        table.widen(wider.values().subList(layout.values().size(), wider.values().size()));
-      }
+    if (wider.values().size() > layout.values().size()) {
+      table.widen(wider.values().subList(layout.values().size(), wider.values().size()));
+    }
+    if (!wider.fields().subList(0, layout.fields().size()).equals(layout.fields())) {
       table.retype(layout, wider);
-      insert(new Rows(wider), last -> last.with(wider));
+      insert(new Rows(wider), last -> last.with(wider)); // Reads fail until the head has the types.
     }
   }
 
@@ -135,12 +138,12 @@ final class ClickHouseStore implements Store {
   }
 
   /** Adds changes, of which the last go in one insert with the step that shows them all. */
-  private void add(BatchCursor changes, UnaryOperator<Head> finish) {
-    Rows rows = new Rows(head.layout());
+  private void add(Layout layout, BatchCursor changes, UnaryOperator<Head> finish) {
+    Rows rows = new Rows(layout);
     for (Batch batch = changes.next(); batch != null; batch = changes.next()) {
       if (rows.bytes() >= BLOCK_BYTES || rows.count() >= BLOCK_ROWS) {
-        insert(rows, Head::applying);
-        rows = new Rows(head.layout());
+        insert(rows, last -> last.with(layout).applying());
+        rows = new Rows(layout);
       }
       rows.add(batch.with(Table.TRY, LongVector.filled(head.attempt(), batch.rows())), 1);
     }
@@ -187,6 +190,7 @@ final class ClickHouseStore implements Store {
     Layout[] layout = {head.layout()};
     long floor = snapshot.historyFloor();
     add(
+        layout[0],
         ChangeLog.leaving(versions)
             .map(
                 batch -> {

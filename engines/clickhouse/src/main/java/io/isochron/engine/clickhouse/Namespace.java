@@ -1,5 +1,6 @@
 package io.isochron.engine.clickhouse;
 
+import java.time.Duration;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Schema;
@@ -150,6 +151,12 @@ final class Namespace implements Server {
       createWritersIfMissing();
     }
     return writers.replace(expected, next);
+  }
+
+  /** Each insert makes a part, which in an old server is two to four files for each column. */
+  @Override
+  public Duration gathering() {
+    return Duration.ofSeconds(2);
   }
 
   @Override

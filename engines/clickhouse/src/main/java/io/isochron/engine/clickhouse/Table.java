@@ -42,7 +42,7 @@ record Table(Http http, String name, Writers writers, Consumer<@Nullable String>
    * table opens however many of its parts a power loss broke: its head shows what is missing.
    */
   static final String SETTINGS =
-      "index_granularity = 1024, old_parts_lifetime = 10, max_suspicious_broken_parts = 1000000";
+      "index_granularity = 1024, old_parts_lifetime = 1, max_suspicious_broken_parts = 1000000";
 
   /** A head is read from so many columns, which are the first of these. */
   static final int OF_HEADS = 4;

@@ -141,6 +141,11 @@ final class PostgresStore implements Store {
         group.last(),
         schema,
         session -> {
+          Layout packing = layout.with(schema, deltas);
+          if (packing.restIds().length > layout.restIds().length) {
+            layout = packing;
+            save(session, packing, group.last());
+          }
           String end =
               "changed.since FROM replaced JOIN unnest(?, ?) AS changed (key, since) ON replaced.sys_key = changed.key";
           session.update(retiring(end), keys, keys, since);

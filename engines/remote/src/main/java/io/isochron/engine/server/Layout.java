@@ -1,5 +1,6 @@
 package io.isochron.engine.server;
 
+import io.isochron.engine.Copy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.batch.ColumnIds;
@@ -32,7 +33,7 @@ import java.util.stream.Stream;
  * @param keys the primary key's columns, in its order
  * @param values the other typed columns, in order of id, under the names that they were given here
  * @param restIds the columns that lie together in {@code sys_rest}: those past the most that are
- *     typed, and those that were dropped before the copy was built
+ *     typed, and those that were dropped before the copy met them
  */
 public record Layout(List<Field> keys, List<Field> values, int[] restIds) {
   /** Even at their widest, this many columns fit in the 8 kB that PostgreSQL allows a row. */
@@ -65,6 +66,12 @@ public record Layout(List<Field> keys, List<Field> values, int[] restIds) {
     return new Layout(
             List.copyOf(all.subList(0, keys.size())), all.subList(keys.size(), all.size()), restIds)
         .withRest(schema.valueIds());
+  }
+
+  /** The same, with room for the columns of some deltas that the schema has dropped. */
+  public Layout with(Schema schema, List<Copy.Delta> deltas) {
+    return with(schema)
+        .withRest(deltas.stream().map(it -> it.changes().ids()).reduce(restIds, ColumnIds::union));
   }
 
   /** The typed columns to which a schema gives wider types, with those. */

@@ -1,5 +1,6 @@
 package io.isochron.engine.server;
 
+import java.time.Duration;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.StoredRow;
@@ -119,6 +120,11 @@ final class LeasedServer implements Server {
   @Override
   public void check() {
     current().check();
+  }
+
+  @Override
+  public Duration gathering() {
+    return current().gathering();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.isochron.engine.server;
 
+import io.isochron.engine.Engine;
+import java.time.Duration;
 import io.isochron.core.schema.Schema;
 import java.util.List;
 import java.util.Optional;
@@ -46,6 +48,11 @@ public interface Server extends AutoCloseable {
    */
   default boolean replaceWriter(@Nullable String expected, String next) {
     return true;
+  }
+
+  /** As {@link Engine#gathering}. */
+  default Duration gathering() {
+    return Engine.USUAL_GATHERING;
   }
 
   /** Empty if the server's own users get no views, or none may be made now. */

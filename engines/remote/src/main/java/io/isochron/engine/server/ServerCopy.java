@@ -1,5 +1,7 @@
 package io.isochron.engine.server;
 
+import io.isochron.core.schema.Column;
+import java.util.function.LongFunction;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
@@ -73,7 +75,7 @@ final class ServerCopy implements Copy {
   public void apply(long delta, Schema schema, BatchCursor changes) {
     Store changed = storeForChanges.apply(schema);
     store = changed;
-    change(changed, schema, () -> changed.apply(applied, delta, schema, changes));
+    change(schema, () -> changed.apply(applied, delta, schema, changes));
     applied = delta;
   }
 
@@ -81,13 +83,49 @@ final class ServerCopy implements Copy {
   public void applyAll(Schema schema, List<Delta> deltas) {
     Store changed = storeForChanges.apply(schema);
     store = changed;
-    change(changed, schema, () -> changed.applyAll(applied, schema, deltas));
+    change(schema, () -> changed.applyAll(applied, schema, deltas));
     applied = deltas.getLast().delta();
   }
 
-  private void change(Store changed, Schema schema, Runnable change) {
-    Layout layout = changed.layout();
-    if (layout != null && !layout.widenedBy(schema).isEmpty()) {
+  /**
+   * One step under the last schema, so a column that came and went meanwhile is never added to the
+   * server's table. But one that the table has may need a wider type before it goes.
+   */
+  @Override
+  public void applyAcross(LongFunction<Schema> schemas, List<Delta> deltas) {
+    Schema before = null;
+    for (int from = 0, at = 0; at < deltas.size(); at++) {
+      Schema schema = schemas.apply(deltas.get(at).delta());
+      if (at == deltas.size() - 1 || (!schema.equals(before) && isWidenedBy(schema))) {
+        applyAll(worthTyping(schema, schemas.apply(Long.MAX_VALUE)), deltas.subList(from, at + 1));
+        from = at + 1;
+      }
+      before = schema;
+    }
+  }
+
+  /** A schema less the columns that have since been dropped, and that the server has yet to add. */
+  private Schema worthTyping(Schema schema, Schema latest) {
+    int[] ids = ColumnIds.union(latest.valueIds(), typedColumns());
+    List<Column> kept =
+        schema.columns().stream()
+            .filter(it -> schema.isKey(it) || Arrays.binarySearch(ids, it.id()) >= 0)
+            .toList();
+    return kept.size() == schema.columns().size() ? schema : schema.withColumns(kept);
+  }
+
+  private boolean isWidenedBy(Schema schema) {
+    Layout layout = layout();
+    return layout != null && !layout.widenedBy(schema).isEmpty();
+  }
+
+  private @Nullable Layout layout() {
+    Store made = store;
+    return made == null ? null : made.layout();
+  }
+
+  private void change(Schema schema, Runnable change) {
+    if (isWidenedBy(schema)) {
       types = null;
     }
     change.run();
@@ -185,8 +223,7 @@ final class ServerCopy implements Copy {
 
   @Override
   public int[] typedColumns() {
-    Store made = store;
-    Layout layout = made == null ? null : made.layout();
+    Layout layout = layout();
     return layout == null ? new int[0] : layout.typedIds();
   }
 

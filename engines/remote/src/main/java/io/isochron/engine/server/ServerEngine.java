@@ -100,6 +100,11 @@ public final class ServerEngine implements Engine {
   }
 
   @Override
+  public Duration gathering() {
+    return server.gathering();
+  }
+
+  @Override
   public Duration floorPause() {
     return Duration.ofMinutes(1);
   }

@@ -40,7 +40,12 @@ public interface Store {
    */
   void apply(long previous, long delta, Schema schema, BatchCursor changes);
 
-  /** The same for small deltas, as {@link Copy#applyAll} takes them. */
+  /**
+   * The same for small deltas, oldest first.
+   *
+   * @param schema that of the last. Earlier ones may have narrower types, fewer columns, or columns
+   *     that it has dropped
+   */
   default void applyAll(long previous, Schema schema, List<Copy.Delta> deltas) {
     for (Copy.Delta next : deltas) {
       apply(previous, next.delta(), schema, BatchCursor.of(List.of(next.changes())));

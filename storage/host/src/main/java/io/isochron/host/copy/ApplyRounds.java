@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class ApplyRounds {
   private static final int REST_A_UNIT_OF_WORK = 8;
   private static final Duration SHORTEST_REST = Duration.ofMillis(2);
-  private static final Duration LONGEST_REST = Duration.ofMillis(300);
 
   private final Scheduler scheduler;
+  private final Duration longestRest;
   private final RetryingTask rounds;
   private final @Nullable Semaphore turns;
   private final AtomicLong spentNanos = new AtomicLong();
@@ -31,7 +31,8 @@ public final class ApplyRounds {
   private Set<ApplyLoop> due = new LinkedHashSet<>();
 
   /** {@code mostAtOnce} is 0 for no limit. */
-  public ApplyRounds(Scheduler scheduler, int mostAtOnce) {
+  public ApplyRounds(Scheduler scheduler, int mostAtOnce, Duration longestRest) {
+    this.longestRest = longestRest;
     turns = mostAtOnce == 0 ? null : new Semaphore(mostAtOnce, true);
     this.scheduler = scheduler;
     rounds = new RetryingTask(scheduler, "applying small changes", this::round);
@@ -75,7 +76,7 @@ public final class ApplyRounds {
       woken = due;
       due = new LinkedHashSet<>();
     }
-    long rest = Math.min(LONGEST_REST.toNanos(), REST_A_UNIT_OF_WORK * spentNanos.getAndSet(0));
+    long rest = Math.min(longestRest.toNanos(), REST_A_UNIT_OF_WORK * spentNanos.getAndSet(0));
     woken.forEach(ApplyLoop::wake);
     if (rest >= SHORTEST_REST.toNanos()) {
       scheduler.sleep(Duration.ofNanos(rest));

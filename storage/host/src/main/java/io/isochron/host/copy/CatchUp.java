@@ -124,28 +124,26 @@ final class CatchUp {
 
   /** Applies the next small deltas, and a large one if that ends them. Returns the last. */
   private long applyNext(Table table, MissedChanges missed) {
-    Schema schema = table.schemaAt(missed.nextDelta());
     List<Copy.Delta> group = new ArrayList<>();
     long bytes = 0;
     long delta;
     do {
       delta = missed.nextDelta();
-      BatchCursor changes = missed.take(schema).map(this::counted);
+      BatchCursor changes = missed.take(table.schemaAt(delta)).map(this::counted);
       List<Batch> ahead = new ArrayList<>();
       for (Batch batch; bytes <= GROUP_BYTES && (batch = changes.next()) != null; ) {
         ahead.add(batch);
         bytes += batch.byteSize();
       }
       if (bytes > GROUP_BYTES) {
-        applyGroup(schema, group);
+        applyGroup(table, group);
         apply(table, delta, BatchCursor.chain(List.of(() -> BatchCursor.of(ahead), () -> changes)));
         return delta;
       }
       group.add(new Copy.Delta(delta, Batch.concat(ahead)));
     } while (group.size() < GROUP_DELTAS
-        && missed.nextDelta() != MissedChanges.NONE
-        && table.schemaAt(missed.nextDelta()).equals(schema));
-    applyGroup(schema, group);
+        && missed.nextDelta() != MissedChanges.NONE);
+    applyGroup(table, group);
     return delta;
   }
 
@@ -154,9 +152,9 @@ final class CatchUp {
     return changes;
   }
 
-  private void applyGroup(Schema schema, List<Copy.Delta> group) {
+  private void applyGroup(Table table, List<Copy.Delta> group) {
     if (!group.isEmpty()) {
-      slot.change(copy -> copy.applyAll(schema, group));
+      slot.change(copy -> copy.applyAcross(table::schemaAt, group));
     }
   }
 

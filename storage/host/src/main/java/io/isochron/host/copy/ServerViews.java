@@ -21,6 +21,11 @@ import java.util.List;
 public final class ServerViews {
   private static final Duration PAUSE = Duration.ofMillis(200);
 
+  /** Defining a view locks all its shards' tables, which applies need in order to add a column. */
+  private static final int REST_A_UNIT_OF_WORK = 4;
+
+  private static final Duration LONGEST_REST = Duration.ofSeconds(5);
+
   private final HostServices context;
   private final ServerEngine engine;
   private final Copies copies;
@@ -38,6 +43,7 @@ public final class ServerViews {
   }
 
   private void publish() {
+    long began = context.scheduler().nanoTime();
     CatalogState state = context.catalog().state();
     engine.publish(
         state.tables().values().stream()
@@ -45,6 +51,8 @@ public final class ServerViews {
             .filter(table -> table.shards().stream().anyMatch(context::isPlacedHere))
             .map(table -> viewOf(table, state))
             .toList());
+    long rest = REST_A_UNIT_OF_WORK * (context.scheduler().nanoTime() - began);
+    context.scheduler().sleep(Duration.ofNanos(Math.min(rest, LONGEST_REST.toNanos())));
   }
 
   private TableView viewOf(Table table, CatalogState state) {

@@ -106,17 +106,6 @@ final class SmallChanges {
     return changes.subList(0, Math.min(changes.size(), MOST_CHANGES_A_GROUP));
   }
 
-  private static List<Change> underOneSchema(Table table, List<Change> changes) {
-    long first = changes.getFirst().delta();
-    long end =
-        table.schemas().stream()
-            .mapToLong(Table.Columns::since)
-            .filter(since -> since > first)
-            .min()
-            .orElse(Long.MAX_VALUE);
-    return changes.stream().takeWhile(it -> it.delta() < end).toList();
-  }
-
   private Change fromStage(Table table, Change change, ShardStage stage, List<ShardStage> used) {
     Table.Columns made = table.columnsMadeBy(change.delta());
     Change carrying = change.with(context.merge().packed(stage, change.manifest(), made));
@@ -126,22 +115,13 @@ final class SmallChanges {
 
   private void apply(Table table, List<Change> group) {
     long began = context.scheduler().nanoTime();
-    context.scheduler().run(Scheduler.Pool.WRITE, () -> applyBySchema(table, group));
+    context.scheduler().run(Scheduler.Pool.WRITE, () -> applyInOneTurn(table, group));
     context.rounds().spent(context.scheduler().nanoTime() - began);
   }
 
-  /**
-   * All in one turn at the threads. With a turn for each schema, a table that is altered more often
-   * than the turns come round would fall ever further behind.
-   */
-  private void applyBySchema(Table table, List<Change> group) {
-    for (int done = 0; done < group.size(); ) {
-      List<Change> part = underOneSchema(table, group.subList(done, group.size()));
-      Schema schema = table.schemaAt(part.getFirst().delta());
-      List<Copy.Delta> deltas = part.stream().map(SmallChanges::unpack).toList();
-      slot.change(copy -> copy.applyAll(schema, deltas));
-      done += part.size();
-    }
+  private void applyInOneTurn(Table table, List<Change> group) {
+    List<Copy.Delta> deltas = group.stream().map(SmallChanges::unpack).toList();
+    slot.change(copy -> copy.applyAcross(table::schemaAt, deltas));
   }
 
   private static Copy.Delta unpack(Change change) {

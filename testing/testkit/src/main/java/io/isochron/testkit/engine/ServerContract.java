@@ -1,5 +1,11 @@
 package io.isochron.testkit.engine;
 
+import io.isochron.core.schema.DataType;
+import io.isochron.core.schema.Column;
+import io.isochron.core.batch.LongVector;
+import java.util.function.LongFunction;
+import java.util.ArrayList;
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -221,6 +227,44 @@ public abstract class ServerContract extends EngineContract {
             trial.reader.checkAll(reopened, 0, reopened.applied());
           }
         });
+  }
+
+  @Test
+  void aColumnThatCameAndWentAmongSmallDeltasKeepsItsValuesAndIsNeverTyped() {
+    Column narrow = new Column(ColumnIds.of(2, false), "a", DataType.SMALLINT, false, null);
+    Column wide = new Column(narrow.id(), "a", DataType.BIGINT, false, null);
+    List<Column> spares = new ArrayList<>(List.of(narrow, wide));
+    for (int nth = 3; nth < 9; nth++) {
+      spares.add(new Column(ColumnIds.of(nth, false), "a", DataType.BIGINT, false, null));
+    }
+    Column key = NumberedRows.SCHEMA.keyColumns().getFirst();
+    LongFunction<Column> spareAt = delta -> spares.get((int) Math.min(delta, spares.size()) - 1);
+    LongFunction<Schema> schemas =
+        delta -> NumberedRows.SCHEMA.withColumns(List.of(key, spareAt.apply(delta)));
+    List<Copy.Delta> deltas = new ArrayList<>();
+    for (long delta = 1; delta <= spares.size(); delta++) {
+      Batch row =
+          requireNonNull(NumberedRows.upserts(LongStream.of(delta)).next())
+              .without(NumberedRows.FILLER)
+              .with(spareAt.apply(delta).id(), LongVector.filled((delta - 1) << 40, 1));
+      deltas.add(new Copy.Delta(delta, row));
+    }
+    try (Engine engine = provider().open(new SimDisk(0).mount(), 0)) {
+      try (Copy copy = engine.open(Trial.ID)) {
+        copy.applyAcross(schemas, deltas.subList(0, 1));
+        copy.applyAcross(schemas, deltas.subList(1, 5));
+        copy.applyAcross(schemas, deltas.subList(5, deltas.size()));
+      }
+      try (Copy copy = engine.open(Trial.ID)) {
+        assertThat(Arrays.stream(copy.typedColumns()))
+            .isSubsetOf(narrow.id(), spares.getLast().id());
+        for (long delta = 1; delta <= spares.size(); delta++) {
+          int id = spareAt.apply(delta).id();
+          assertThat(Cells.drain(copy.scan(Scan.history(0, delta, id))).getLast())
+              .containsEntry(id, (delta - 1) << 40);
+        }
+      }
+    }
   }
 
   @Test
