@@ -1,5 +1,6 @@
 package io.isochron.simulation;
 
+import io.isochron.coordinator.history.Pace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -68,6 +69,53 @@ class ArchivingTest {
           scene.clock.sleep(Duration.ofSeconds(5));
           ENGINES.forEach(engine -> assertThat(scene.versions(engine, true)).isEqualTo(before));
         });
+  }
+
+  @Test
+  void aClientThatKeepsTimingOutAndAskingAgainGetsItsMoveDone() {
+    Scene.play(
+        TWO,
+        scene -> {
+          long delta = replace(scene, OF_ALL_SHARDS);
+          scene.cold.latency = Duration.ofMillis(300);
+
+          int tries = 0;
+          while (scene.table().horizon() < delta && tries++ < 50) {
+            askFor(scene, delta, Duration.ofSeconds(10));
+          }
+
+          assertThat(tries).isBetween(3, 20);
+          assertThat(coldRows(scene)).isEqualTo(OF_ALL_SHARDS.size());
+        });
+  }
+
+  @Test
+  void aCancelledMoveStandsStillAndMakesWayForAShorterOne() {
+    Scene.play(
+        TWO,
+        scene -> {
+          long first = replace(scene, OF_ALL_SHARDS);
+          long second = scene.upsert(OF_ALL_SHARDS, 10);
+          scene.cold.latency = Duration.ofMillis(100);
+
+          askFor(scene, second, Duration.ofSeconds(3));
+          scene.clock.sleep(Duration.ofSeconds(50));
+          assertThat(coldRows(scene)).isZero();
+
+          scene.cold.latency = Duration.ZERO;
+          askFor(scene, first, Duration.ofSeconds(8));
+          scene.clock.sleep(Duration.ofMinutes(2));
+          assertThat(scene.table().horizon()).isEqualTo(first);
+        });
+  }
+
+  /** Asks for a move as a statement does, and cancels that after a while. */
+  private static void askFor(Scene scene, long horizon, Duration patience) {
+    Deadline timeout = scene.clock.deadline(patience);
+    Pace pace =
+        new Pace(1, Integer.MAX_VALUE, 0, Duration.ofSeconds(10), timeout::hasPassed, _ -> {});
+    Runnable move = () -> scene.archiver.archiveOnRequest(scene.table().id(), horizon, pace);
+    scene.clock.awaitDone(scene.clock.spawn(Futures.asSupplier(move)), patience.plusSeconds(1));
   }
 
   @Test

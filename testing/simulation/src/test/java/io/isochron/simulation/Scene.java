@@ -124,7 +124,7 @@ final class Scene {
   private final Network wire;
   private final SimWorld world;
   private final UnaryOperator<String> zones;
-  private final Archiver archiver;
+  final Archiver archiver;
   private final Map<String, SimNode> nodes = new TreeMap<>();
 
   /** Runs a test as the gateway of a cluster with two nodes for each engine. */

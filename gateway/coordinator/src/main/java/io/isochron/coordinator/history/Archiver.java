@@ -52,6 +52,7 @@ public final class Archiver {
   private final Peers peers;
   private final StoredListings listings;
   private final Catalog catalog;
+  private final SharedMoves shared;
 
   public Archiver(Catalog catalog, Network network, Scheduler scheduler) {
     this(new Peers(catalog, network, scheduler));
@@ -61,6 +62,14 @@ public final class Archiver {
     this.peers = peers;
     listings = new StoredListings(peers);
     catalog = peers.catalog();
+    shared = new SharedMoves(peers.scheduler());
+  }
+
+  /** As {@link #archive}, for a statement, which may be one of several tries. */
+  public void archiveOnRequest(int table, long horizon, Pace pace) {
+    if (table(table).history().oldestHot() < horizon) {
+      shared.run(table, horizon, pace, it -> archive(table, horizon, it));
+    }
   }
 
   /** Returns once the table's oldest hot delta is at least {@code horizon}, which has committed. */

@@ -1,5 +1,6 @@
 package io.isochron.coordinator.history;
 
+import io.isochron.core.error.IsochronException;
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Node;
@@ -132,6 +133,9 @@ final class Move {
     Runnable worker =
         () -> {
           for (int i; !failed.isDone() && (i = next.getAndIncrement()) < items.size(); ) {
+            if (!awaitResumption()) {
+              return;
+            }
             long began = scheduler.nanoTime();
             done.put(i, work.apply(items.get(i)));
             Duration took = Duration.ofNanos(scheduler.nanoTime() - began);
@@ -148,7 +152,7 @@ final class Move {
         CompletableFuture.allOf(workers.toArray(CompletableFuture<?>[]::new));
     while (!scheduler.awaitDone(all, GLANCE)) {
       if (pace.cancelled().getAsBoolean()) {
-        failed.completeExceptionally(SqlState.CANCELLED.error("the move of history was cancelled"));
+        failed.completeExceptionally(cancellation());
       }
       headway.reportIfDue("%d of %d %s".formatted(done.size(), items.size(), outcome));
     }
@@ -156,6 +160,20 @@ final class Move {
       Futures.join(failed);
     }
     return done.values().stream().flatMap(List::stream).toList();
+  }
+
+  static IsochronException cancellation() {
+    return SqlState.CANCELLED.error("the move of history was cancelled");
+  }
+
+  /** Returns false if the move fails while it is paused. */
+  private boolean awaitResumption() {
+    while (pace.paused().getAsBoolean()) {
+      if (peers.scheduler().awaitDone(failed, GLANCE)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private List<Piece> cut(int shard) {

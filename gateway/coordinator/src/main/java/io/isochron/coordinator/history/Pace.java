@@ -14,6 +14,7 @@ import java.util.function.Consumer;
  * @param rests after each piece, wait this many times as long as it took
  * @param maxWait how long to wait, at least, for a copy that can serve
  * @param cancelled ends the move with {@code CANCELLED}
+ * @param paused keeps it from beginning further pieces
  * @param warnings is told from time to time what is holding the move up
  */
 public record Pace(
@@ -22,9 +23,21 @@ public record Pace(
     int rests,
     Duration maxWait,
     BooleanSupplier cancelled,
+    BooleanSupplier paused,
     Consumer<String> warnings) {
   /** A few seconds' work, which fills a few files. */
   private static final int PIECE_ROWS = 1_000_000;
+
+  /** For a move that never pauses. */
+  public Pace(
+      int piecesAtOnce,
+      int pieceRows,
+      int rests,
+      Duration maxWait,
+      BooleanSupplier cancelled,
+      Consumer<String> warnings) {
+    this(piecesAtOnce, pieceRows, rests, maxWait, cancelled, () -> false, warnings);
+  }
 
   /** For a statement. Where nodes are few, each has cores to spare and takes two pieces. */
   public static Pace brisk(
@@ -39,11 +52,16 @@ public record Pace(
         Math.max(2, engineNodes(state) / 4), PIECE_ROWS, 1, maxWait, cancelled, _ -> {});
   }
 
+  /** This pace for a move that serves several statements. */
+  Pace sharedBy(BooleanSupplier givenUp, BooleanSupplier unwanted, Consumer<String> everyone) {
+    return new Pace(piecesAtOnce, pieceRows, rests, maxWait, givenUp, unwanted, everyone);
+  }
+
   /** This pace with no rests, and at each further level with twice the pieces. */
   Pace hastened(int levels) {
     return levels == 0
         ? this
-        : new Pace(piecesAtOnce << levels - 1, pieceRows, 0, maxWait, cancelled, warnings);
+        : new Pace(piecesAtOnce << levels - 1, pieceRows, 0, maxWait, cancelled, paused, warnings);
   }
 
   /** A move of less than one piece in all mostly waits for the store, and need not be gentle. */

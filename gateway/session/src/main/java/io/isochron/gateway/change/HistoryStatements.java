@@ -45,7 +45,7 @@ final class HistoryStatements {
           }
         };
     Pace pace = Pace.brisk(state, session.settings().maxWait(), abandoned::get, warn);
-    Runnable move = () -> session.cluster().archiver().archive(table.id(), horizon, pace);
+    Runnable move = () -> session.cluster().archiver().archiveOnRequest(table.id(), horizon, pace);
     try {
       session.cancellation().await(session.cluster().scheduler().spawn(Futures.asSupplier(move)));
     } finally {
