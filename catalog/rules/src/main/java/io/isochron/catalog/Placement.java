@@ -1,10 +1,9 @@
 package io.isochron.catalog;
 
-import io.isochron.catalog.state.Table;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.state.Node;
-import io.isochron.core.batch.Shards;
+import io.isochron.catalog.state.Table;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -268,7 +267,8 @@ public final class Placement {
 
     private int fairShare(Node node, Table table) {
       return Math.ceilDiv(
-          table.shardCount() * Collections.frequency(copies, node.role()), usable(node.role()).size());
+          table.shardCount() * Collections.frequency(copies, node.role()),
+          usable(node.role()).size());
     }
   }
 }

@@ -1,13 +1,13 @@
 package io.isochron.catalog;
 
-import io.isochron.catalog.state.TableHistory;
-import io.isochron.catalog.state.Shard;
-import io.isochron.catalog.state.Table;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Shard;
+import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.TableHistory;
 import io.isochron.core.batch.Shards;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;

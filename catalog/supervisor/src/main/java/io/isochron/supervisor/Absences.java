@@ -4,7 +4,6 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.capacity.SizeSurvey;
-import io.isochron.core.batch.Shards;
 import io.isochron.engine.CopyId;
 import java.time.Duration;
 import java.util.HashMap;

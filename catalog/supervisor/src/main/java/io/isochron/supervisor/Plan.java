@@ -7,7 +7,6 @@ import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.capacity.Room;
 import io.isochron.coordinator.capacity.SizeSurvey;
-import io.isochron.core.batch.Shards;
 import io.isochron.engine.CopyId;
 import java.util.ArrayList;
 import java.util.Collection;

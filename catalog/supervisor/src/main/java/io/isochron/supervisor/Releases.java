@@ -6,7 +6,6 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.run.Scheduler;
 import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.HealthCalls;

@@ -72,15 +72,22 @@ class PlanTest {
       int id = tables.size() + 1;
       Loads loads = loads(Loads.Weights.EQUAL);
       Placement placement = new Placement(nodes, domains());
-      Table table = new Table(id, "t", List.of(), copies, 0, 0, 0, TableHistory.whole(null, null), Collections.nCopies(Shards.DEFAULT, new Shard(List.of(), 0, List.of())));
+      Table table =
+          new Table(
+              id,
+              "t",
+              List.of(),
+              copies,
+              0,
+              0,
+              0,
+              TableHistory.whole(null, null),
+              Collections.nCopies(Shards.DEFAULT, new Shard(List.of(), 0, List.of())));
       List<Shard> shards =
-          Stream.generate(
-                  () -> new Shard(placement.wanted(table, List.of(), loads), 0, List.of()))
+          Stream.generate(() -> new Shard(placement.wanted(table, List.of(), loads), 0, List.of()))
               .limit(Shards.DEFAULT)
               .toList();
-      tables.put(
-          id,
-          table.withShards(shards));
+      tables.put(id, table.withShards(shards));
       shardBytes.put(id, bytes);
     }
 

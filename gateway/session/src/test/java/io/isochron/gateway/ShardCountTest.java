@@ -80,7 +80,8 @@ class ShardCountTest extends GatewayTest {
     one.run("SELECT await_applied(last_commit_delta())");
 
     for (int shard : new int[] {3, 3, 3, 67, 67, 3}) {
-      assertThat(two.run("SELECT sys_shard FROM #_l WHERE a = 1 AND sys_shard = " + shard).split(";"))
+      assertThat(
+              two.run("SELECT sys_shard FROM #_l WHERE a = 1 AND sys_shard = " + shard).split(";"))
           .containsOnly(Integer.toString(shard));
     }
   }
@@ -89,7 +90,8 @@ class ShardCountTest extends GatewayTest {
   void theNumberIsAPowerOfTwoThatNeverChanges() throws SQLException {
     for (String shards : List.of("0", "3", "2048", "'-2'", "'many'", "4.0", "4294967296", "''")) {
       one.refuses(
-          SqlState.INVALID_PARAMETER, "CREATE TABLE #_x" + COLUMNS + " WITH (shards = " + shards + ")");
+          SqlState.INVALID_PARAMETER,
+          "CREATE TABLE #_x" + COLUMNS + " WITH (shards = " + shards + ")");
     }
     one.refuses(SqlState.NOT_SUPPORTED, "ALTER TABLE # SET (shards = 128)");
     one.refuses(SqlState.NOT_SUPPORTED, "ALTER TABLE # RESET (shards)");

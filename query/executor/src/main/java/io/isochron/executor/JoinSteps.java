@@ -1,6 +1,5 @@
 package io.isochron.executor;
 
-import io.isochron.core.batch.Shards;
 import io.isochron.core.error.IsochronException;
 import io.isochron.executor.exchange.Lookahead;
 import io.isochron.executor.exchange.Parts;
@@ -82,8 +81,10 @@ final class JoinSteps {
     Pipeline right = Pipeline.of(join.right());
     sharedShards =
         left != null
-            && right != null
-            && left.sharesShard(condition.leftKeys(), right, condition.rightKeys()) ? left.shardCount() : 1;
+                && right != null
+                && left.sharesShard(condition.leftKeys(), right, condition.rightKeys())
+            ? left.shardCount()
+            : 1;
   }
 
   static Step of(Plan.Join join) {

@@ -80,9 +80,7 @@ final class MemoryTable {
     BytesVector key =
         schema.keyCodec().encode(schema.keyColumns().stream().map(value).toArray(Vector[]::new));
     List<Version> versions =
-        shards
-            .get(Sharding.DEFAULT.of(key, 0))
-            .computeIfAbsent(key.get(0), _ -> new ArrayList<>());
+        shards.get(Sharding.DEFAULT.of(key, 0)).computeIfAbsent(key.get(0), _ -> new ArrayList<>());
     versions.forEach(version -> version.to = Math.min(version.to, delta));
     if (!delete) {
       int[] ids = schema.valueIds();

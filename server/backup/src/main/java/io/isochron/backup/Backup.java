@@ -21,7 +21,6 @@ import io.isochron.catalog.wire.CatalogMethods;
 import io.isochron.client.Operator;
 import io.isochron.cold.Listings;
 import io.isochron.config.ConfigFile;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.error.IsochronException;

@@ -15,7 +15,6 @@ import io.isochron.catalog.state.Table;
 import io.isochron.client.Operator;
 import io.isochron.config.ClusterConfig;
 import io.isochron.config.NodeConfig;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;

@@ -1,6 +1,5 @@
 package io.isochron.engine;
 
-import java.util.function.LongFunction;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
@@ -9,6 +8,7 @@ import io.isochron.core.schema.IndexKey;
 import io.isochron.core.schema.Schema;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.isochron.simulation;
 
-import io.isochron.coordinator.history.Pace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.ColdRoom;
 import io.isochron.cold.ColdName;
+import io.isochron.coordinator.history.Pace;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.run.Deadline;

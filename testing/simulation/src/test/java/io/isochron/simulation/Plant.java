@@ -1,6 +1,5 @@
 package io.isochron.simulation;
 
-import java.util.function.LongFunction;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.member.AgreedTime;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /** A bug put in on purpose, to show that the simulation would catch it. */

@@ -5,6 +5,8 @@ import io.isochron.torture.clients.Broken;
 import io.isochron.torture.faults.Fault;
 import io.isochron.torture.faults.Folders;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -13,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -28,6 +31,8 @@ import picocli.CommandLine.Option;
             + " promise. Exits with 1 after a violation, a hang, a node that stopped by itself, a"
             + " fault that never fired, or if too little was checked.")
 public final class Torture extends ScratchCommand {
+  static final String CAUSE = "THE CAUSE: ";
+
   private static final long SMALL_NODE_MB = 500;
   private static final int FEW_NODES = 32;
   private static final long SMALL_TABLE_ROWS = 500_000;
@@ -132,12 +137,11 @@ public final class Torture extends ScratchCommand {
         }
         run.requireNoneStopped();
       } catch (SQLException | RuntimeException e) {
-        if (e instanceof Broken) {
-          System.out.println(e.getMessage());
-        } else {
-          e.printStackTrace(System.out);
-        }
+        String cause = describe(e);
+        System.out.println(cause);
         run.keepEvidence();
+        // Again, for whoever sees only the end.
+        System.out.printf("%s%.3000s%n", CAUSE, cause);
         System.out.println(
             "FAILED with seed " + seed + "; the history, logs and disks are in " + folder);
         return 1;
@@ -146,5 +150,17 @@ public final class Torture extends ScratchCommand {
     Folders.delete(folder);
     System.out.println("passed with seed " + seed);
     return 0;
+  }
+
+  private static String describe(Throwable failure) {
+    if (failure instanceof CompletionException && failure.getCause() != null) {
+      return describe(failure.getCause());
+    }
+    if (failure instanceof Broken) {
+      return String.valueOf(failure.getMessage());
+    }
+    StringWriter trace = new StringWriter();
+    failure.printStackTrace(new PrintWriter(trace));
+    return trace.toString();
   }
 }

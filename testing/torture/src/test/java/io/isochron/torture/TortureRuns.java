@@ -7,7 +7,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class TortureRuns {
   static final String SMALL_TABLE = "--rows=64000";
   static final String FEW_READS = "--rate=200";
-  private static final int SHOWN_CHARACTERS = 30_000;
+  private static final int SHOWN_LINES = 12;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path work;
@@ -37,10 +39,35 @@ abstract class TortureRuns {
       System.setOut(console);
       console.print(printed.toString(UTF_8));
     }
-    // The end has the broken rule, the nodes' logs and the seed.
-    String output = printed.toString(UTF_8);
-    assertThat(exit)
-        .withFailMessage(() -> output.substring(Math.max(0, output.length() - SHOWN_CHARACTERS)))
-        .isZero();
+    assertThat(exit).withFailMessage(() -> summary(printed.toString(UTF_8))).isZero();
+  }
+
+  /**
+   * The cause, the last steps, the nodes' last warnings, and the cause again. It is short, so that
+   * the end of a build's output has room for those of several runs.
+   */
+  private static String summary(String output) {
+    String cause = output.substring(Math.max(0, output.lastIndexOf(Torture.CAUSE)));
+    List<String> steps = new ArrayList<>();
+    List<String> warnings = new ArrayList<>();
+    String node = "";
+    for (String line : output.lines().toList()) {
+      if (line.matches("\\d\\d:\\d\\d:\\d\\d .*")) {
+        steps.add(line);
+      } else if (line.startsWith("the log of ")) {
+        node = line.split(" ", -1)[3];
+      } else if (line.matches("  \\S+Z (WARN|ERROR) .*")) {
+        warnings.add(line.replaceFirst("  \\S+T(\\S+)Z", "$1 " + node));
+      }
+    }
+    Collections.sort(warnings);
+    return "%.300s%n%s%s%s".formatted(cause, last(steps), last(warnings), cause);
+  }
+
+  private static String last(List<String> lines) {
+    return lines.stream()
+        .skip(Math.max(0, lines.size() - SHOWN_LINES))
+        .map("%.200s%n"::formatted)
+        .collect(Collectors.joining());
   }
 }

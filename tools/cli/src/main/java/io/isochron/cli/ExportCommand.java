@@ -1,6 +1,5 @@
 package io.isochron.cli;
 
-import io.isochron.core.batch.Shards;
 import io.isochron.core.error.SqlState;
 import io.isochron.loader.export.Destination;
 import io.isochron.loader.export.Export;
@@ -47,7 +46,8 @@ final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws SQLException {
     if (streams < 1 || streams > Export.MOST_STREAMS) {
-      throw SqlState.INVALID_PARAMETER.error("--streams takes a number from 1 to " + Export.MOST_STREAMS);
+      throw SqlState.INVALID_PARAMETER.error(
+          "--streams takes a number from 1 to " + Export.MOST_STREAMS);
     }
     long written =
         new Export(table, delta, Export.Format.ofName(file), streams, spreadsheet)

@@ -3,8 +3,9 @@ package io.isochron.core.batch;
 import io.isochron.core.bytes.Hash;
 
 /**
- * Which of a table's shards a key belongs to: the top bits of a number that follows from the hash of the key, or of its
- * first few columns. So a shard of one count is two neighbours of twice that count.
+ * Which of a table's shards a key belongs to: the top bits of a number that follows from the hash
+ * of the key, or of its first few columns. So a shard of one count is two neighbours of twice that
+ * count.
  */
 public final class Sharding {
   public static final Sharding DEFAULT = new Sharding(new int[0], Shards.DEFAULT);

@@ -1,7 +1,7 @@
 package io.isochron.core.schema;
 
-import io.isochron.core.batch.Shards;
 import io.isochron.core.batch.Sharding;
+import io.isochron.core.batch.Shards;
 import io.isochron.core.bytes.Since;
 import java.util.Comparator;
 import java.util.List;
@@ -62,7 +62,8 @@ public record Schema(
         keyIds,
         shardBy,
         kept,
-        constraints.stream().filter(it -> ids.containsAll(it.usedColumns())).toList(), shards);
+        constraints.stream().filter(it -> ids.containsAll(it.usedColumns())).toList(),
+        shards);
   }
 
   /** With another column in the place of one, whose default and constraints it takes over. */
@@ -75,7 +76,8 @@ public record Schema(
         keyIds.stream().map(ids::applyAsInt).toList(),
         shardBy,
         moved,
-        constraints.stream().map(it -> it.with(it.name(), ids)).toList(), shards);
+        constraints.stream().map(it -> it.with(it.name(), ids)).toList(),
+        shards);
   }
 
   public Schema withConstraints(List<Constraint> changed) {

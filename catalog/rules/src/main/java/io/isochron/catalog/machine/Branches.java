@@ -1,6 +1,5 @@
 package io.isochron.catalog.machine;
 
-import io.isochron.core.batch.Shards;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
@@ -14,6 +13,7 @@ import io.isochron.catalog.state.NameLock;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.User;
+import io.isochron.core.batch.Shards;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -241,7 +241,9 @@ public final class Branches {
       Map<Integer, Table> created) {
     long bytes =
         EDITS.encode(edits).length
-            + PLACEMENT_BYTES * created.values().stream().mapToLong(Table::shardCount).sum() / Shards.DEFAULT
+            + PLACEMENT_BYTES
+                * created.values().stream().mapToLong(Table::shardCount).sum()
+                / Shards.DEFAULT
             + (long) ITEM_BYTES * locks.size()
             + events.stream().mapToLong(it -> ITEM_BYTES + it.detail().length()).sum();
     draft.put(write.withBranch(new Branch(step, edits, locks, events, created, bytes)));

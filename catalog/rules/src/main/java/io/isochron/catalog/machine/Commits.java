@@ -7,7 +7,6 @@ import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Staged;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.error.SqlState;
 import java.util.HashMap;
 import java.util.List;
@@ -68,7 +67,9 @@ final class Commits {
         && staged.stream()
             .allMatch(
                 part ->
-                    write.holds(part.table()) && part.shard() >= 0 && part.shard() < write.shardCount(part.table(), draft.before.tables()));
+                    write.holds(part.table())
+                        && part.shard() >= 0
+                        && part.shard() < write.shardCount(part.table(), draft.before.tables()));
   }
 
   /** A sealer that has restarted since may have come back with an old or an empty disk. */

@@ -7,7 +7,6 @@ import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.error.SqlState;
 import java.util.ArrayList;
 import java.util.HashMap;

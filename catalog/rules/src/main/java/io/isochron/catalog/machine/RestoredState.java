@@ -61,11 +61,13 @@ public final class RestoredState {
               .map(it -> new Shard(List.of(), it.lastChange(), List.of()))
               .toList();
       draft.put(
-          Tables.place(draft, table
-              .withLock(0)
-              .withHistory(histories.apply(table.id()))
-              .withCopies(copies)
-              .withShards(unplaced)));
+          Tables.place(
+              draft,
+              table
+                  .withLock(0)
+                  .withHistory(histories.apply(table.id()))
+                  .withCopies(copies)
+                  .withShards(unplaced)));
     }
     for (Tag tag : old.tags().values()) {
       // Only a tag that was dropped during the backup can have been passed by a floor.

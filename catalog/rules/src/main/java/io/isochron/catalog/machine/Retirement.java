@@ -58,9 +58,7 @@ final class Retirement {
   private static boolean strands(Placement placement, Table table, Shard shard) {
     Loads loads = new Loads(Loads.Weights.EQUAL);
     return placement.nodes(shard.holders()).stream().anyMatch(Node::leaving)
-        && placement
-            .nodes(placement.wanted(table, shard.holders(), loads))
-            .stream()
+        && placement.nodes(placement.wanted(table, shard.holders(), loads)).stream()
             .anyMatch(Node::leaving);
   }
 }

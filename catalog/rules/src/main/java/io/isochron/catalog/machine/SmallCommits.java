@@ -6,7 +6,6 @@ import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.OpenWrite;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.error.SqlState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -34,7 +34,8 @@ final class Tables {
   /** Creates a table whose name is free, and returns its id. */
   static int add(Draft draft, Command.CreateTable create) {
     if (!Shards.isValidCount(create.schema().shards())) {
-      throw SqlState.INVALID_PARAMETER.error("a table cannot have %d shards".formatted(create.schema().shards()));
+      throw SqlState.INVALID_PARAMETER.error(
+          "a table cannot have %d shards".formatted(create.schema().shards()));
     }
     List<String> engines = engines(draft, create.engines());
     int id = draft.before.nextTableId(draft.committing);
@@ -92,15 +93,15 @@ final class Tables {
   static void setEngines(Draft draft, Command.SetEngines set) {
     Table table = draft.livingTable(set.table());
     List<String> engines = engines(draft, set.engines());
-    draft.put(
-        place(draft, table.withCopies(engines)));
+    draft.put(place(draft, table.withCopies(engines)));
   }
 
   /**
-   * The table with the holders that its shards lack. Sizes are not known here, so copies are counted.
+   * The table with the holders that its shards lack. Sizes are not known here, so copies are
+   * counted.
    */
   static Table place(Draft draft, Table table) {
-List<String> engines = table.copies();
+    List<String> engines = table.copies();
     FailureDomains domains = draft.domains();
     Placement placement = new Placement(draft.nodes, domains);
     Loads loads = new Loads(Loads.Weights.EQUAL);
@@ -136,9 +137,7 @@ List<String> engines = table.copies();
     for (Table table : draft.tables.values()) {
       for (Shard shard : table.shards()) {
         if (shard.holders().contains(leaving)
-            && placement
-                .wanted(table, shard.holders(), loads)
-                .contains(leaving)) {
+            && placement.wanted(table, shard.holders(), loads).contains(leaving)) {
           throw nowhereToGo(table, leaving);
         }
       }

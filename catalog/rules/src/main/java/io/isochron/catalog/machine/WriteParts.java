@@ -6,7 +6,6 @@ import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.PartStreams;
 import io.isochron.catalog.state.Staged;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.util.ArrayList;

@@ -20,7 +20,6 @@ import io.isochron.catalog.state.Rights;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Constraint;
@@ -171,7 +170,9 @@ final class Writes {
     boolean changed = table.schemas().getLast().since() > since;
     for (long read = shards; read != 0 && !changed; read &= read - 1) {
       // As in Shards.bit, a bit stands for every 64th shard.
-      for (int shard = Long.numberOfTrailingZeros(read); shard < table.shardCount(); shard += Long.SIZE) {
+      for (int shard = Long.numberOfTrailingZeros(read);
+          shard < table.shardCount();
+          shard += Long.SIZE) {
         changed |= table.shards().get(shard).lastChange() > since;
       }
     }

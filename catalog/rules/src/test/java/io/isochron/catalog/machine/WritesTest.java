@@ -220,7 +220,8 @@ class WritesTest {
     script.write(other, 0);
 
     script.submit(
-        new Command.Release(stuck, LongStream.generate(() -> last).limit(Shards.DEFAULT).toArray()));
+        new Command.Release(
+            stuck, LongStream.generate(() -> last).limit(Shards.DEFAULT).toArray()));
     script.submit(script.commit(write, stuck, 0));
     assertThat(script.state().backlog().bytes())
         .isEqualTo(Backlog.of(script.state().tables().values()).bytes());

@@ -1,6 +1,5 @@
 package io.isochron.engine.clickhouse;
 
-import java.time.Duration;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Schema;
@@ -9,6 +8,7 @@ import io.isochron.engine.server.Server;
 import io.isochron.engine.server.Store;
 import io.isochron.engine.server.Views;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.isochron.engine.server;
 
-import io.isochron.engine.Copy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.batch.ColumnIds;
@@ -16,6 +15,7 @@ import io.isochron.core.schema.KeyCodec;
 import io.isochron.core.schema.Schema;
 import io.isochron.core.schema.Widening;
 import io.isochron.engine.Aggregation;
+import io.isochron.engine.Copy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,6 +1,5 @@
 package io.isochron.engine.server;
 
-import java.time.Duration;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.StoredRow;
@@ -10,6 +9,7 @@ import io.isochron.engine.Aggregation;
 import io.isochron.engine.Copy;
 import io.isochron.engine.Scan;
 import io.isochron.engine.Snapshot;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;

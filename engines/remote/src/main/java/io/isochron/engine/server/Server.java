@@ -1,8 +1,8 @@
 package io.isochron.engine.server;
 
+import io.isochron.core.schema.Schema;
 import io.isochron.engine.Engine;
 import java.time.Duration;
-import io.isochron.core.schema.Schema;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

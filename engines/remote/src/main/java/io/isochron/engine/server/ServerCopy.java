@@ -1,7 +1,5 @@
 package io.isochron.engine.server;
 
-import io.isochron.core.schema.Column;
-import java.util.function.LongFunction;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
@@ -14,6 +12,7 @@ import io.isochron.core.batch.StoredRow;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.schema.Column;
 import io.isochron.core.schema.Schema;
 import io.isochron.engine.Aggregation;
 import io.isochron.engine.Copy;
@@ -23,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -7,7 +7,6 @@ import io.isochron.catalog.Placement;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
-import io.isochron.core.batch.Shards;
 import io.isochron.engine.CopyId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -156,10 +155,7 @@ public final class Resilience {
       List<String> present = shard.holders.stream().map(Node::name).toList();
       List<Node> wanted =
           placement.nodes(
-              placement.wanted(
-                  shard.table, present,
-                  loads,
-                  it -> trial.fits(it, shard.id)));
+              placement.wanted(shard.table, present, loads, it -> trial.fits(it, shard.id)));
       for (Node node : wanted) {
         if (!left.test(node) && lacksCopy(shard.table, node.role(), wanted, left)) {
           homeless.merge(node.role(), 1, Integer::sum);

@@ -2,7 +2,6 @@ package io.isochron.coordinator.capacity;
 
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
-import io.isochron.core.batch.Shards;
 import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.HealthCalls;
 import java.util.Collection;

@@ -1,6 +1,5 @@
 package io.isochron.coordinator.history;
 
-import io.isochron.core.error.IsochronException;
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.state.Node;
@@ -9,9 +8,9 @@ import io.isochron.catalog.state.Thinning;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.coordinator.read.Reads;
 import io.isochron.core.batch.KeyRange;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.bytes.Codec;
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;

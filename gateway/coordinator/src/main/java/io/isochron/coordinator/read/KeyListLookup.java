@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.isochron.core.batch.ByShard;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.Sharding;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
@@ -42,8 +41,8 @@ final class KeyListLookup {
     this.memory = memory;
     this.asker = asker;
     byShard = ByShard.of(keys, sharding);
-next = new int[sharding.count()];
-nextBytes = new int[sharding.count()];
+    next = new int[sharding.count()];
+    nextBytes = new int[sharding.count()];
     rows = new StoredRow[keys.size()];
     Arrays.setAll(next, byShard::start);
   }

@@ -11,7 +11,6 @@ import io.isochron.catalog.wire.Standing;
 import io.isochron.coordinator.read.Progress.CopyStatus;
 import io.isochron.coordinator.read.Progress.NodeState;
 import io.isochron.coordinator.read.Progress.NodeStatus;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.run.Done;
 import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.HealthCalls;

@@ -9,7 +9,6 @@ import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.capacity.Resilience;
 import io.isochron.coordinator.capacity.SizeSurvey;
 import io.isochron.coordinator.capacity.Sizes;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;

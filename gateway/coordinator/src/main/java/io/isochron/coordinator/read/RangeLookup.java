@@ -3,7 +3,6 @@ package io.isochron.coordinator.read;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.KeyedRow;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.Scheduler;
@@ -76,7 +75,7 @@ final class RangeLookup {
     this.table = table;
     this.scan = scan;
     this.served = served;
-rowsByShard = new ArrayList<>(Collections.nCopies(table.shardCount(), List.of()));
+    rowsByShard = new ArrayList<>(Collections.nCopies(table.shardCount(), List.of()));
   }
 
   /** The rows by shard and then by key, or nothing if it gave up. */

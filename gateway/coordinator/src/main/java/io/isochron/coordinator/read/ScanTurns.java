@@ -56,7 +56,10 @@ public final class ScanTurns {
         Duration patience,
         UnaryOperator<CompletableFuture<Done>> cancellable) {
       if (join()) {
-        await(weight, patience.compareTo(LEAST_PATIENCE) < 0 ? LEAST_PATIENCE : patience, cancellable);
+        await(
+            weight,
+            patience.compareTo(LEAST_PATIENCE) < 0 ? LEAST_PATIENCE : patience,
+            cancellable);
         synchronized (this) {
           hasTurn = true;
         }
@@ -92,7 +95,8 @@ public final class ScanTurns {
     }
   }
 
-  private void await(int weight, Duration patience, UnaryOperator<CompletableFuture<Done>> cancellable) {
+  private void await(
+      int weight, Duration patience, UnaryOperator<CompletableFuture<Done>> cancellable) {
     CompletableFuture<Done> turn = turns.take(weight);
     try {
       CompletableFuture<Done> wait = turn.isDone() ? turn : cancellable.apply(turn);

@@ -7,7 +7,6 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.KeyRange;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;

@@ -6,7 +6,6 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.LogZones;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.run.BufferPool;
 import io.isochron.engine.CopyId;
 import io.isochron.nodeapi.StagedChunk;
@@ -61,7 +60,7 @@ final class InlineRows {
       rows += changes.rows();
       bytes += changes.byteSize();
       columns = Math.max(columns, changes.columns());
-shards = Math.max(shards, changes.shardCount());
+      shards = Math.max(shards, changes.shardCount());
     }
     return fits;
   }

@@ -7,7 +7,6 @@ import io.isochron.core.batch.ByShard;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Sharding;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.run.BufferPool;
 import java.util.Arrays;
@@ -132,7 +131,7 @@ public final class ShardedBatch {
       deal(changes.vectors(), byShard, reordering);
     }
     memoryBytes += room.byteSize() + BATCH_BYTES + (long) COLUMN_BYTES * ids.length;
-memoryBytes += (long) SHARD_BYTES * shardCount();
+    memoryBytes += (long) SHARD_BYTES * shardCount();
   }
 
   /**

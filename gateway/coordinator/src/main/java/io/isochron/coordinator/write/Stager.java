@@ -6,7 +6,6 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Manifest;
 import io.isochron.catalog.state.Staged;
 import io.isochron.catalog.state.Table;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import io.isochron.engine.CopyId;
@@ -142,8 +141,8 @@ final class Stager {
   private long count(ShardedBatch changes, int sign) {
     gatheredBytes += sign * changes.memoryBytes();
     if (shardBytes.length < changes.shardCount()) {
-shardBytes = Arrays.copyOf(shardBytes, changes.shardCount());
-}
+      shardBytes = Arrays.copyOf(shardBytes, changes.shardCount());
+    }
     long largestShard = 0;
     for (int shard = 0; shard < changes.shardCount(); shard++) {
       shardBytes[shard] += sign * changes.memoryBytesOf(shard);

@@ -10,7 +10,6 @@ import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.core.batch.KeySort;
 import io.isochron.core.batch.LongVector;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.batch.StoredRow;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.IsochronException;

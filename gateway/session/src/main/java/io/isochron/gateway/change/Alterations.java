@@ -14,7 +14,6 @@ import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.coordinator.write.StagedRows;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.ColumnIds;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Backfill;
@@ -248,10 +247,10 @@ public final class Alterations {
     named.addAll(set.keySet());
     Definitions.requireKnown(named);
     for (String fixed : List.of(Definitions.SHARDS_OPTION, Definitions.SHARD_BY_OPTION)) {
-    if (named.contains(fixed)) {
-      throw SqlState.NOT_SUPPORTED.error(
-          fixed + " cannot be changed; create another table, and copy the rows into it");
-}
+      if (named.contains(fixed)) {
+        throw SqlState.NOT_SUPPORTED.error(
+            fixed + " cannot be changed; create another table, and copy the rows into it");
+      }
     }
     named.remove(Definitions.FILLFACTOR_OPTION);
     boolean anyPolicy = named.removeAll(HistoryStatements.POLICIES);

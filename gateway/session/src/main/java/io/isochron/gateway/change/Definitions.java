@@ -1,6 +1,5 @@
 package io.isochron.gateway.change;
 
-import io.isochron.core.batch.Shards;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
@@ -11,6 +10,7 @@ import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.ColumnIds;
+import io.isochron.core.batch.Shards;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
@@ -164,7 +164,9 @@ public final class Definitions {
     ConstraintDefinition.PrimaryKey key = statement.key();
     List<String> names = key == null ? List.of() : key.columns();
     List<Integer> ids = names.stream().map(name -> requireNonNull(columns.get(name)).id()).toList();
-    Schema schema = new Schema(List.copyOf(columns.values()), ids, shardBy(statement, names)).withShards(shards(statement.options()));
+    Schema schema =
+        new Schema(List.copyOf(columns.values()), ids, shardBy(statement, names))
+            .withShards(shards(statement.options()));
     if (key == null) {
       return Rebuild.withHiddenKey(schema, columns.size());
     }
@@ -207,7 +209,8 @@ public final class Definitions {
   static void requireKnown(Collection<String> options) {
     for (String option : options) {
       if (!option.equals(ENGINES_OPTION)
-          && !option.equals(SHARDS_OPTION) && !option.equals(SHARD_BY_OPTION)
+          && !option.equals(SHARDS_OPTION)
+          && !option.equals(SHARD_BY_OPTION)
           && !option.equals(FILLFACTOR_OPTION)
           && !HistoryStatements.POLICIES.contains(option)) {
         throw SqlState.INVALID_PARAMETER.error(

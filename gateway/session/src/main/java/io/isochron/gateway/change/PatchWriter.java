@@ -11,7 +11,6 @@ import io.isochron.core.batch.ByShard;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.KeySort;
 import io.isochron.core.batch.Sharding;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;

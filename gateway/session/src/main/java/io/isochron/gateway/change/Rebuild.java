@@ -47,7 +47,8 @@ final class Rebuild {
             List.of(key.id()),
             0,
             schema.defaults(),
-            others, schema.shards())
+            others,
+            schema.shards())
         .withDefault(
             key,
             null,
@@ -73,7 +74,8 @@ final class Rebuild {
         Stream.concat(old.constraints().stream(), Stream.of(key)).toList();
     run(
         held,
-        new Schema(columns, key.columns(), 0, old.defaults(), constraints, old.shards()).withColumns(columns),
+        new Schema(columns, key.columns(), 0, old.defaults(), constraints, old.shards())
+            .withColumns(columns),
         Map.of(),
         false);
   }

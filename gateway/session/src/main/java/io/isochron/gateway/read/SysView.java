@@ -105,7 +105,8 @@ enum SysView {
       TEXT,
       BIGINT,
       BIGINT,
-      BOOLEAN, INTEGER),
+      BOOLEAN,
+      INTEGER),
   COLD_FILES(
       "table_name table_id file shard after_delta through_delta row_count bytes damaged",
       TEXT,
@@ -430,7 +431,8 @@ enum SysView {
         String.join(",", table.schema().shardColumns().stream().map(Column::name).toList()),
         table.createdAt(),
         (long) history.snapshots().size(),
-        !history.passesTags(), table.shardCount());
+        !history.passesTags(),
+        table.shardCount());
   }
 
   private static List<@Nullable Object> row(Progress.CopyStatus copy) {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.executor.rows.RowCursor;
@@ -75,10 +74,7 @@ final class TableCheck {
 
   /** The shards on which the engines differ. */
   List<Integer> disputed() {
-    return IntStream.range(0, shardCount)
-        .filter(shard -> camps(shard).size() > 1)
-        .boxed()
-        .toList();
+    return IntStream.range(0, shardCount).filter(shard -> camps(shard).size() > 1).boxed().toList();
   }
 
   /** Names the shards on which the engines differ, and who is the odd one out; null if none. */

@@ -4,7 +4,6 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.Tag;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.util.Collections;
@@ -59,7 +58,10 @@ public record CatalogView(CatalogState committed, CatalogState state) {
         new Table.Columns(delta, table.schema(), table.schemas().getLast().backfills());
     return stored != null
         ? stored.withColumns(columns)
-        : table.withOnlyColumns(columns).withIndexes(List.of()).withShards(Collections.nCopies(table.shardCount(), UNHELD));
+        : table
+            .withOnlyColumns(columns)
+            .withIndexes(List.of())
+            .withShards(Collections.nCopies(table.shardCount(), UNHELD));
   }
 
   /** A tag's delta. That of the transaction itself is known only once it has committed. */

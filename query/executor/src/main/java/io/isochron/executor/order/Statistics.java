@@ -3,7 +3,6 @@ package io.isochron.executor.order;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.core.batch.LongVector;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.batch.Vector;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.function.Functions;
@@ -27,7 +26,6 @@ import java.util.stream.IntStream;
  */
 public final class Statistics {
   private static final int SAMPLE_ROWS = 20_000;
-
 
   /** The rows, and the distinct values of each key that was asked about. */
   record Estimate(double rows, List<Double> distinct) {}

@@ -1,6 +1,5 @@
 package io.isochron.executor.scan;
 
-import io.isochron.core.batch.Shards;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.executor.exchange.ChunkStore;

@@ -128,7 +128,8 @@ public record Pipeline(Plan.TableScan scan, List<Expr> conditions, List<Expr> co
   public boolean sharesShard(List<Expr> mine, Pipeline other, List<Expr> theirs) {
     List<Column> key = scan.table().schema().shardColumns();
     List<Column> otherKey = other.scan.table().schema().shardColumns();
-    return shardCount() == other.shardCount() && key.size() == otherKey.size()
+    return shardCount() == other.shardCount()
+        && key.size() == otherKey.size()
         && IntStream.range(0, key.size())
             .allMatch(
                 part ->

@@ -1,7 +1,6 @@
 package io.isochron.executor.scan;
 
 import io.isochron.core.batch.ColumnIds;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.error.IsochronException;
 import io.isochron.engine.Scan;
 import io.isochron.engine.fragment.Page;
@@ -28,7 +27,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One program, to be run over some shards of a table. */
-record ShardScans(OpenTable table, Scan scan, Program program, List<Integer> shards, int shardCount) {
+record ShardScans(
+    OpenTable table, Scan scan, Program program, List<Integer> shards, int shardCount) {
   /** In the order of their first column, which is then the key. */
   RowCursor byKey(Task task) {
     List<PageCursor> pages = start();
@@ -82,7 +82,8 @@ record ShardScans(OpenTable table, Scan scan, Program program, List<Integer> sha
         table,
         ordered(),
         program.rowByRow(),
-        shards.stream().filter(shard -> shard >= firstShard).toList(), shardCount);
+        shards.stream().filter(shard -> shard >= firstShard).toList(),
+        shardCount);
   }
 
   private List<PageCursor> start() {

@@ -311,7 +311,8 @@ public final class TableRead {
             limited.map(it -> bind(it, evaluators)),
             context.timeZone().getId());
 
-    return new ShardScans(open, scan, program, shards(ranges, scan.keys(), evaluators), sharding.count());
+    return new ShardScans(
+        open, scan, program, shards(ranges, scan.keys(), evaluators), sharding.count());
   }
 
   /** Replaces what only the gateway knows with its value, or with the error that it gives. */
@@ -345,7 +346,9 @@ public final class TableRead {
   /** The shards that may hold a wanted row, ascending. */
   private List<Integer> shards(Ranges ranges, KeyRange keys, Evaluators evaluators) {
     List<Integer> shards =
-        ranges.fixedColumns() >= shardColumns ? List.of(sharding.of(keys.from())) : ALL_SHARDS.subList(0, sharding.count());
+        ranges.fixedColumns() >= shardColumns
+            ? List.of(sharding.of(keys.from()))
+            : ALL_SHARDS.subList(0, sharding.count());
     if (onShard.isEmpty()) {
       return shards;
     }

@@ -1,6 +1,5 @@
 package io.isochron.executor.slice;
 
-import io.isochron.core.batch.Shards;
 import io.isochron.core.schema.DataType;
 import io.isochron.executor.function.Casts;
 import io.isochron.executor.operator.JoinCondition;

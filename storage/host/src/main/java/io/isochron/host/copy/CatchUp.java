@@ -8,7 +8,6 @@ import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Scheduler;
-import io.isochron.core.schema.Schema;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.engine.Scan;
@@ -141,8 +140,7 @@ final class CatchUp {
         return delta;
       }
       group.add(new Copy.Delta(delta, Batch.concat(ahead)));
-    } while (group.size() < GROUP_DELTAS
-        && missed.nextDelta() != MissedChanges.NONE);
+    } while (group.size() < GROUP_DELTAS && missed.nextDelta() != MissedChanges.NONE);
     applyGroup(table, group);
     return delta;
   }

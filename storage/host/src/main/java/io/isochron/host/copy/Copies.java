@@ -5,7 +5,6 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Table;
-import io.isochron.core.batch.Shards;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.RetryingTask;

@@ -8,7 +8,6 @@ import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.packed.PackedBatch;
 import io.isochron.core.run.Scheduler;
-import io.isochron.core.schema.Schema;
 import io.isochron.engine.Copy;
 import io.isochron.engine.CopyId;
 import io.isochron.host.stage.ShardStage;
