@@ -338,6 +338,9 @@ public sealed interface Command {
 
   record DropTag(String name) implements Definition {}
 
+  /** Creates, changes or drops the consumer of a name, if a user may. */
+  record ChangeConsumer(String name, String user, ConsumerChange change) implements Command {}
+
   /** Has a table's copies in the row engine keep an index over the columns of these names. */
   record CreateIndex(
       int table, String name, List<String> columns, @Since(3) @Nullable StoredExpression where)
@@ -462,8 +465,15 @@ public sealed interface Command {
    * @param byPolicy the {@code retain_history} that the floor follows from, if any; {@code
    *     ROLLED_BACK} unless the table still has it. The history is then stored until a {@link
    *     LetGo}.
+   * @param overdue the consumers that the policy passes because they are beyond their bounds
    */
-  record RaiseFloor(int table, long floor, @Since(2) @Nullable Age byPolicy) implements Definition {
+  record RaiseFloor(
+      int table, long floor, @Since(2) @Nullable Age byPolicy, @Since(3) List<String> overdue)
+      implements Definition {
+    public RaiseFloor(int table, long floor, @Nullable Age byPolicy) {
+      this(table, floor, byPolicy, List.of());
+    }
+
     public RaiseFloor(int table, long floor) {
       this(table, floor, null);
     }

@@ -176,7 +176,8 @@ class ReleasesTest {
         ClockDoubts.NONE,
         Sequences.NONE,
         Map.of(),
-        0);
+        0,
+        Map.of());
   }
 
   private static Node node(String name) {

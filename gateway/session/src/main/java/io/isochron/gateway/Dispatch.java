@@ -20,6 +20,8 @@ import io.isochron.gateway.change.Undo;
 import io.isochron.gateway.change.UserDefinitions;
 import io.isochron.gateway.change.ViewDefinitions;
 import io.isochron.gateway.constraint.Checks;
+import io.isochron.gateway.consumer.ConsumerCommands;
+import io.isochron.gateway.consumer.Peek;
 import io.isochron.gateway.read.CompiledPlan;
 import io.isochron.gateway.read.Parameters;
 import io.isochron.gateway.read.PlanCache;
@@ -167,6 +169,9 @@ final class Dispatch {
           define(last, () -> IndexDefinitions.rename(session, rename));
       case Statement.DropIndexes drop -> define(last, () -> IndexDefinitions.drop(session, drop));
       case Statement.DropTag drop -> define(last, () -> Tags.drop(session, drop));
+      case Statement.OfConsumers(var it) ->
+          blocking(() -> ConsumerCommands.run(session, it, inBlock));
+      case Statement.PeekConsumer peek -> blocking(() -> Peek.run(session, peek));
       case Statement.Restore restore -> writing(() -> Undo.restore(session, restore));
       case Statement.Revert revert -> writing(() -> Undo.revert(session, revert));
       case Statement.Savepoint set -> blocking(() -> control.savepoint(set));

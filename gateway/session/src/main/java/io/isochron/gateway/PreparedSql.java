@@ -7,6 +7,7 @@ import io.isochron.core.batch.Vector;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.core.schema.DataType;
 import io.isochron.gateway.change.Undo;
+import io.isochron.gateway.consumer.Peek;
 import io.isochron.gateway.read.CompiledPlan;
 import io.isochron.gateway.read.KeyLookup;
 import io.isochron.gateway.read.Parameters;
@@ -83,6 +84,7 @@ final class PreparedSql implements Prepared {
               requireNonNull(plan).columns().isEmpty() ? null : plan.columns();
           case Statement.Explain _ -> Queries.EXPLAIN_COLUMNS;
           case Statement.CheckTable _ -> Queries.CHECK_COLUMNS;
+          case Statement.PeekConsumer _ -> Peek.COLUMNS;
           case Statement.Fetch fetch when fetch.gives() ->
               session.cursorsWith(fetch.cursor()).columns(fetch.cursor());
           case Statement.Execute execute -> dispatch.columns(execute);

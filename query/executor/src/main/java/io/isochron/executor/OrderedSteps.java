@@ -13,7 +13,6 @@ import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Narrowing;
 import io.isochron.executor.plan.Plan;
 import io.isochron.executor.plan.SortKey;
-import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.rows.Cursors;
 import io.isochron.executor.rows.RowCursor;
 import io.isochron.executor.rows.RowErrors;
@@ -128,7 +127,7 @@ final class OrderedSteps {
     List<Expr> all = ExprTrees.columns(pipeline.scan().types());
     Expr key = all.get(all.size() - 2);
     boolean merged = pipeline.followsKey(order);
-    boolean versions = pipeline.scan().table().period() == TableRef.Period.HISTORY;
+    boolean versions = pipeline.scan().table().period().repeatsKeys();
     List<SortKey> total =
         thenBy(
             order.stream().map(it -> it.map(pipeline::inline)).toList(),

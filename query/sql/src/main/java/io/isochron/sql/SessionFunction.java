@@ -23,6 +23,10 @@ public enum SessionFunction {
   TAGGED_DELTA(BIGINT, TEXT),
   /** Returns its argument. */
   AWAIT_APPLIED(BIGINT, BIGINT),
+  /** Returns the latest delta, once it is later than the argument or else after max_wait. */
+  AWAIT_DELTA_AFTER(BIGINT, BIGINT),
+  /** What tells the table of a name from all others. It outlasts renames and rebuilds. */
+  TABLE_ORIGIN(TEXT, TEXT),
   /** Returns whether the write was open. */
   CANCEL_WRITE(BOOLEAN, BIGINT),
   /** Returns its argument. */

@@ -1,9 +1,13 @@
 package io.isochron.sql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Schema;
 import io.isochron.executor.plan.TableRef;
+import io.isochron.sql.lex.Lexer;
 import io.isochron.sql.statement.Operand;
 import io.isochron.sql.statement.TableName;
 import java.time.ZoneId;
@@ -21,6 +25,14 @@ public interface Tables {
    * it may mean.
    */
   Relation resolve(Reference reference);
+
+  /** What {@code changes()} calls a column's old value: by its number, if its name is too long. */
+  static String oldName(Column column) {
+    String name = "sys_old_" + column.name();
+    return name.getBytes(UTF_8).length <= Lexer.MAX_NAME_BYTES
+        ? name
+        : "sys_old" + (ColumnIds.nth(column.id()) + 1);
+  }
 
   /** Is told the memory that a plan's views will take so far, and may refuse it. */
   default void expandTo(long bytes) {}

@@ -305,6 +305,8 @@ public final class Branches {
                 PendingChanges.letGo(draft, table, _ -> Long.MAX_VALUE);
               } else {
                 Tags.requireNoneBefore(merged, table, edit.truncatedTo());
+                Consumers.requireNonePassed(
+                    draft, table, new Command.RaiseFloor(id, edit.truncatedTo()));
                 place(draft, draft.table(id), table);
               }
               if (edit.fate() != Edits.Fate.KEPT || edit.columns() != null) {

@@ -13,6 +13,7 @@ import io.isochron.catalog.state.Comment;
 import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Lineage;
+import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Securable;
@@ -86,6 +87,7 @@ final class Draft {
   Sequences sequences;
   PSortedMap<String, UserType> types;
   long lastFence;
+  PSortedMap<String, NamedConsumer> consumers;
 
   /** The number that the entry's command asks for, if any. */
   long answer;
@@ -139,6 +141,7 @@ final class Draft {
     views = persistent(state.views());
     sequences = state.sequences();
     types = persistent(state.types());
+    consumers = persistent(state.consumers());
     access = state.access();
     comments = persistent(state.comments());
     site = state.site();
@@ -361,6 +364,7 @@ final class Draft {
         before.clocks(),
         sequences,
         types,
-        lastFence);
+        lastFence,
+        consumers);
   }
 }

@@ -4,6 +4,7 @@ import io.isochron.catalog.FailureDomains;
 import io.isochron.catalog.state.Backlog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ClientSessions;
+import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Site;
@@ -75,6 +76,11 @@ public final class RestoredState {
           || tag.tables().stream()
               .anyMatch(id -> !draft.table(id).history().isReadable(tag.delta()))) {
         draft.tags = draft.tags.minus(tag.name());
+      }
+    }
+    for (NamedConsumer consumer : old.consumers().values()) {
+      if (consumer.isOfCluster()) {
+        draft.consumers = draft.consumers.minus(consumer.name());
       }
     }
     Counters.skipLost(draft, 0);

@@ -44,6 +44,7 @@ final class Retention {
       throw SqlState.ROLLED_BACK.error(
           "the retain_history of \"%s\" has changed meanwhile".formatted(table.name()));
     }
+    Consumers.requireNonePassed(draft, table, raise);
     long kept = raise.byPolicy() == null ? raise.floor() : old.kept();
     Stream<Long> passed =
         TaggedDeltas.of(draft.before, table)

@@ -135,6 +135,7 @@ public final class Rules {
       case Command.SetEngines set -> Tables.setEngines(draft, set);
       case Command.CreateTag create -> Tags.create(draft, create);
       case Command.DropTag drop -> Tags.drop(draft, drop);
+      case Command.ChangeConsumer change -> Consumers.change(draft, change);
       case Command.CreateIndex create -> Indexes.create(draft, create);
       case Command.DropIndexes drop -> Indexes.drop(draft, drop);
       case Command.CreateView create -> Views.create(draft, create);

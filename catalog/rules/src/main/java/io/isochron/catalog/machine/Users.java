@@ -2,6 +2,7 @@ package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Grants;
+import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.catalog.state.Profile;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Tag;
@@ -56,6 +57,11 @@ final class Users {
     for (Tag tag : draft.tags.values()) {
       if (tag.user().equals(name)) {
         throw stillOwns(name, "tag", tag.name(), "drop it");
+      }
+    }
+    for (NamedConsumer consumer : draft.consumers.values()) {
+      if (consumer.user().equals(name)) {
+        throw stillOwns(name, "consumer", consumer.name(), "drop it");
       }
     }
     for (User other : draft.access.users().values()) {

@@ -52,7 +52,8 @@ public record CatalogState(
     @Since(3) ClockDoubts clocks,
     @Since(3) Sequences sequences,
     @Since(3) Map<String, UserType> types,
-    @Since(3) long lastFence) {
+    @Since(3) long lastFence,
+    @Since(3) Map<String, NamedConsumer> consumers) {
 
   public CatalogState {
     if (backlog.bytes().isEmpty() && !stages.isEmpty()) {
@@ -91,7 +92,8 @@ public record CatalogState(
           ClockDoubts.NONE,
           Sequences.NONE,
           Map.of(),
-          0);
+          0,
+          Map.of());
 
   /** The table that had this name at a delta. */
   public Optional<Table> table(String name, long delta) {
@@ -117,6 +119,20 @@ public record CatalogState(
       found.add(next);
     }
     return found;
+  }
+
+  /** The table from which one was first rebuilt, or else itself. */
+  public Table original(Table table) {
+    List<Table> earlier = predecessors(table);
+    return earlier.isEmpty() ? table : earlier.getLast();
+  }
+
+  /** An original table and those rebuilt from it, oldest first; none if it is purged. */
+  public List<Table> incarnations(int original) {
+    return tables.values().stream()
+        .filter(it -> original(it).id() == original && it.droppedAt() != it.createdAt())
+        .sorted(Comparator.comparingLong(Table::createdAt))
+        .toList();
   }
 
   /**
@@ -172,7 +188,8 @@ public record CatalogState(
         clocks,
         other.sequences,
         other.types,
-        lastFence);
+        lastFence,
+        consumers);
   }
 
   public CatalogState withClocks(ClockDoubts doubts) {
@@ -202,7 +219,8 @@ public record CatalogState(
         doubts,
         sequences,
         types,
-        lastFence);
+        lastFence,
+        consumers);
   }
 
   /** The table that has an index of this name. */
@@ -335,6 +353,16 @@ public record CatalogState(
       throw SqlState.UNDEFINED_OBJECT.error("type \"%s\" does not exist".formatted(name));
     }
     return type;
+  }
+
+  /** The consumer of this name, or an error. */
+  public NamedConsumer consumer(String name) {
+    NamedConsumer consumer = consumers.get(name);
+    if (consumer == null) {
+      throw SqlState.UNDEFINED_OBJECT.error(
+          "consumer \"%s\" does not exist; see sys.consumers".formatted(name));
+    }
+    return consumer;
   }
 
   /** The tag of this name, or an error. */

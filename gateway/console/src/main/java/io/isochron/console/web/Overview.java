@@ -47,6 +47,9 @@ final class Overview {
               "writes",
               "SELECT write_id, label, user_name, tables, opened_at, gateway FROM sys.writes ORDER BY write_id"),
           new Query(
+              "consumers",
+              "SELECT name, delta, tables, state, deltas_behind, advanced_at FROM sys.consumers ORDER BY name"),
+          new Query(
               "deltas",
               "SELECT delta, committed_at, label, user_name, tables, row_count FROM sys.recent_deltas ORDER BY delta DESC"),
           new Query(

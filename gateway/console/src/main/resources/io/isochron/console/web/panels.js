@@ -66,7 +66,7 @@ function outlook(domain) {
 }
 
 export function updatePanels(overview, copies) {
-  const {deltas, writes, nodes, domains, disks, session: [session]} = overview;
+  const {deltas, writes, consumers, nodes, domains, disks, session: [session]} = overview;
   setHeadline(...headline(overview, copies));
   show(byId('latest'), `Delta ${whole(session.delta)}`);
   show(byId('user'), session.user_name);
@@ -87,6 +87,14 @@ export function updatePanels(overview, copies) {
     Label: it => text(it.label),
     User: it => text(it.user_name),
     Gateway: it => text(it.gateway),
+  }));
+
+  show(byId('consumers'), table(consumers, 'None.', {
+    Name: it => text(it.name),
+    Tables: it => text(it.tables ?? 'the whole cluster'),
+    Delta: it => number(it.delta),
+    Behind: it => text(it.state === 'lost' ? 'too far: its changes are gone' : count(it.deltas_behind, 'delta')),
+    'Last moved': it => text(`${span(Math.max(0, session.clock - it.advanced_at))} ago`),
   }));
 
   show(byId('domains'), table(worthShowing(domains), 'Only a superuser sees machines and zones.', {

@@ -5,6 +5,7 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaGaps;
+import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.TaggedDeltas;
@@ -18,7 +19,9 @@ import io.isochron.nodeapi.Peers;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -110,8 +113,22 @@ public final class Policies {
 
   private void truncate(Table table) {
     long floor = targetFloor(table);
+    List<String> overdue = new ArrayList<>();
+    CatalogState state = catalog.state();
+    for (NamedConsumer consumer : state.consumers().values()) {
+      if (floor > table.floor()
+          && consumer.needsBefore(state, table, floor)
+          && consumer.passedBy(state).isEmpty()) {
+        if (deltaAgo(consumer.maxLag()) > consumer.oldestNeeded() && !isNew(consumer)) {
+          overdue.add(consumer.name());
+        } else {
+          floor = consumer.oldestNeeded();
+        }
+      }
+    }
     if (floor > table.floor()) {
-      archiver.submit(new Command.RaiseFloor(table.id(), floor, table.history().retainFor()));
+      archiver.submit(
+          new Command.RaiseFloor(table.id(), floor, table.history().retainFor(), overdue));
     }
     // A tag may also go with a write that rolls back.
     if (TaggedDeltas.belowFloor(catalog.state(), table).size() < table.history().tagged().size()) {
@@ -119,7 +136,13 @@ public final class Policies {
     }
   }
 
-  /** The one place where retention decides how far a table's floor should rise. */
+  /** A consumer that begins far back has as long as its bound to catch up. */
+  private boolean isNew(NamedConsumer consumer) {
+    return consumer.maxLag().unit() != null
+        && consumer.createdAt().isAfter(elapsed.ago(consumer.maxLag()));
+  }
+
+  /** How far a table's floor should rise, but for its consumers. */
   private long targetFloor(Table table) {
     long floor = Math.min(deltaAgo(table.history().retainFor()), table.lastDelta());
     return floor <= table.floor()

@@ -80,7 +80,7 @@ public class Run implements QueryContext {
             session, span.table(), span.first(), span.last(), settings.readOptions(), answerers);
     return switch (reference.period()) {
       case CURRENT, HISTORY -> own.over(table, reference.period());
-      case AS_OF_DELTA, AS_OF_TIME, CHANGES -> table;
+      case AS_OF_DELTA, AS_OF_TIME, CHANGES, EACH_CHANGE -> table;
     };
   }
 

@@ -3,8 +3,11 @@ package io.isochron.gateway.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.OpenWrite;
+import io.isochron.catalog.state.Right;
+import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
@@ -23,6 +26,10 @@ import io.isochron.sql.CatalogFunction;
 import io.isochron.sql.LockFunction;
 import io.isochron.sql.SessionFunction;
 import io.isochron.sql.VolatileFunction;
+import io.isochron.sql.lex.Lexer;
+import io.isochron.sql.lex.Token;
+import io.isochron.sql.lex.Tokens;
+import io.isochron.sql.statement.Statements;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -95,6 +102,8 @@ final class SessionCalls {
       case TAGGED_DELTA -> snapshot.taggedDelta(requireNonNull(text(in, 0, row)));
       case WRITE_ID -> session.transaction().share(settings);
       case AWAIT_APPLIED -> awaitApplied(number(in, 0, row), settings);
+      case AWAIT_DELTA_AFTER -> awaitDeltaAfter(number(in, 0, row), settings);
+      case TABLE_ORIGIN -> origin(requireNonNull(text(in, 0, row)));
       case RESUME_WRITE -> session.transaction().takeOver(number(in, 0, row), settings);
       case CANCEL_WRITE -> cancelWrite(number(in, 0, row), settings);
       case VERSION -> "PostgreSQL " + settings.get(Setting.SERVER_VERSION) + " (Isochron)";
@@ -187,6 +196,37 @@ final class SessionCalls {
             cluster.progress().awaitApplied(state, delta, settings.maxWait(), cancellation::check);
     cancellation.await(cluster.scheduler().spawn(Futures.asSupplier(wait)));
     return delta;
+  }
+
+  private long awaitDeltaAfter(long delta, Settings settings) {
+    Catalog catalog = session.cluster().catalog();
+    long latest = snapshot.committed().lastDelta();
+    if (latest > delta) {
+      return latest;
+    }
+    CompletableFuture<Boolean> next =
+        catalog
+            .changed()
+            .when(
+                () -> catalog.state().lastDelta() > delta,
+                session.cluster().scheduler().deadline(settings.maxWait()));
+    try {
+      return session.cancellation().await(next) ? catalog.state().lastDelta() : latest;
+    } finally {
+      next.complete(false);
+    }
+  }
+
+  private String origin(String name) {
+    CatalogState state = snapshot.committed();
+    Tokens tokens = new Tokens(new Lexer(name, 0));
+    Table table = ReadRules.latest(state, session.searchPath(), Statements.tableName(tokens));
+    tokens.expect(Token.Kind.END);
+    if (!snapshot.rights().sees(table)) {
+      snapshot.rights().require(Right.SELECT, table);
+    }
+    Table original = state.original(table);
+    return original.createdAt() + "." + original.id();
   }
 
   private static long number(Rows in, int column, int row) {

@@ -552,7 +552,7 @@ public final class Snapshot implements Tables {
           case CURRENT, HISTORY -> delta();
           case AS_OF_DELTA -> arguments[0];
           case AS_OF_TIME -> deltaAt(Instant.EPOCH.plus(arguments[0], ChronoUnit.MICROS));
-          case CHANGES -> arguments[1];
+          case CHANGES, EACH_CHANGE -> arguments[1];
         };
     requireCommitted(last);
     boolean latest = period == TableRef.Period.CURRENT || period == TableRef.Period.HISTORY;
@@ -562,13 +562,16 @@ public final class Snapshot implements Tables {
         switch (period) {
           case CURRENT, AS_OF_DELTA, AS_OF_TIME -> last;
           case HISTORY -> ReadRules.oldestDelta(table);
-          case CHANGES -> arguments[0];
+          case CHANGES, EACH_CHANGE -> arguments[0];
         };
     if (first < 0 || first > last) {
       throw SqlState.INVALID_PARAMETER.error(
           "changes() needs a first delta from 0 to its second, " + last + ", but got " + first);
     }
-    if (period == TableRef.Period.CHANGES) {
+    if (period == TableRef.Period.EACH_CHANGE) {
+      table.requireEveryDeltaFrom(first);
+    }
+    if (period.isChanges()) {
       requireCommitted(first);
     }
     table.requireRetained(first);

@@ -121,6 +121,17 @@ enum SysView {
   SHARDS(
       "table_name engine shard node applied_delta state", TEXT, TEXT, INTEGER, TEXT, BIGINT, TEXT),
   TAGS("name delta tables user_name created_at", TEXT, BIGINT, TEXT, TEXT, TIMESTAMPTZ),
+  CONSUMERS(
+      "name delta tables state deltas_behind max_lag user_name created_at advanced_at",
+      TEXT,
+      BIGINT,
+      TEXT,
+      TEXT,
+      BIGINT,
+      TEXT,
+      TEXT,
+      TIMESTAMPTZ,
+      TIMESTAMPTZ),
   TRAFFIC(
       "gateway ended_at point_reads read_p50_us read_p99_us rows_received",
       TEXT,
@@ -200,6 +211,7 @@ enum SysView {
         switch (this) {
           case TABLES, COLD_FILES, TAGS, USERS, GRANTS -> snapshot.state();
           case WRITES,
+              CONSUMERS,
               TRAFFIC,
               NODES,
               DISKS,
@@ -252,6 +264,7 @@ enum SysView {
               state.tags().values().stream()
                   .filter(rights::sees)
                   .map(tag -> row(tag, state, rights)));
+      case CONSUMERS -> cursor(ConsumerRows.of(state, rights));
       case USERS -> cursor(new AccessRows(state, rights).users());
       case GRANTS -> cursor(new AccessRows(state, rights).grants());
       case TRAFFIC -> cursor(cluster.traffic().ofAllGateways(state).stream().map(SysView::row));

@@ -30,11 +30,23 @@ public record Layout(List<ScanColumn> columns, List<ScanColumn.Stored> keyColumn
                 switch (column) {
                   case ScanColumn.Stored stored ->
                       IntStream.of(keyColumns.contains(stored) ? ColumnIds.KEY : stored.id());
+                  case ScanColumn.Old old -> IntStream.of(old.id());
                   case ScanColumn.Hidden.KEY -> IntStream.of(ColumnIds.KEY);
-                  case ScanColumn.Hidden.SYS_FROM -> IntStream.of(ColumnIds.SYS_FROM);
+                  case ScanColumn.Hidden.SYS_FROM, ScanColumn.Hidden.SYS_REPLACED ->
+                      IntStream.of(ColumnIds.SYS_FROM);
                   case ScanColumn.Hidden.SYS_TO -> IntStream.of(ColumnIds.SYS_TO);
                   case ScanColumn.Hidden.SYS_SHARD, ScanColumn.Hidden.SYS_OP -> IntStream.empty();
                 })
+        .sorted()
+        .distinct()
+        .toArray();
+  }
+
+  /** The ids of the columns whose old values are read, ascending. */
+  int[] oldIds() {
+    return columns.stream()
+        .filter(it -> it instanceof ScanColumn.Old || it == ScanColumn.Hidden.SYS_REPLACED)
+        .mapToInt(it -> it instanceof ScanColumn.Old old ? old.id() : ColumnIds.SYS_FROM)
         .sorted()
         .distinct()
         .toArray();
@@ -75,6 +87,8 @@ public record Layout(List<ScanColumn> columns, List<ScanColumn.Stored> keyColumn
   private static Vector read(ScanColumn column, Batch batch, IntToLongFunction shardOfRow) {
     return switch (column) {
       case ScanColumn.Stored stored -> batch.column(stored.id());
+      case ScanColumn.Old old -> batch.column(NetChanges.oldId(old.id()));
+      case ScanColumn.Hidden.SYS_REPLACED -> batch.column(NetChanges.oldId(ColumnIds.SYS_FROM));
       case ScanColumn.Hidden.KEY -> batch.keys();
       case ScanColumn.Hidden.SYS_FROM -> batch.column(ColumnIds.SYS_FROM);
       case ScanColumn.Hidden.SYS_OP -> batch.column(ColumnIds.OP);

@@ -8,11 +8,35 @@ import io.isochron.core.batch.LongVector;
 import io.isochron.core.batch.Vector;
 import io.isochron.executor.rows.Selection;
 import io.isochron.executor.value.ValueOrder;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Folds the versions that began or ended between two deltas into one change for each key. */
+/** Folds the versions that began or ended between two deltas into the changes of each key. */
 final class NetChanges {
-  private NetChanges() {}
+  private static final int NONE = -1;
+
+  private final Batch versions;
+  private final LongVector starts;
+  private final LongVector ends;
+
+  /** For each change, the version that it ended, or NONE. */
+  private final int[] oldRows;
+
+  /** For each change, the version that it made, or for a delete the one that it ended. */
+  private final int[] shownRows;
+
+  private final LongVector deltas;
+  private final LongVector ops;
+
+  private NetChanges(Batch versions) {
+    this.versions = versions;
+    starts = versions.longs(ColumnIds.SYS_FROM);
+    ends = versions.longs(ColumnIds.SYS_TO);
+    oldRows = new int[2 * versions.rows()];
+    shownRows = new int[oldRows.length];
+    deltas = new LongVector(versions.rows());
+    ops = new LongVector(versions.rows());
+  }
 
   /** Ordered versions, less those between each key's first and last, which may be millions. */
   static BatchCursor withoutPassing(BatchCursor versions, long after) {
@@ -46,37 +70,79 @@ final class NetChanges {
    * is a delete. One that came and went, or ends with the values it began with, is left out.
    *
    * @param versions in order, whole, with the first and the last of each key
+   * @param eachDelta whether to compare each delta with the one before, which needs every version
+   * @param oldIds the columns whose earlier values to add, each under its {@link #oldId}
    */
-  static Batch of(Batch versions, long after) {
+  static Batch of(Batch versions, long after, boolean eachDelta, int[] oldIds) {
+    NetChanges changes = new NetChanges(versions);
     BytesVector keys = versions.keys();
-    LongVector starts = versions.longs(ColumnIds.SYS_FROM);
-    LongVector ends = versions.longs(ColumnIds.SYS_TO);
-    int[] lastVersions = new int[versions.rows()];
-    LongVector deltas = new LongVector(versions.rows());
-    LongVector ops = new LongVector(versions.rows());
     for (int first = 0, row = 0; row < versions.rows(); row++) {
       if (row + 1 == versions.rows() || keys.compare(row, keys, row + 1) != 0) {
-        boolean lives = ends.get(row) == ColumnIds.CURRENT;
-        boolean lived = starts.get(first) <= after;
-        if (lives && lived ? differ(versions, first, row) : lives || lived) {
-          lastVersions[ops.size()] = row;
-          deltas.append(lives ? starts.get(row) : ends.get(row));
-          ops.append(lives ? ColumnIds.UPSERT : ColumnIds.DELETE);
+        if (eachDelta) {
+          changes.addEach(first, row, after);
+        } else {
+          changes.addNet(first, row, after);
         }
         first = row + 1;
       }
     }
-    Batch changes = versions.select(lastVersions, 0, ops.size());
-    Selection upserts = new Selection(ops.size()).keep(row -> ops.get(row) == ColumnIds.UPSERT);
-    Vector[] vectors = changes.vectors().clone();
-    for (int i = 0; upserts.size() < ops.size() && i < vectors.length; i++) {
-      if (changes.ids()[i] >= ColumnIds.FIRST_VALUE) {
-        vectors[i] = upserts.spread(upserts.of(vectors[i]));
+    return changes.toBatch(oldIds);
+  }
+
+  /** Above every column's own id, and of the same kind. */
+  static int oldId(int id) {
+    return id + (1 << 20);
+  }
+
+  private void addNet(int first, int last, long after) {
+    boolean lives = ends.get(last) == ColumnIds.CURRENT;
+    add(
+        starts.get(first) <= after ? first : NONE,
+        lives ? last : NONE,
+        lives ? starts.get(last) : ends.get(last));
+  }
+
+  private void addEach(int first, int last, long after) {
+    for (int row = first; row <= last; row++) {
+      if (starts.get(row) > after) {
+        add(
+            row > first && ends.get(row - 1) == starts.get(row) ? row - 1 : NONE,
+            row,
+            starts.get(row));
+      }
+      if (ends.get(row) != ColumnIds.CURRENT
+          && (row == last || ends.get(row) != starts.get(row + 1))) {
+        add(row, NONE, ends.get(row));
       }
     }
-    return new Batch(ops.size(), changes.ids(), vectors)
-        .with(ColumnIds.SYS_FROM, deltas)
-        .with(ColumnIds.OP, ops);
+  }
+
+  private void add(int old, int now, long delta) {
+    if (old != NONE && now != NONE ? differ(versions, old, now) : old != now) {
+      oldRows[ops.size()] = old;
+      shownRows[ops.size()] = now != NONE ? now : old;
+      deltas.append(delta);
+      ops.append(now != NONE ? ColumnIds.UPSERT : ColumnIds.DELETE);
+    }
+  }
+
+  private Batch toBatch(int[] oldIds) {
+    int count = ops.size();
+    Batch changes = versions.select(shownRows, 0, count);
+    int width = changes.ids().length;
+    int[] ids = Arrays.copyOf(changes.ids(), width + oldIds.length);
+    Vector[] vectors = Arrays.copyOf(changes.vectors(), ids.length);
+    Selection upserts = new Selection(count).keep(row -> ops.get(row) == ColumnIds.UPSERT);
+    for (int i = ColumnIds.firstValue(changes.ids()); upserts.size() < count && i < width; i++) {
+      vectors[i] = upserts.spread(upserts.of(vectors[i]));
+    }
+    Selection lived = new Selection(count).keep(row -> oldRows[row] != NONE);
+    int[] olds = Arrays.stream(oldRows, 0, count).filter(row -> row != NONE).toArray();
+    for (int i = 0; i < oldIds.length; i++) {
+      ids[width + i] = oldId(oldIds[i]);
+      vectors[width + i] = lived.spread(versions.column(oldIds[i]).select(olds, olds.length));
+    }
+    return new Batch(count, ids, vectors).with(ColumnIds.SYS_FROM, deltas).with(ColumnIds.OP, ops);
   }
 
   private static boolean differ(Batch versions, int one, int other) {

@@ -19,17 +19,33 @@ import org.jspecify.annotations.Nullable;
  * literals. {@code docs/formats/fragments.md} describes the bytes.
  *
  * @param changesAfter in {@code changes()}, the delta that the changes come after
+ * @param eachDelta whether those are the changes of each delta, and not their sum
  * @param conditions over the layout's columns, tried in order
  */
 public record Program(
-    Layout layout, @Nullable Long changesAfter, List<Expr> conditions, Work work, String zone) {
+    Layout layout,
+    @Nullable Long changesAfter,
+    boolean eachDelta,
+    List<Expr> conditions,
+    Work work,
+    String zone) {
   private static final Header HEADER = new Header('Q', "program", 1);
   private static final Codec<Program> CODEC = Codec.of(Program.class);
+
+  public Program(
+      Layout layout, @Nullable Long changesAfter, List<Expr> conditions, Work work, String zone) {
+    this(layout, changesAfter, false, conditions, work, zone);
+  }
 
   /** This program computing its columns in key order, and no more. */
   public Program rowByRow() {
     return new Program(
-        layout, changesAfter, conditions, new Work.Pass(work.computed(), Work.ALL), zone);
+        layout,
+        changesAfter,
+        eachDelta,
+        conditions,
+        new Work.Pass(work.computed(), Work.ALL),
+        zone);
   }
 
   /** About how many bytes it takes, without making them. */

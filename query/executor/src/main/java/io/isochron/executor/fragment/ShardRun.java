@@ -65,8 +65,12 @@ final class ShardRun implements Scope {
     }
     Long after = program.changesAfter();
     return new KeyOrderPages(
-        after == null ? batches : NetChanges.withoutPassing(batches, after),
-        after == null ? reader : reader.compose(batch -> NetChanges.of(batch, after)),
+        after == null || program.eachDelta() ? batches : NetChanges.withoutPassing(batches, after),
+        after == null
+            ? reader
+            : reader.compose(
+                batch ->
+                    NetChanges.of(batch, after, program.eachDelta(), program.layout().oldIds())),
         sieve,
         pass.limit(),
         memory);

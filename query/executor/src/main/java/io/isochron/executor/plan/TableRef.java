@@ -21,7 +21,17 @@ public record TableRef(int id, String name, Schema schema, Period period, List<E
     /** Every retained version up to the statement's delta. No arguments. */
     HISTORY,
     /** The net change of each key after one delta and up to another. Two BIGINT arguments. */
-    CHANGES
+    CHANGES,
+    /** As CHANGES, but a change for each delta that changed a key. */
+    EACH_CHANGE;
+
+    public boolean repeatsKeys() {
+      return this == HISTORY || this == EACH_CHANGE;
+    }
+
+    public boolean isChanges() {
+      return this == CHANGES || this == EACH_CHANGE;
+    }
   }
 
   public static TableRef current(int id, String name, Schema schema) {

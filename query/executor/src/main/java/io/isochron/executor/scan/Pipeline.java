@@ -11,7 +11,6 @@ import io.isochron.executor.plan.Exprs;
 import io.isochron.executor.plan.Plan;
 import io.isochron.executor.plan.ScanColumn;
 import io.isochron.executor.plan.SortKey;
-import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.value.ValueOrder;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,7 +85,7 @@ public record Pipeline(Plan.TableScan scan, List<Expr> conditions, List<Expr> co
 
   /** Whether the rows can be folded in any order. Net changes need each key's versions together. */
   public boolean allowsAnyOrder() {
-    return scan.table().period() != TableRef.Period.CHANGES;
+    return !scan.table().period().isChanges();
   }
 
   /**

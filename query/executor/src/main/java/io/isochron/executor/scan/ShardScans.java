@@ -70,6 +70,7 @@ record ShardScans(
         new Program(
             program.layout(),
             program.changesAfter(),
+            program.eachDelta(),
             List.of(),
             new Work.Pass(columns, Work.ALL),
             program.zone());

@@ -154,7 +154,7 @@ public final class TableRead {
   }
 
   private boolean hasVersions() {
-    return table.period() == TableRef.Period.HISTORY || table.period() == TableRef.Period.CHANGES;
+    return table.period() == TableRef.Period.HISTORY || table.period().isChanges();
   }
 
   /** Where a read's rows come from. */
@@ -287,7 +287,7 @@ public final class TableRead {
 
   private ShardScans scans(
       OpenTable open, Ranges ranges, Work limited, QueryContext context, Evaluators evaluators) {
-    boolean changes = table.period() == TableRef.Period.CHANGES;
+    boolean changes = table.period().isChanges();
     boolean ordered = limited instanceof Work.Pass;
     int[] ids = ordered ? ColumnIds.union(layout.ids(), ColumnIds.KEY) : layout.ids();
     // A net change needs every version of its key, whole, since it compares the first and the last.
@@ -307,6 +307,7 @@ public final class TableRead {
         new Program(
             layout,
             changes ? open.first() : null,
+            table.period() == TableRef.Period.EACH_CHANGE,
             ExprTrees.map(conditions, it -> bind(it, evaluators)),
             limited.map(it -> bind(it, evaluators)),
             context.timeZone().getId());

@@ -124,6 +124,9 @@ final class TableBinder {
     if (function.equals("changes") && arguments.size() == 3) {
       return table(name(arguments.getFirst()), Period.CHANGES, arguments.subList(1, 3));
     }
+    if (function.equals("each_change") && arguments.size() == 3) {
+      return table(name(arguments.getFirst()), Period.EACH_CHANGE, arguments.subList(1, 3));
+    }
     if (function.equals("generate_series") && arguments.size() >= 2 && arguments.size() <= 3) {
       return series(new ExprBinder(queries, outer, "functions in FROM").bindAll(arguments), source);
     }
@@ -160,7 +163,7 @@ final class TableBinder {
         || function.equals("pg_partition_ancestors")) {
       return table(new TableName("pg_catalog", function), Period.CURRENT, List.of());
     }
-    if (function.equals("changes") || function.equals("generate_series")) {
+    if (Set.of("changes", "each_change", "generate_series").contains(function)) {
       throw syntax.unsupported("function " + function + " with these arguments in FROM", source);
     }
     // Any other gives what it would in a select list.
@@ -285,15 +288,25 @@ final class TableBinder {
       scanned.add(ScanColumn.of(column));
       names.add(column.name());
     }
-    int visible = names.size() + (table.period() == Period.CHANGES ? 1 : 0);
+    int visible =
+        names.size()
+            + (table.period() == Period.EACH_CHANGE ? 2 : table.period() == Period.CHANGES ? 1 : 0);
     List<Hidden> hidden =
         switch (table.period()) {
           case HISTORY -> List.of(Hidden.SYS_FROM, Hidden.SYS_TO, Hidden.SYS_SHARD);
-          case CHANGES -> List.of(Hidden.SYS_OP, Hidden.SYS_FROM, Hidden.SYS_SHARD);
+          case CHANGES, EACH_CHANGE ->
+              List.of(Hidden.SYS_OP, Hidden.SYS_FROM, Hidden.SYS_SHARD, Hidden.SYS_REPLACED);
           default -> List.of(Hidden.SYS_FROM, Hidden.SYS_SHARD);
         };
     scanned.addAll(hidden);
     hidden.forEach(it -> names.add(it.name().toLowerCase(Locale.ROOT)));
+    for (Column column :
+        table.period().isChanges() ? table.schema().columns() : List.<Column>of()) {
+      if (!table.schema().isKey(column)) {
+        scanned.add(new ScanColumn.Old(column.id(), column.type()));
+        names.add(Tables.oldName(column));
+      }
+    }
     if (table.schema().hasHiddenKey()) {
       scanned.add(ScanColumn.of(table.schema().columns().getLast()));
       names.add(Schema.HIDDEN_KEY);
@@ -308,7 +321,7 @@ final class TableBinder {
     }
     List<Field> fields = FromBinder.fields(names, columns);
     List<Expr.Input> key =
-        table.period() == Period.HISTORY
+        table.period().repeatsKeys()
             ? List.of()
             : table.schema().keyColumns().stream()
                 .map(it -> columns.get(names.indexOf(it.name())))

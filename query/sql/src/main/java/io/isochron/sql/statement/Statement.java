@@ -122,6 +122,11 @@ public sealed interface Statement {
 
   record DropTag(String name, boolean ifExists) implements Statement {}
 
+  record OfConsumers(ConsumerStatement statement) implements Statement {}
+
+  /** Lists the deltas that a consumer has yet to read, after its position or a later delta. */
+  record PeekConsumer(String name, @Nullable Long after) implements Statement {}
+
   record CreateIndex(
       @Nullable String name,
       boolean ifNotExists,

@@ -127,6 +127,9 @@ public final class Statements {
       statement = SequenceStatements.read(tokens);
     }
     if (statement == null) {
+      statement = ConsumerStatements.read(tokens);
+    }
+    if (statement == null) {
       statement = TypeStatements.read(tokens);
     }
     if (statement == null) {

@@ -81,7 +81,8 @@ class FollowedLogTest {
             ClockDoubts.NONE,
             Sequences.NONE,
             Map.of(),
-            0);
+            0,
+            Map.of());
   }
 
   private FollowedLog start(Stretch... stretches) {

@@ -1,0 +1,5 @@
+/** Named consumers of changes, in SQL. */
+@NullMarked
+package io.isochron.gateway.consumer;
+
+import org.jspecify.annotations.NullMarked;
