@@ -20,15 +20,19 @@ import org.jspecify.annotations.Nullable;
 final class Handshake {
   private static final String PROTOCOL = "isochron-rpc";
 
+  /** Every release since this format lays a handshake out in the same way. */
+  private static final int LAYOUT = 3;
+
   private static final String HMAC = "HmacSHA256";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   record Hello(String caller, Lane lane, @Nullable UUID cluster, byte[] nonce) {
-    private static final Codec<Hello> CODEC = Codec.of(Hello.class);
+    private static final Codec<Hello> CODEC = Codec.of(Hello.class).inFormat(LAYOUT);
 
     Frame toFrame() {
       Frame frame = new Frame(Frame.Kind.HELLO);
       frame.bytes().writeString(PROTOCOL);
+      frame.bytes().writeUnsigned(Format.written());
       frame.bytes().writeUnsigned(Format.CURRENT);
       return frame.finish(CODEC, this);
     }
@@ -37,18 +41,19 @@ final class Handshake {
       if (!in.readString().equals(PROTOCOL)) {
         throw SqlState.PROTOCOL_VIOLATION.error("the caller is not an Isochron node");
       }
-      long version = in.readUnsigned();
-      if (version != Format.CURRENT) {
+      long oldest = in.readUnsigned();
+      long newest = oldest < LAYOUT ? oldest : in.readUnsigned();
+      if (oldest > Format.CURRENT || newest < Format.written()) {
         throw SqlState.NOT_SUPPORTED.error(
-            "the caller speaks version %d of the protocol between nodes, and the called node version %d; stop every node, and start them all from one release"
-                .formatted(version, Format.CURRENT));
+            "the caller speaks versions %d to %d of the protocol between nodes, and the called node %d to %d; run the cluster's release on both"
+                .formatted(oldest, newest, Format.written(), Format.CURRENT));
       }
       return CODEC.read(in);
     }
   }
 
   record Welcome(@Nullable UUID cluster, byte[] proof) {
-    static final Codec<Welcome> CODEC = Codec.of(Welcome.class);
+    static final Codec<Welcome> CODEC = Codec.of(Welcome.class).inFormat(LAYOUT);
   }
 
   static final Codec<byte[]> BYTES = Codec.of(byte[].class);

@@ -8,6 +8,6 @@ public record Method<Q, R>(String name, int version, Lane lane, Codec<Q> request
   public static final int MAX_MESSAGE_BYTES = 64 << 20;
 
   public static <Q, R> Method<Q, R> of(String name, Lane lane, Class<Q> request, Class<R> reply) {
-    return new Method<>(name, 1, lane, Codec.of(request), Codec.of(reply));
+    return new Method<>(name, 1, lane, Codec.versioned(request), Codec.versioned(reply));
   }
 }

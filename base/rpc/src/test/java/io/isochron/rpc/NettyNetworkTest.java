@@ -264,8 +264,9 @@ class NettyNetworkTest {
     Frame newer = new Frame(Frame.Kind.HELLO);
     newer.bytes().writeString("isochron-rpc");
     newer.bytes().writeUnsigned(Format.CURRENT + 1);
+    newer.bytes().writeUnsigned(Format.CURRENT + 2);
     assertThat(answerTo(newer.finish().bytes().toArray()))
-        .contains("speaks version " + (Format.CURRENT + 1));
+        .contains("speaks versions " + (Format.CURRENT + 1));
     assertThat(answerTo(new Frame(Frame.Kind.REQUEST).finish().bytes().toArray()))
         .contains("out of turn");
     assertThat(halted).isNotDone();

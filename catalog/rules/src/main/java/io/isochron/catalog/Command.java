@@ -554,6 +554,9 @@ public sealed interface Command {
     }
   }
 
+  /** Raises the cluster's version, if every node last started with a release that has it. */
+  record Upgrade(int version) implements Command {}
+
   /**
    * Forgets a node that holds no copy, and rolls back its writes.
    *

@@ -218,7 +218,7 @@ public final class Backup {
     return calls.persist(
         members(calls.operator().members()),
         member ->
-            Codec.of(CatalogState.class)
+            Codec.versioned(CatalogState.class)
                 .read(
                     calls
                         .call(member, BackupMethods.STATE, Done.DONE)

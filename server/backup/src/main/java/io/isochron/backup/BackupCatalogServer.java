@@ -37,7 +37,7 @@ public final class BackupCatalogServer {
             scheduler.spawn(
                 () ->
                     offers.offer(
-                        Codec.of(CatalogState.class)
+                        Codec.versioned(CatalogState.class)
                             .encode(Futures.join(catalog.fresh(PATIENCE))))));
     network.serve(BackupMethods.MORE_STATE, wanted -> scheduler.spawn(() -> offers.piece(wanted)));
     BackupCatalogServer registrar = new BackupCatalogServer(catalog, scheduler);

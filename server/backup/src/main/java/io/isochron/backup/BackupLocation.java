@@ -175,7 +175,7 @@ public final class BackupLocation {
    * once at least one sees the other, and withdraws.
    */
   boolean tryToBegin(Receipts.Start start, String run) {
-    Blob own = putNote(START + run, framed("BSTA", Codec.of(Receipts.Start.class).encode(start)));
+    Blob own = putNote(START + run, framed("BSTA", Receipts.Start.class, start));
     boolean isAlone = holdsOnly(own.name());
     if (!isAlone) {
       delete(own.name());
@@ -195,7 +195,7 @@ public final class BackupLocation {
   }
 
   void putPage(Receipts.Page page) {
-    putNote(RECEIPTS, framed("BREC", Codec.of(Receipts.Page.class).encode(page)));
+    putNote(RECEIPTS, framed("BREC", Receipts.Page.class, page));
   }
 
   List<Receipts.Page> pages() {
@@ -245,17 +245,11 @@ public final class BackupLocation {
   }
 
   Blob putDeltas(String name, List<DeltaRecord> deltas) {
-    return putValue(
-        name,
-        "BDEL",
-        Codec.of(CatalogMethods.Deltas.class).encode(new CatalogMethods.Deltas(deltas)));
+    return putValue(name, "BDEL", CatalogMethods.Deltas.class, new CatalogMethods.Deltas(deltas));
   }
 
   Blob putEvents(String name, List<EventRecord> events) {
-    return putValue(
-        name,
-        "BEVT",
-        Codec.of(CatalogMethods.Events.class).encode(new CatalogMethods.Events(events)));
+    return putValue(name, "BEVT", CatalogMethods.Events.class, new CatalogMethods.Events(events));
   }
 
   /**
@@ -268,10 +262,7 @@ public final class BackupLocation {
     List<Blob> earlier = notes(PROPOSAL);
     byte[] bytes;
     try {
-      bytes =
-          earlier.isEmpty()
-              ? framed("BCON", Codec.of(Contents.class).encode(own))
-              : read(earlier.getFirst());
+      bytes = earlier.isEmpty() ? framed("BCON", Contents.class, own) : read(earlier.getFirst());
     } catch (IsochronException e) {
       if (notes(PROPOSAL).contains(earlier.getFirst())) {
         throw e;
@@ -300,8 +291,8 @@ public final class BackupLocation {
     put(SEAL, seal.toArray());
   }
 
-  private Blob putValue(String name, String kind, byte[] value) {
-    return putBlob(name, framed(kind, value));
+  private <T> Blob putValue(String name, String kind, Class<T> type, T value) {
+    return putBlob(name, framed(kind, type, value));
   }
 
   private Blob putBlob(String name, byte[] bytes) {
@@ -309,16 +300,16 @@ public final class BackupLocation {
     return new Blob(name, bytes.length, Hash.of(bytes));
   }
 
-  private static byte[] framed(String kind, byte[] value) {
+  private static <T> byte[] framed(String kind, Class<T> type, T value) {
     ByteSink out = header(kind);
-    out.write(value);
+    Codec.of(type).write(value, out);
     return out.toArray();
   }
 
   private static ByteSink header(String kind) {
-    ByteSink out = new ByteSink();
+    ByteSink out = new ByteSink().inFormat(Format.written());
     out.write(("ISOC" + kind).getBytes(UTF_8));
-    out.writeInt(Format.CURRENT);
+    out.writeInt(out.format());
     return out;
   }
 

@@ -5,6 +5,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdFile;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.core.bytes.Codec;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Scheduler;
 import java.time.Duration;
@@ -58,7 +59,10 @@ final class Receipts {
   }
 
   Receipt of(Wanted wanted, Supplier<Receipt> save) {
-    return of(HexFormat.of().formatHex(Codec.of(Wanted.class).encode(wanted)), save);
+    return of(
+        HexFormat.of()
+            .formatHex(Codec.of(Wanted.class).inFormat(Format.OLDEST_WRITTEN).encode(wanted)),
+        save);
   }
 
   private Receipt of(String request, Supplier<Receipt> save) {

@@ -85,7 +85,7 @@ class AcrossRecoveryTest {
       Node member = Node.of(MEMBER, Node.CATALOG, address, MEMBER);
       History lost = new History(member, false, "lost");
       History next = new History(member, true, "next");
-      byte[] before = Codec.of(CatalogState.class).encode(lost.state);
+      byte[] before = Codec.versioned(CatalogState.class).encode(lost.state);
 
       // The recovery comes just after the backup has taken its state.
       network.serve(BackupMethods.STATE, _ -> completedFuture(new Piece(0, before.length, before)));

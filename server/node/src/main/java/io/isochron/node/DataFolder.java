@@ -44,6 +44,10 @@ final class DataFolder implements AutoCloseable {
         new SmallFile<>(new LocalDisk(path, NO_CLUSTER), IDENTITY, KIND, Codec.of(Identity.class));
   }
 
+  VersionFile version() {
+    return new VersionFile(disk(NO_CLUSTER));
+  }
+
   Path path() {
     return path;
   }

@@ -128,6 +128,7 @@ public final class Wiring {
 
   private void start(DataFolder folder) {
     LOG.info("Starting {} on {} with {} and {}", node.name(), node.rpc().listen(), size, cores);
+    folder.version().keepCurrent(scheduler);
     Optional<UUID> known = folder.cluster();
     known.ifPresent(network::belongTo);
     if (node.toNode().isEngine()) {

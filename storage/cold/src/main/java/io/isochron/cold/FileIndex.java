@@ -59,9 +59,9 @@ record FileIndex(
   }
 
   byte[] encode() {
-    ByteSink out = new ByteSink();
+    ByteSink out = new ByteSink().inFormat(Format.written());
     out.writeString(KIND);
-    out.writeInt(Format.CURRENT);
+    out.writeInt(out.format());
     CODEC.write(this, out);
     return out.toArray();
   }

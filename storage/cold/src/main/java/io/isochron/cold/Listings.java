@@ -35,12 +35,12 @@ public final class Listings {
 
   /** The listing, named after one epoch, of some files that are all named after another. */
   public static Encoded encode(String name, long madeIn, long epoch, List<ColdFile> files) {
-    return encode(Format.CURRENT, name, madeIn, epoch, files);
+    return encode(Format.written(), name, madeIn, epoch, files);
   }
 
-  /** As a release of some format wrote it. Their listings differ only in that number. */
+  /** As a release of some format wrote it. */
   static Encoded encode(int format, String name, long madeIn, long epoch, List<ColdFile> files) {
-    ByteSink out = new ByteSink();
+    ByteSink out = new ByteSink().inFormat(format);
     out.writeString(KIND);
     out.writeInt(format);
     CODEC.write(new Records(files), out);

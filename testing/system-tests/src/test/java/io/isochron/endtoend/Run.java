@@ -20,6 +20,10 @@ record Run(int exit, String output) {
       throws Exception {
     ProcessBuilder builder = builder(folder, dir, arguments);
     builder.command().addAll(0, program);
+    return of(builder);
+  }
+
+  static Run of(ProcessBuilder builder) throws Exception {
     Process process = builder.start();
     // This would never end if a node had inherited the stream.
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);

@@ -1,14 +1,17 @@
 package io.isochron.cli;
 
+import io.isochron.catalog.Command.Upgrade;
 import io.isochron.catalog.raft.Recovery;
 import io.isochron.cli.cluster.Deployment;
 import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.client.ConnectionSettings;
 import io.isochron.client.Operator;
+import io.isochron.client.OperatorMethods;
 import io.isochron.client.Roster;
 import io.isochron.config.ClusterConfig;
 import io.isochron.config.ConfigFile;
 import io.isochron.config.NodeConfig;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.SqlState;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -256,6 +259,17 @@ final class ClusterCommand {
       new Deployment(place.file()).writeMachinesIfAny();
     }
     System.out.println("removed " + node);
+  }
+
+  @Command(
+      description =
+          "Raises the cluster's version to this release's, once every node runs it. No node can go back afterwards.")
+  void upgrade(@ArgGroup(multiplicity = "1") Place place) {
+    place.requireOwnNodes();
+    try (Operator operator = new Operator(place.file())) {
+      operator.ask(OperatorMethods.SUBMIT, new Upgrade(Format.CURRENT));
+    }
+    System.out.println("the cluster is at version " + Format.CURRENT);
   }
 
   /** Progress goes to standard error, so that a script reads only the result. */

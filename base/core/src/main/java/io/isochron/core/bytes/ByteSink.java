@@ -8,6 +8,7 @@ import java.util.Arrays;
 public final class ByteSink {
   private byte[] bytes;
   private int size;
+  private int format = Format.CURRENT;
 
   public ByteSink() {
     this(64);
@@ -15,6 +16,17 @@ public final class ByteSink {
 
   public ByteSink(int capacity) {
     bytes = new byte[capacity];
+  }
+
+  /** The {@link Format} in which codecs write here. */
+  public int format() {
+    return format;
+  }
+
+  /** Returns this, now to be written in a format. */
+  public ByteSink inFormat(int chosen) {
+    format = chosen;
+    return this;
   }
 
   public int size() {

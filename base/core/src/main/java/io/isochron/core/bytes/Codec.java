@@ -1,6 +1,9 @@
 package io.isochron.core.bytes;
 
-/** Turns values of one type into bytes and back. */
+/**
+ * Turns values of one type into bytes and back. Bytes that leave the process may be read by another
+ * release, so they are {@link #versioned}, or {@link #inFormat} that of the file which holds them.
+ */
 public interface Codec<T> {
   void write(T value, ByteSink out);
 
@@ -15,6 +18,23 @@ public interface Codec<T> {
 
   default T decode(byte[] bytes) {
     return read(new ByteSource(bytes));
+  }
+
+  /** This codec, always in one {@link Format}. */
+  default Codec<T> inFormat(int format) {
+    return new FormatCodecs.Fixed<>(this, format);
+  }
+
+  /**
+   * As {@link #of}, but a value is in {@link Format#written}, and begins with a byte that says so.
+   */
+  static <T> Codec<T> versioned(Class<T> type) {
+    return versioned(type, "a message");
+  }
+
+  /** The same, with the name that an error gives to a value of too new a format. */
+  static <T> Codec<T> versioned(Class<T> type, String what) {
+    return new FormatCodecs.Versioned<>(of(type), what);
   }
 
   /**

@@ -3,10 +3,12 @@ package io.isochron.core.bytes;
 import static io.isochron.core.error.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -116,6 +118,29 @@ final class DerivedCodecs {
         return nullable && in.readByte() == 0 ? null : codec.read(in);
       }
 
+      void write(@Nullable Object value, ByteSink out) {
+        if (out.format() < since) {
+          if (!isAbsent(value)) {
+            throw tooNew(
+                component.getDeclaringRecord().getSimpleName() + "." + component.getName(),
+                since,
+                out);
+          }
+          return;
+        }
+        if (nullable) {
+          out.writeByte(value == null ? 0 : 1);
+        }
+        if (value != null || !nullable) {
+          codec.write(requireNonNull(value), out);
+        }
+      }
+
+      private boolean isAbsent(@Nullable Object value) {
+        return value == null
+            || !nullable && Arrays.equals(codec.encode(value), codec.encode(absent()));
+      }
+
       /** False, zero and whatever is empty are all written as zeros. */
       private Object absent() {
         Class<?> type = component.getType();
@@ -127,8 +152,12 @@ final class DerivedCodecs {
 
     private final List<Part> parts = new ArrayList<>();
     private final MethodHandle constructor;
+    private final String name;
+    private final @Nullable Since added;
 
     OfRecord(Class<?> type) {
+      name = type.getSimpleName();
+      added = type.getAnnotation(Since.class);
       try {
         MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
         List<Class<?>> types = new ArrayList<>();
@@ -155,6 +184,7 @@ final class DerivedCodecs {
 
     @Override
     public void write(Object value, ByteSink out) {
+      requireWritable(name, added, out);
       for (Part part : parts) {
         Object component;
         try {
@@ -162,12 +192,7 @@ final class DerivedCodecs {
         } catch (Throwable e) {
           throw new IllegalStateException(e);
         }
-        if (part.nullable) {
-          out.writeByte(component == null ? 0 : 1);
-        }
-        if (component != null || !part.nullable) {
-          part.codec.write(requireNonNull(component), out);
-        }
+        part.write(component, out);
       }
     }
 
@@ -187,13 +212,33 @@ final class DerivedCodecs {
     }
   }
 
+  private static void requireWritable(String name, @Nullable Since added, ByteSink out) {
+    if (added != null && out.format() < added.value()) {
+      throw tooNew(name, added.value(), out);
+    }
+  }
+
+  private static IsochronException tooNew(String name, int since, ByteSink out) {
+    return SqlState.NOT_SUPPORTED.error(
+        "%s needs cluster version %d, and this cluster is at %d; run `cluster upgrade` once every node has the new release"
+            .formatted(name, since, out.format()));
+  }
+
   private static Codec<Object> ofEnum(Class<?> type) {
     Map<String, Object> constants = new HashMap<>();
     for (Object constant : type.getEnumConstants()) {
       constants.put(((Enum<?>) constant).name(), constant);
     }
+    Map<String, Since> added = new HashMap<>();
+    for (Field field : type.getFields()) {
+      added.put(field.getName(), field.getAnnotation(Since.class));
+    }
     return codec(
-        (v, out) -> out.writeString(((Enum<?>) v).name()),
+        (v, out) -> {
+          String name = ((Enum<?>) v).name();
+          requireWritable(name, added.get(name), out);
+          out.writeString(name);
+        },
         in -> named(constants, in.readString(), type));
   }
 

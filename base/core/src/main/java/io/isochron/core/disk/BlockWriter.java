@@ -2,6 +2,8 @@ package io.isochron.core.disk;
 
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.Bytes;
+import io.isochron.core.bytes.Codec;
+import io.isochron.core.bytes.Format;
 
 /**
  * Writes a file as a header and checksummed blocks. One thread at a time.
@@ -16,16 +18,36 @@ public final class BlockWriter implements AutoCloseable {
 
   private final Disk.Output file;
   private final ByteSink buffer = new ByteSink();
+  private final int format;
   private long size;
 
   public BlockWriter(Disk disk, String name, FileKind kind) {
+    this(disk, name, kind, Format.written());
+  }
+
+  BlockWriter(Disk disk, String name, FileKind kind, int format) {
+    this.format = format;
     file = disk.create(name);
-    append(kind.header(disk.clusterId()));
+    append(kind.header(disk.clusterId(), format));
   }
 
   /** The bytes appended so far. */
   public long size() {
     return size;
+  }
+
+  /** The {@link Format} that the header names, and that every block must be in. */
+  public int format() {
+    return format;
+  }
+
+  /** Whether the cluster's version has risen since, so that a log must go on in a new file. */
+  public boolean isOutdated() {
+    return format < Format.written();
+  }
+
+  public <T> BlockRef append(Codec<T> codec, T value) {
+    return append(codec.inFormat(format).encode(value));
   }
 
   public BlockRef append(byte[] payload) {
@@ -54,6 +76,10 @@ public final class BlockWriter implements AutoCloseable {
   public void flush() {
     file.append(buffer.array(), 0, buffer.size());
     buffer.truncate(0);
+  }
+
+  public <T> void finish(Codec<T> codec, T footer) {
+    finish(codec.inFormat(format).encode(footer));
   }
 
   /** Ends the file with a block that {@link BlockReader#footer} finds, and flushes. */

@@ -21,10 +21,10 @@ public record FileKind(String tag) {
   /** The header, a block of its own: magic, tag, format and cluster id. */
   static final int HEADER_BYTES = 28;
 
-  byte[] header(UUID clusterId) {
+  byte[] header(UUID clusterId, int format) {
     ByteSink out = new ByteSink(HEADER_BYTES);
     out.write((MAGIC + tag).getBytes(UTF_8));
-    out.writeInt(Format.CURRENT);
+    out.writeInt(format);
     Codec.of(UUID.class).write(clusterId, out);
     invariant(out.size() == HEADER_BYTES, "a file's tag has four letters");
     return out.toArray();
@@ -42,6 +42,6 @@ public record FileKind(String tag) {
           "%s belongs to cluster %s, not %s; give this node its own data folder or an empty one"
               .formatted(file, owner, clusterId));
     }
-    return format;
+    return Format.adopt(format, file);
   }
 }

@@ -3,11 +3,13 @@ package io.isochron.core.disk;
 import static io.isochron.core.error.Invariants.invariant;
 
 import io.isochron.core.bytes.ByteSource;
+import io.isochron.core.bytes.Codec;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,15 +52,16 @@ public final class LogFile {
    * Replaces each intact block, atomically and durably. Nothing may be appending. A new payload is
    * no longer than the old and is filled up with zeros, so every block stays where it was.
    */
-  public static void blank(
-      Disk disk, String name, FileKind kind, Function<ByteSource, byte[]> kept) {
-    try (BlockWriter writer = new BlockWriter(disk, UNFINISHED, kind)) {
+  public static <T> void blank(
+      Disk disk, String name, FileKind kind, Codec<T> codec, UnaryOperator<T> kept) {
+    int format = formatOf(disk, name, kind);
+    try (BlockWriter writer = new BlockWriter(disk, UNFINISHED, kind, format)) {
       recover(
           disk,
           name,
           kind,
           (block, payload) -> {
-            byte[] shorter = kept.apply(payload);
+            byte[] shorter = codec.inFormat(format).encode(kept.apply(codec.read(payload)));
             invariant(shorter.length <= block.length(), "a block does not grow when it is blanked");
             writer.append(Arrays.copyOf(shorter, block.length()));
           });
@@ -66,5 +69,17 @@ public final class LogFile {
     }
     disk.rename(UNFINISHED, name);
     disk.sync();
+  }
+
+  /** In a later format than the file's own, a block might grow. */
+  private static int formatOf(Disk disk, String name, FileKind kind) {
+    try (BlockReader file = BlockReader.open(disk, name, kind)) {
+      return file.format();
+    } catch (IsochronException e) {
+      if (e.state() != SqlState.DAMAGED) {
+        throw e;
+      }
+      return Format.written(); // No block of it will be read.
+    }
   }
 }

@@ -11,7 +11,7 @@ public record SmallFile<T>(Disk disk, String name, FileKind kind, Codec<T> codec
   public void write(T value) {
     String temporary = name + ".new";
     try (BlockWriter writer = new BlockWriter(disk, temporary, kind)) {
-      writer.finish(codec.encode(value));
+      writer.finish(codec, value);
       writer.sync();
     }
     disk.rename(temporary, name);

@@ -137,8 +137,8 @@ class BlockFileTest {
   }
 
   private void writeInFormat(String name, int format, byte[] footer) {
-    byte[] header = KIND.header(disk.clusterId());
-    Bytes.setInt(header, 8, format);
+    byte[] header = KIND.header(disk.clusterId(), format);
+
     byte[] trailer = new byte[Integer.BYTES];
     Bytes.setInt(trailer, 0, footer.length);
     ByteSink out = new ByteSink();

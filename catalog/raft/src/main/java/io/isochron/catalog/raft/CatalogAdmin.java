@@ -74,7 +74,8 @@ public final class CatalogAdmin {
       CatalogState state, List<DeltaRecord> deltas, List<EventRecord> events, Deadline deadline) {
     var next = new MemberMethods.Inherit(Form.of(state), deltas, events);
     int count = deltas.size() + events.size();
-    if (count > 1 && Codec.of(MemberMethods.Inherit.class).encode(next).length > PART_BYTES) {
+    if (count > 1
+        && Codec.versioned(MemberMethods.Inherit.class).encode(next).length > PART_BYTES) {
       int deltasFirst = Math.min(deltas.size(), count / 2);
       int eventsFirst = count / 2 - deltasFirst;
       inherit(state, deltas.subList(0, deltasFirst), events.subList(0, eventsFirst), deadline);
@@ -96,7 +97,7 @@ public final class CatalogAdmin {
     Duration patience = deadline.remaining();
     Supplier<Deadline> eachStep = () -> peers.scheduler().deadline(patience);
     Form form = Form.of(state);
-    byte[] whole = Codec.of(CatalogState.class).encode(state);
+    byte[] whole = Codec.versioned(CatalogState.class).encode(state);
     for (int offset = 0; offset < whole.length; offset += PART_BYTES) {
       byte[] bytes = Arrays.copyOfRange(whole, offset, Math.min(whole.length, offset + PART_BYTES));
       var part = new MemberMethods.StatePart(form, whole.length, offset, bytes);

@@ -170,7 +170,7 @@ public final class CatalogMember implements AutoCloseable {
     if (export.afterBarrier()) {
       Futures.join(running().append(Entry.untimed(new Request.Barrier())));
     }
-    return exports.offer(Codec.of(RaftImage.class).encode(lifecycle.image()));
+    return exports.offer(Codec.versioned(RaftImage.class).encode(lifecycle.image()));
   }
 
   /** Stops Raft. Nothing is lost if a member is killed instead. */

@@ -9,6 +9,7 @@ import io.isochron.catalog.raft.MemberMethods.Force;
 import io.isochron.catalog.recovery.KeptLog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.error.SqlState;
 import java.time.Instant;
 import java.util.List;
@@ -31,6 +32,7 @@ final class InitialRaftStates {
 
   /** The first state of a cluster, built in a replica that is still unformed. */
   static RaftImage formed(Replica replica, List<Node> nodes) {
+    Format.adopt(Format.CURRENT, "a new cluster");
     Position first = new Position(1, 1);
     replica
         .apply(

@@ -91,7 +91,7 @@ record Peers(Network network, Scheduler scheduler) {
 
   RaftImage copy(String address, boolean afterBarrier) {
     Piece piece = call(address, MemberMethods.EXPORT, new Export(afterBarrier));
-    return Codec.of(RaftImage.class)
+    return Codec.versioned(RaftImage.class)
         .read(piece.withTheRest(wanted -> call(address, MemberMethods.PIECE, wanted)));
   }
 

@@ -72,7 +72,7 @@ final class RestoredHistory {
     requireWhole(stateBytes > 0 && stateBytes == encoded.length);
     encodedState = Bytes.EMPTY;
     stateBytes = 0;
-    return Codec.of(CatalogState.class).decode(encoded);
+    return Codec.versioned(CatalogState.class).decode(encoded);
   }
 
   History.Image historyOf(CatalogState state) {

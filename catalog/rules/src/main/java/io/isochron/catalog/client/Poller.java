@@ -144,7 +144,7 @@ final class Poller {
   }
 
   private CatalogState download(Piece first) {
-    return Codec.of(CatalogState.class)
+    return Codec.versioned(CatalogState.class)
         .read(
             first.withTheRest(
                 wanted -> Futures.join(leader.call(CatalogMethods.STATE, wanted, PIECE_TIMEOUT))));

@@ -50,7 +50,8 @@ public final class Source {
     if (whole == null || whole.fresh.hasPassed() || !feed.continues(whole.index)) {
       CatalogState state = feed.state();
       Supplier<News> encoding =
-          () -> new News(List.of(), offers.offer(Codec.of(CatalogState.class).encode(state)));
+          () ->
+              new News(List.of(), offers.offer(Codec.versioned(CatalogState.class).encode(state)));
       whole =
           new Whole(
               state.index(),

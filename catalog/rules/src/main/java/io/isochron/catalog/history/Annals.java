@@ -1,6 +1,5 @@
 package io.isochron.catalog.history;
 
-import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.disk.Disk;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -71,10 +70,7 @@ record Annals<T>(
         LOG.info("Fetching a file of the history from another member: {}", e.getMessage());
         List<T> records = new ArrayList<>();
         while (records.size() < perFile) {
-          records.addAll(
-              series
-                  .decoder()
-                  .apply(new ByteSource(source.fetch(series.file(number), records.size()))));
+          records.addAll(series.fromMessage(source.fetch(series.file(number), records.size())));
         }
         all = all.plus(Segment.write(disk, series, number, records));
       }
@@ -91,7 +87,7 @@ record Annals<T>(
       throw SqlState.UNAVAILABLE.error(
           "this member's history does not yet fill " + series.file(number));
     }
-    return series.encoder().apply(oneMessageAfter(first + from, perFile - from));
+    return series.toMessage(oneMessageAfter(first + from, perFile - from));
   }
 
   /** Up to {@code limit} records after the first {@code count}, in order. */

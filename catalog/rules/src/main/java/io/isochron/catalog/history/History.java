@@ -182,11 +182,8 @@ public final class History implements Labels {
 
   private static <T> byte[] read(Disk disk, Series<T> series, int number, int from) {
     Segment<T> segment = Segment.verify(disk, series, number);
-    return series
-        .encoder()
-        .apply(
-            series.oneMessage(
-                Integer.MAX_VALUE, (taken, more) -> segment.read(from + taken, more)));
+    return series.toMessage(
+        series.oneMessage(Integer.MAX_VALUE, (taken, more) -> segment.read(from + taken, more)));
   }
 
   /** One message of what a file holds from a record on, or will hold after the next spill. */

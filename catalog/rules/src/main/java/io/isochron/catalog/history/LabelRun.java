@@ -117,7 +117,7 @@ record LabelRun(Disk disk, int from, int segments, long labels, long start, long
         }
       }
       footer = new Footer(count, start, firstHashes.build().toArray());
-      writer.finish(Codec.of(Footer.class).encode(footer));
+      writer.finish(Codec.of(Footer.class), footer);
       writer.sync();
     }
     disk.rename(temporary, name(from, segments));

@@ -2,8 +2,10 @@ package io.isochron.catalog.history;
 
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.EventRecord;
+import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Codec;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.disk.BlockReader;
 import io.isochron.core.disk.BlockRef;
 import io.isochron.core.disk.BlockWriter;
@@ -13,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -35,27 +38,27 @@ final class Segment<T> {
   /** One kind of record: the name of its files, and how a list of them is stored. */
   record Series<T>(
       String name,
-      Function<List<T>, byte[]> encoder,
+      BiConsumer<List<T>, ByteSink> encoder,
       Function<ByteSource, List<T>> decoder,
       Function<T, Instant> time) {
     static final Series<DeltaRecord> DELTAS =
         new Series<>(
             "deltas",
-            deltas -> Codec.of(Page.class).encode(new Page(deltas)),
+            (deltas, out) -> Codec.of(Page.class).write(new Page(deltas), out),
             in -> Codec.of(Page.class).read(in).deltas(),
             DeltaRecord::committedAt);
 
     static final Series<EventRecord> EVENTS =
         new Series<>(
             "events",
-            events -> Codec.of(EventPage.class).encode(new EventPage(events)),
+            (events, out) -> Codec.of(EventPage.class).write(new EventPage(events), out),
             in -> Codec.of(EventPage.class).read(in).events(),
             EventRecord::happenedAt);
 
     static final Series<DefinitionPiece> DEFINITIONS =
         new Series<>(
             "definitions",
-            pieces -> Codec.of(DefinitionPage.class).encode(new DefinitionPage(pieces)),
+            (pieces, out) -> Codec.of(DefinitionPage.class).write(new DefinitionPage(pieces), out),
             in -> Codec.of(DefinitionPage.class).read(in).pieces(),
             DefinitionPiece::happenedAt);
 
@@ -79,9 +82,25 @@ final class Segment<T> {
         if (page.size() < wanted) {
           break;
         }
-        bytes += encoder.apply(page).length;
+        bytes += toMessage(page).length;
       }
       return records;
+    }
+
+    byte[] toMessage(List<T> records) {
+      ByteSink out = new ByteSink().inFormat(Format.written());
+      out.writeByte(out.format());
+      return encode(records, out);
+    }
+
+    List<T> fromMessage(byte[] bytes) {
+      ByteSource in = new ByteSource(bytes);
+      return decoder.apply(in.inFormat(Format.adopt(in.readByte(), "a page of history")));
+    }
+
+    private byte[] encode(List<T> records, ByteSink out) {
+      encoder.accept(records, out);
+      return out.toArray();
     }
 
     History.File file(int number) {
@@ -111,10 +130,11 @@ final class Segment<T> {
         List<T> page = records.subList(from, Math.min(records.size(), from + PAGE_RECORDS));
         pages.add(
             new PageRef(
-                writer.append(series.encoder.apply(page)), series.time.apply(page.getFirst())));
+                writer.append(series.encode(page, new ByteSink().inFormat(writer.format()))),
+                series.time.apply(page.getFirst())));
       }
       footer = new Footer(pages);
-      writer.finish(Codec.of(Footer.class).encode(footer));
+      writer.finish(Codec.of(Footer.class), footer);
       writer.sync();
     }
     disk.rename(temporary, name);

@@ -240,7 +240,7 @@ public final class Branches {
       List<Deed> events,
       Map<Integer, Table> created) {
     long bytes =
-        EDITS.encode(edits).length
+        EDITS.inFormat(draft.entryFormat).encode(edits).length
             + PLACEMENT_BYTES
                 * created.values().stream().mapToLong(Table::shardCount).sum()
                 / Shards.DEFAULT
@@ -251,7 +251,8 @@ public final class Branches {
 
   /** Asked before a statement, so that one of any size can run by itself. */
   private static void requireRoom(Draft draft, Branch branch) {
-    if (branch.bytes() > MOST_EDIT_BYTES && EDITS.encode(branch.edits()).length > MOST_EDIT_BYTES) {
+    if (branch.bytes() > MOST_EDIT_BYTES
+        && EDITS.inFormat(draft.entryFormat).encode(branch.edits()).length > MOST_EDIT_BYTES) {
       throw SqlState.LIMIT_EXCEEDED.error(
           "the definitions of one transaction may take at most 2 MB; commit some of them first");
     }

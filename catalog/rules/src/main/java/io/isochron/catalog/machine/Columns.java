@@ -26,7 +26,9 @@ final class Columns {
     long bytes = 0;
     for (Table table : draft.tables.values()) {
       for (Table.Columns columns : table.schemas()) {
-        bytes += draft.schemaBytes.computeIfAbsent(columns, Columns::encodedSize);
+        bytes +=
+            draft.schemaBytes.computeIfAbsent(
+                columns, it -> encodedSize(it, Math.max(3, draft.entryFormat)));
       }
     }
     if (bytes > MOST_SCHEMA_BYTES) {
@@ -35,9 +37,9 @@ final class Columns {
     }
   }
 
-  private static int encodedSize(Table.Columns columns) {
+  private static int encodedSize(Table.Columns columns, int format) {
     ByteSink encoded = new ByteSink();
-    Codec.of(Table.Columns.class).write(columns, encoded);
+    Codec.of(Table.Columns.class).inFormat(format).write(columns, encoded);
     return encoded.size();
   }
 

@@ -108,9 +108,15 @@ final class Draft {
   private @Nullable DeltaRecord delta;
   private @Nullable Failure refusal;
 
-  /** A draft under the rules of this release. */
+  /** A draft under the rules of the cluster's version. */
   Draft(CatalogState state, long index, Instant time, boolean audited, Labels labels) {
-    this(state, index, time, audited, Format.CURRENT, labels);
+    this(
+        state,
+        index,
+        time,
+        audited,
+        Math.max(Format.OLDEST_WRITTEN, state.formatVersion()),
+        labels);
   }
 
   Draft(

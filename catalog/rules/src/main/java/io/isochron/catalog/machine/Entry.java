@@ -1,8 +1,6 @@
 package io.isochron.catalog.machine;
 
 import io.isochron.catalog.state.ClockReading;
-import io.isochron.core.bytes.ByteSink;
-import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Codec;
 import io.isochron.core.bytes.Format;
 import io.isochron.core.bytes.Since;
@@ -17,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     and others have it in a snapshot.
  * @param term 0 in the log. A replica sets it in the first entry of a term that changes the state,
  *     and nodes get that entry so.
- * @param format the format whose rules it runs under, so that a changed rule leaves old entries as
- *     they were; 0 for one of format 1 or 2
+ * @param format the cluster's version as the member that logged it knew it, so that a changed rule
+ *     leaves old entries as they were; 0 for one of format 1 or 2
  * @param clocks null unless the member that logged it had compared its clock with the others'
  */
 public record Entry(
@@ -28,10 +26,10 @@ public record Entry(
     @Since(2) long term,
     @Since(3) int format,
     @Since(3) @Nullable ClockReading clocks) {
-  private static final Codec<Entry> CODEC = Codec.of(Entry.class);
+  private static final Codec<Entry> CODEC = Codec.versioned(Entry.class, "a catalog entry");
 
   public Entry(Instant time, Request request) {
-    this(time, request, true, 0, Format.CURRENT);
+    this(time, request, true, 0, Format.written());
   }
 
   public Entry(Instant time, Request request, boolean audited, long term, int format) {
@@ -52,14 +50,10 @@ public record Entry(
   }
 
   public byte[] encode() {
-    ByteSink out = new ByteSink();
-    out.writeByte(Format.CURRENT);
-    CODEC.write(this, out);
-    return out.toArray();
+    return CODEC.encode(this);
   }
 
   public static Entry decode(byte[] bytes) {
-    ByteSource in = new ByteSource(bytes);
-    return CODEC.read(in.inFormat(Format.requireKnown(in.readByte(), "a catalog entry")));
+    return CODEC.decode(bytes);
   }
 }

@@ -5,7 +5,6 @@ import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
-import io.isochron.core.bytes.Format;
 import io.isochron.core.error.SqlState;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -22,7 +21,7 @@ final class Nodes {
           "cluster %s has already been formed".formatted(draft.clusterId));
     }
     draft.clusterId = bootstrap.clusterId();
-    draft.formatVersion = Format.CURRENT;
+    ClusterVersion.noteStart(draft);
     bootstrap.nodes().forEach(node -> admit(draft, node));
   }
 
@@ -32,8 +31,9 @@ final class Nodes {
       throw SqlState.ROLLED_BACK.error(
           "another run of %s has started meanwhile; try again".formatted(node.name()));
     }
-    draft.formatVersion = Format.CURRENT;
-    beginRun(draft, node, true);
+    ClusterVersion.requireSupported(draft, start);
+    ClusterVersion.noteStart(draft);
+    beginRun(draft, node.withNewestFormat(start.newestFormat()), true);
     if (draft.entryFormat >= 3 && node.role().equals(Node.GATEWAY)) {
       AdvisoryLocks.number(draft, node.name());
     }

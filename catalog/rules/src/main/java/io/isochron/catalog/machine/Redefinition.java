@@ -56,8 +56,9 @@ public record Redefinition(
     for (Sequence sequence : edits.sequences().values()) {
       counters.put(sequence.counter(), after.sequences().counterOf(sequence));
     }
-    ByteSink out = new ByteSink();
-    out.writeByte(Format.CURRENT);
+    // Not this process's format, since every member must store the same bytes whenever it replays.
+    ByteSink out = new ByteSink().inFormat(Math.max(3, after.formatVersion()));
+    out.writeByte(out.format());
     CODEC.write(new Redefinition(edits, created, counters, after.sequences().lastId()), out);
     return out.toArray();
   }

@@ -4,6 +4,7 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.ClockDoubts.Span;
 import io.isochron.catalog.state.Node;
+import io.isochron.core.bytes.Format;
 import io.isochron.core.bytes.Since;
 import java.util.List;
 import java.util.UUID;
@@ -32,9 +33,15 @@ public sealed interface Request {
    * @param previous the boot that it replaces, so that a late duplicate cannot end a later run
    * @param nonce tells a retry from another run that replaces the same boot
    * @param heapBytes the most that its heap may hold, or 0 if it does not say
+   * @param newestFormat that of its release
    */
-  record Start(String node, long previous, long nonce, @Since(2) long heapBytes)
-      implements Request {}
+  record Start(
+      String node, long previous, long nonce, @Since(2) long heapBytes, @Since(3) int newestFormat)
+      implements Request {
+    public Start(String node, long previous, long nonce, long heapBytes) {
+      this(node, previous, nonce, heapBytes, Format.CURRENT);
+    }
+  }
 
   /**
    * A node's command, to be run at most once.

@@ -40,6 +40,7 @@ public final class RestoredState {
       List<Node> nodes,
       Function<Integer, TableHistory> histories,
       Predicate<Tag> keep) {
+    ClusterVersion.adopt(old);
     Draft draft = new Draft(old, old.index() + 1, old.stampedAt(), true, _ -> Optional.empty());
 
     draft.recorder.addOnceTimed(

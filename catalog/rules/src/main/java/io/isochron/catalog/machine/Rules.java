@@ -14,7 +14,9 @@ public final class Rules {
 
   /** A refusal returns the state that it was given, unless it also rolls a write back. */
   public static Step apply(CatalogState state, long index, Entry entry, Labels labels) {
-    return Clocks.note(state, entry, step(state, index, entry, labels));
+    Step step = Clocks.note(state, entry, step(state, index, entry, labels));
+    ClusterVersion.adopt(step.state());
+    return step;
   }
 
   private static Step step(CatalogState state, long index, Entry entry, Labels labels) {
@@ -22,7 +24,13 @@ public final class Rules {
       return Step.unchanged(state, new Outcome(state.index(), state.lastDelta(), null));
     }
     Draft draft =
-        new Draft(state, index, Replays.timeOf(entry), entry.audited(), entry.format(), labels);
+        new Draft(
+            state,
+            index,
+            Replays.timeOf(entry),
+            entry.audited(),
+            ClusterVersion.rulesFor(entry, state),
+            labels);
     boolean recovery = entry.request() instanceof Request.Recover;
     if (entry.term() != 0 || recovery) {
       draft.beginStretch(entry.term(), recovery);
@@ -166,6 +174,7 @@ public final class Rules {
       case Command.ClaimColdStore claim -> Retention.claimStore(draft, sender, claim);
       case Command.Place place -> place.moves().forEach(move -> Tables.move(draft, move));
       case Command.Mark mark -> Nodes.mark(draft, mark.boot(), mark.up());
+      case Command.Upgrade upgrade -> ClusterVersion.raise(draft, upgrade.version());
       case Command.AddNode add -> Nodes.add(draft, add.node());
       case Command.RetireNode retire -> Retirement.begin(draft, retire);
       case Command.RemoveNode remove -> Nodes.remove(draft, remove);

@@ -16,6 +16,7 @@ import io.isochron.core.bytes.Since;
  * @param leaving its copies are being moved away, after which it is removed
  * @param spare a catalog member that stands by, with no log and no vote, to replace one that is
  *     away
+ * @param newestFormat that of the release with which it last started; 0 if it has not said
  */
 public record Node(
     String name,
@@ -27,13 +28,14 @@ public record Node(
     long boot,
     boolean up,
     boolean leaving,
-    @Since(3) boolean spare) {
+    @Since(3) boolean spare,
+    @Since(3) int newestFormat) {
   public static final String CATALOG = "catalog";
   public static final String GATEWAY = "gateway";
 
   /** A node that has never started. */
   public static Node of(String name, String role, String address, String machine) {
-    return new Node(name, role, address, machine, "", true, 0, false, false, false);
+    return new Node(name, role, address, machine, "", true, 0, false, false, false, 0);
   }
 
   public boolean isEngine() {
@@ -52,26 +54,35 @@ public record Node(
   }
 
   public Node withRun(long newBoot, boolean isUp) {
-    return new Node(name, role, address, machine, zone, durable, newBoot, isUp, leaving, spare);
+    return new Node(
+        name, role, address, machine, zone, durable, newBoot, isUp, leaving, spare, newestFormat);
+  }
+
+  public Node withNewestFormat(int format) {
+    return new Node(name, role, address, machine, zone, durable, boot, up, leaving, spare, format);
   }
 
   public Node inZone(String newZone) {
-    return new Node(name, role, address, machine, newZone, durable, boot, up, leaving, spare);
+    return new Node(
+        name, role, address, machine, newZone, durable, boot, up, leaving, spare, newestFormat);
   }
 
   public Node withDurability(boolean isDurable) {
-    return new Node(name, role, address, machine, zone, isDurable, boot, up, leaving, spare);
+    return new Node(
+        name, role, address, machine, zone, isDurable, boot, up, leaving, spare, newestFormat);
   }
 
   public Node withoutAddress() {
-    return new Node(name, role, "", machine, zone, durable, boot, up, leaving, spare);
+    return new Node(name, role, "", machine, zone, durable, boot, up, leaving, spare, newestFormat);
   }
 
   public Node asLeaving() {
-    return new Node(name, role, address, machine, zone, durable, boot, up, true, spare);
+    return new Node(
+        name, role, address, machine, zone, durable, boot, up, true, spare, newestFormat);
   }
 
   public Node asSpare(boolean isSpare) {
-    return new Node(name, role, address, machine, zone, durable, boot, up, leaving, isSpare);
+    return new Node(
+        name, role, address, machine, zone, durable, boot, up, leaving, isSpare, newestFormat);
   }
 }

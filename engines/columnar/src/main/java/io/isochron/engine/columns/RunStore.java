@@ -113,7 +113,7 @@ public final class RunStore {
             file -> {
               RunWriter writer = new RunWriter(file::append, compression);
               content.accept(writer);
-              file.finish(RunIndex.CODEC.encode(writer.finish()));
+              file.finish(RunIndex.CODEC, writer.finish());
             });
     return openFile(number);
   }

@@ -130,7 +130,8 @@ public final class FileSet<M> {
       }
     }
     folder.sync();
-    manifest.write(new Manifest(named, codec.encode(content), Format.CURRENT));
+    int format = Format.written();
+    manifest.write(new Manifest(named, codec.inFormat(format).encode(content), format));
     synced = named;
     synchronized (this) {
       pinned.retainAll(named);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param runs oldest first
  */
 record MappedRuns(MemorySegment memory, List<MappedRun> runs, long delta) implements MappedCopy {
-  private static final Codec<Parts> PARTS = Codec.of(Parts.class);
+  private static final Codec<Parts> PARTS = Codec.versioned(Parts.class);
 
   private record Parts(List<Part> runs) {}
 

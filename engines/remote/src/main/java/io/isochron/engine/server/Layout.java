@@ -161,7 +161,8 @@ public record Layout(List<Field> keys, List<Field> values, int[] restIds) {
 
   /** A kind of four letters, the format and itself, after a checksum of those. */
   public byte[] encode(String kind) {
-    byte[] body = Codec.of(Stored.class).encode(new Stored(kind, Format.CURRENT, this));
+    int format = Format.written();
+    byte[] body = Codec.of(Stored.class).inFormat(format).encode(new Stored(kind, format, this));
     ByteSink out = new ByteSink();
     out.writeLong(Hash.of(body));
     out.write(body);

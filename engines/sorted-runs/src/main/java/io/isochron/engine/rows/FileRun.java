@@ -31,7 +31,7 @@ final class FileRun extends Run {
 
       @Override
       public BlockRef addSection(Section section) {
-        return file.append(Section.CODEC.encode(section));
+        return file.append(Section.CODEC, section);
       }
     };
   }

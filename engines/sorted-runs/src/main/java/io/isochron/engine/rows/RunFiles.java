@@ -110,7 +110,7 @@ final class RunFiles {
               content.accept(writer::add);
               Footer footer = writer.finish();
               if (footer.entries() > 0) {
-                blocks.finish(Footer.CODEC.encode(footer));
+                blocks.finish(Footer.CODEC, footer);
                 written.add(footer);
               }
             });

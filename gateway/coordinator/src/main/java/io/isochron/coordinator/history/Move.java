@@ -46,9 +46,9 @@ import org.jspecify.annotations.Nullable;
  * for the other family.
  */
 final class Move {
-  private static final Codec<Program.Files> FILES = Codec.of(Program.Files.class);
-  private static final Codec<Program.Cuts> CUTS = Codec.of(Program.Cuts.class);
-  private static final Codec<Program.Size> SIZE = Codec.of(Program.Size.class);
+  private static final Codec<Program.Files> FILES = Codec.versioned(Program.Files.class);
+  private static final Codec<Program.Cuts> CUTS = Codec.versioned(Program.Cuts.class);
+  private static final Codec<Program.Size> SIZE = Codec.versioned(Program.Size.class);
   private static final Duration GLANCE = Duration.ofMillis(100);
 
   private final Peers peers;

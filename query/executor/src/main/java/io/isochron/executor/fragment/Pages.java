@@ -19,7 +19,7 @@ public final class Pages {
   /** Well within what a message may take. */
   private static final int MAX_BYTES = 48 << 20;
 
-  private static final Codec<Failure> FAILURE = Codec.of(Failure.class);
+  private static final Codec<Failure> FAILURE = Codec.versioned(Failure.class);
 
   /** Some rows, and then perhaps the error of the next. */
   record Content(Rows rows, @Nullable Failure failure) {}

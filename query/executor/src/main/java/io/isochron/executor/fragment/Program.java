@@ -30,7 +30,7 @@ public record Program(
     Work work,
     String zone) {
   private static final Header HEADER = new Header('Q', "program", 1);
-  private static final Codec<Program> CODEC = Codec.of(Program.class);
+  private static final Codec<Program> CODEC = Codec.versioned(Program.class);
 
   public Program(
       Layout layout, @Nullable Long changesAfter, List<Expr> conditions, Work work, String zone) {

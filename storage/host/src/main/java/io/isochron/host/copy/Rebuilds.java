@@ -85,7 +85,7 @@ public final class Rebuilds {
   private void mark(CopyId id, String name) {
     if (!marks(id).contains(name)) {
       try (BlockWriter mark = new BlockWriter(fences, name, FENCE)) {
-        mark.finish(Codec.of(CopyId.class).encode(id));
+        mark.finish(Codec.of(CopyId.class), id);
       }
     }
     fences.sync();

@@ -249,11 +249,11 @@ public final class RedoLog {
         disk,
         part.file,
         KIND,
-        payload -> {
-          Block block = CODEC.read(payload);
+        CODEC,
+        block -> {
           List<Entry> kept = block.entries.stream().filter(stays).toList();
           kept.forEach(visitor);
-          return CODEC.encode(new Block(block.recoveries, kept));
+          return new Block(block.recoveries, kept);
         });
   }
 
@@ -279,8 +279,11 @@ public final class RedoLog {
   private void append(List<Block> blocks) {
     List<BlockRef> places;
     try {
+      if (writer != null && writer.isOutdated()) {
+        closeWriter();
+      }
       BlockWriter open = writer != null ? writer : beginPart();
-      places = blocks.stream().map(block -> open.append(CODEC.encode(block))).toList();
+      places = blocks.stream().map(block -> open.append(CODEC, block)).toList();
       open.sync();
     } catch (IsochronException e) {
       closeWriter(); // It may end in a torn block, which would hide all that followed.

@@ -51,14 +51,17 @@ final class Programs {
       case Program.Fragment fragment -> fragments.run(fragment.bytes(), rows, memory, check);
       case Program.Versions _ -> new VersionPages(rows);
       case Program.Digest(long salt) ->
-          onePage(Codec.of(ScrubDigest.class).encode(ScrubDigest.of(rows, salt, lookUp)));
+          onePage(Codec.versioned(ScrubDigest.class).encode(ScrubDigest.of(rows, salt, lookUp)));
       case Program.Cut cut ->
-          onePage(Codec.of(Program.Cuts.class).encode(Exports.cut(request.scan(), cut, rows)));
+          onePage(
+              Codec.versioned(Program.Cuts.class).encode(Exports.cut(request.scan(), cut, rows)));
       case Program.Weigh weigh ->
-          onePage(Codec.of(Program.Size.class).encode(Exports.weigh(request.scan(), weigh, rows)));
+          onePage(
+              Codec.versioned(Program.Size.class)
+                  .encode(Exports.weigh(request.scan(), weigh, rows)));
       case Program.Export export ->
           onePage(
-              Codec.of(Program.Files.class)
+              Codec.versioned(Program.Files.class)
                   .encode(exports.write(request.copy(), request.scan(), export, rows)));
       case Program.Confirm confirm -> {
         exports.confirm(request.copy(), request.scan(), confirm.files(), confirm.thinning(), rows);

@@ -110,9 +110,12 @@ final class SharedLog {
   List<StageFiles.Location> append(long write, List<StagedChunk> chunks) {
     writing.lock();
     try {
+      if (open != null && open.writer.isOutdated()) {
+        close();
+      }
       Open file = open != null ? open : begin();
       List<StageFiles.Location> locations = new ArrayList<>();
-      ByteSink encoded = new ByteSink();
+      ByteSink encoded = new ByteSink().inFormat(file.writer.format());
       file.part.writes.add(write);
       for (StagedChunk chunk : chunks) {
         file.part.tables.add(chunk.shard().table());
@@ -265,10 +268,10 @@ final class SharedLog {
         disk,
         part.file,
         KIND,
-        payload -> {
-          Entry entry = CODEC.read(payload);
+        CODEC,
+        entry -> {
           boolean kept = entry.chunk != null && !purged.contains(entry.chunk.shard().table());
-          return CODEC.encode(kept ? entry : new Entry(entry.write, null));
+          return kept ? entry : new Entry(entry.write, null);
         });
     purged.forEach(part.tables::remove);
   }

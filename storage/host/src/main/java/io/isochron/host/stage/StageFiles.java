@@ -98,12 +98,15 @@ final class StageFiles {
         writing,
         () -> {
           requireKept();
+          if (log != null && log.writer.isOutdated()) {
+            endLog();
+          }
           boolean beginsLog = log == null;
           long bytesBefore = bytes.get();
           try {
             for (StagedChunk chunk : chunks) {
               OpenLog open = log != null ? log : beginLog();
-              ByteSink encoded = open.encoded;
+              ByteSink encoded = open.encoded.inFormat(open.writer.format());
               encoded.truncate(0);
               CODEC.write(chunk, encoded);
               locations.add(

@@ -187,8 +187,7 @@ final class Segment {
         out.writeLong(word);
       }
       BlockRef words = file.append(out.array(), 0, out.size());
-      file.finish(
-          FOOTER.encode(new Footer(entries, hashes, firstHashes.build().toArray(), pages, words)));
+      file.finish(FOOTER, new Footer(entries, hashes, firstHashes.build().toArray(), pages, words));
     }
   }
 }
