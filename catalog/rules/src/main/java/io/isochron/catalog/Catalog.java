@@ -52,6 +52,18 @@ public interface Catalog {
    */
   CompletableFuture<CatalogState> freshForReads(Duration limit);
 
+  /** The latest delta, and a state in which one table reads as it does at that delta. */
+  record Latest(CatalogState state, long delta) {
+    public static Latest of(CatalogState state) {
+      return new Latest(state, state.lastDelta());
+    }
+  }
+
+  /** As {@link #freshForReads}, but it does not wait to hear of commits to other tables. */
+  default CompletableFuture<Latest> freshForTable(int table, Duration limit) {
+    return freshForReads(limit).thenApply(Latest::of);
+  }
+
   /** What {@link #freshForReads} would give, if that takes no message and no wait; else null. */
   default @Nullable CatalogState freshNow() {
     return null;

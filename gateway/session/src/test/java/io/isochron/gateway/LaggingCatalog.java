@@ -99,6 +99,11 @@ final class LaggingCatalog implements Catalog {
   }
 
   @Override
+  public CompletableFuture<Latest> freshForTable(int table, Duration limit) {
+    return past == null ? real.freshForTable(table, limit) : fresh(limit).thenApply(Latest::of);
+  }
+
+  @Override
   public Boot boot() {
     return real.boot();
   }

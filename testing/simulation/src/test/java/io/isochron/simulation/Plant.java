@@ -7,6 +7,7 @@ import io.isochron.catalog.member.ClusterClock;
 import io.isochron.catalog.member.ReplicatedLog;
 import io.isochron.catalog.state.ColdRange;
 import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.catalog.wire.RecentChanges;
 import io.isochron.catalog.wire.Standing;
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.BatchCursor;
@@ -161,9 +162,43 @@ enum Plant {
                 _ ->
                     assumed.complete(
                         new Standing(
-                            (String) arguments[0], Long.MAX_VALUE, true, null, 0, 0, null)));
+                            (String) arguments[0],
+                            Long.MAX_VALUE,
+                            true,
+                            null,
+                            0,
+                            0,
+                            null,
+                            RecentChanges.ANY)));
             return assumed;
           });
+    }
+  },
+
+  /** A point read takes every commit that it has yet to hear of for one to another table. */
+  COMMITS_ELSEWHERE {
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The proxy returns it.
+    Network in(Network network) {
+      return intercept(
+          Network.class,
+          network,
+          "call",
+          (call, _) ->
+              ((CompletableFuture<?>) call.get())
+                  .thenApply(
+                      reply ->
+                          reply instanceof Standing it
+                              ? new Standing(
+                                  it.member(),
+                                  it.term(),
+                                  it.quiet(),
+                                  it.lead(),
+                                  it.stateIndex(),
+                                  it.readIndex(),
+                                  it.beacon(),
+                                  new RecentChanges(it.changes().lastDelta(), 0))
+                              : reply));
     }
   },
 

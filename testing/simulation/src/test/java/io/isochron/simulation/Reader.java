@@ -3,6 +3,7 @@ package io.isochron.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.Node;
@@ -59,7 +60,7 @@ final class Reader {
             : anyDelta(state, Math.max(table.createdAt(), table.floor()), state.lastDelta());
     String engine = random.nextBoolean() ? null : sessions.any(table.engines());
     for (int read = 0; engine == null && read < 3; read++) {
-      lookUpCached(gateway, table, delta);
+      lookUpCached(gateway, table, delta, delta);
     }
     if (random.nextInt(6) == 0) {
       lookUpRange(gateway, table, delta, engine);
@@ -82,7 +83,18 @@ final class Reader {
           node -> engine == null || node.role().equals(engine),
           Sessions.MAX_WAIT);
     }
+    if (engine == null) {
+      lookUpAheadOfTheFeed(gateway, table.id());
+    }
     return Done.DONE;
+  }
+
+  private void lookUpAheadOfTheFeed(SimNode.Gateway gateway, int id) {
+    Catalog.Latest latest = sessions.latestFor(gateway, id);
+    Table table = latest.state().tables().get(id);
+    if (table != null) {
+      lookUpCached(gateway, table, latest.state().lastDelta(), latest.delta());
+    }
   }
 
   /** One that can be read, from the first to the last. */
@@ -120,7 +132,7 @@ final class Reader {
   }
 
   /** Half the keys are hot, and so often cached. The others get their shards read in place. */
-  private void lookUpCached(SimNode.Gateway gateway, Table table, long delta) {
+  private void lookUpCached(SimNode.Gateway gateway, Table table, long delta, long named) {
     List<String> key =
         List.of(
             Rows.KEYS.get(
@@ -134,7 +146,7 @@ final class Reader {
             delta,
             () -> Futures.join(cache.lookup(table, delta, Rows.keys(key).get(0), options)));
     List<Rows.Version> found = Rows.versions(key.getFirst(), row, table);
-    ledger.read("a cached lookup", table.id(), delta, delta, key, found);
+    ledger.read("a cached lookup", table.id(), named, named, key, found);
   }
 
   private void lookUpRange(SimNode.Gateway gateway, Table table, long delta, String engine) {

@@ -2,6 +2,7 @@ package io.isochron.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.catalog.Catalog;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
@@ -55,6 +56,15 @@ final class Sessions {
   /** The same, as a point read asks for it. */
   CatalogState latestForReads(SimNode.Gateway gateway) {
     return checked(gateway.catalog()::freshForReads);
+  }
+
+  /** The same, as a point read outside a transaction block asks for it. */
+  Catalog.Latest latestFor(SimNode.Gateway gateway, int table) {
+    long seen = ledger.newestSeen();
+    Catalog.Latest latest = Futures.join(gateway.catalog().freshForTable(table, MAX_WAIT));
+    assertThat(latest.delta()).as("the latest delta").isGreaterThanOrEqualTo(seen);
+    ledger.saw(latest.delta());
+    return latest;
   }
 
   private CatalogState checked(Function<Duration, CompletableFuture<CatalogState>> fresh) {

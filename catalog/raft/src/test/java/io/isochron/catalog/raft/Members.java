@@ -342,7 +342,7 @@ final class Members implements AutoCloseable {
   Standing probe(String name, long committed) {
     UUID cluster = Futures.join(member(name).clusterId());
     return Futures.join(
-        call(name, CatalogMethods.PROBE, new CatalogMethods.Probe(cluster, committed)));
+        call(name, CatalogMethods.PROBE, new CatalogMethods.Probe(cluster, committed, 0)));
   }
 
   <Q, R> CompletableFuture<R> call(String name, Method<Q, R> method, Q request) {

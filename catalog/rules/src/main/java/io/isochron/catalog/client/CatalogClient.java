@@ -253,6 +253,11 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Latest> freshForTable(int table, Duration limit) {
+    return freshReads.freshForTable(table, limit);
+  }
+
+  @Override
   public @Nullable CatalogState freshNow() {
     return freshReads.freshNow();
   }

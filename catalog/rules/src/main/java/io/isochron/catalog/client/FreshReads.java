@@ -1,7 +1,9 @@
 package io.isochron.catalog.client;
 
+import io.isochron.catalog.Catalog.Latest;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.wire.RecentChanges;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import io.isochron.core.run.MedianLatency;
@@ -19,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,9 +44,17 @@ final class FreshReads {
   /** How often reads that still wait are checked for again, or timed out. */
   private static final Duration SWEEP = Duration.ofMillis(5);
 
-  /** Reads with the same limit that arrived between the same two checks share a future. */
+  /**
+   * Reads with the same limit that arrived between the same two checks share their futures.
+   *
+   * @param unheard completes first, if they have a proof but the feed is behind it
+   */
   private record Group(
-      long firstCheck, Duration limit, long since, CompletableFuture<CatalogState> fresh) {}
+      long firstCheck,
+      Duration limit,
+      long since,
+      CompletableFuture<CatalogState> fresh,
+      CompletableFuture<RecentChanges> unheard) {}
 
   /** A check that has yet to begin. */
   private static final class Check {
@@ -83,14 +94,29 @@ final class FreshReads {
   }
 
   CompletableFuture<CatalogState> fresh(Duration limit) {
-    return await(forAll.own.get(), limit);
+    return await(forAll.own.get(), limit).fresh;
   }
 
   CompletableFuture<CatalogState> freshForReads(Duration limit) {
     CatalogState fresh = freshNow();
     return fresh != null
         ? CompletableFuture.completedFuture(fresh)
-        : await(forReads.own.get(), limit);
+        : await(forReads.own.get(), limit).fresh;
+  }
+
+  CompletableFuture<Latest> freshForTable(int table, Duration limit) {
+    Group group = await(forReads.own.get(), limit);
+    CompletableFuture<Latest> latest = group.fresh.thenApply(Latest::of);
+    var _ =
+        group.unheard.thenAccept(
+            changes -> {
+              if (!changes.mayConcern(table)) {
+                CatalogState state = follower.state();
+                latest.complete(
+                    new Latest(state, Math.max(state.lastDelta(), changes.lastDelta())));
+              }
+            });
+    return latest;
   }
 
   @Nullable CatalogState freshNow() {
@@ -102,16 +128,16 @@ final class FreshReads {
     return state.index() >= readIndex ? state : null;
   }
 
-  private CompletableFuture<CatalogState> await(Queue queue, Duration limit) {
+  private Group await(Queue queue, Duration limit) {
     long now = clock.nanoTime();
-    CompletableFuture<CatalogState> fresh = queue.join(limit, now);
+    Group group = queue.join(limit, now);
     // Read again, since the check that it has just queued for may be over already.
     Check check = next.get();
     check.isWanted = true;
     if (check.lastHasEnded || now - checkedAt >= usual.nanos() / OVERLAP) {
       beginSoon(check, queue.loop, now);
     }
-    return fresh;
+    return group;
   }
 
   /** On a network thread that is at the end of its turn, so all the reads of a turn share it. */
@@ -159,7 +185,9 @@ final class FreshReads {
           long now = clock.nanoTime();
           usual.record(now - began);
           end(following, now);
-          forReads.serveOnceAt(proof.readIndex(), number);
+          if (!forReads.serveOnceAt(proof.readIndex(), number)) {
+            forReads.onEachQueue(number, queue -> queue.tell(number, proof.changes()));
+          }
           forAll.serveOnceAt(proof.index(), number);
         },
         _ -> {});
@@ -185,12 +213,16 @@ final class FreshReads {
               return queue;
             });
 
-    void serveOnceAt(long index, long check) {
-      if (follower.stateKnowing(index).index() >= index) {
-        serve(check);
+    /** False if they have to wait for the feed. */
+    boolean serveOnceAt(long index, long check) {
+      Runnable serve = () -> onEachQueue(check, queue -> queue.serve(check));
+      boolean isThere = follower.stateKnowing(index).index() >= index;
+      if (isThere) {
+        serve.run();
       } else if (waitFor(check)) {
-        Futures.always(follower.reach(index), () -> serve(check));
+        Futures.always(follower.reach(index), serve);
       }
+      return isThere;
     }
 
     boolean waitFor(long check) {
@@ -198,7 +230,7 @@ final class FreshReads {
     }
 
     /** Other loops are woken first, so that they work beside this one. */
-    private void serve(long check) {
+    void onEachQueue(long check, Consumer<Queue> action) {
       Loop here = network.currentLoop();
       Queue local = null;
       for (Queue queue : queues) {
@@ -208,13 +240,13 @@ final class FreshReads {
         if (queue.loop.equals(here)) {
           local = queue;
         } else if (queue.isOnNetwork) {
-          queue.loop.after(Duration.ZERO, () -> queue.serve(check));
+          queue.loop.after(Duration.ZERO, () -> action.accept(queue));
         } else {
-          queue.serve(check);
+          action.accept(queue);
         }
       }
       if (local != null) {
-        local.serve(check);
+        action.accept(local);
       }
     }
   }
@@ -235,16 +267,16 @@ final class FreshReads {
       isOnNetwork = loop.equals(network.currentLoop());
     }
 
-    synchronized CompletableFuture<CatalogState> join(Duration limit, long now) {
+    synchronized Group join(Duration limit, long now) {
       long first = next.get().number;
       Group group = waiting.peekLast();
       if (group == null || group.firstCheck != first || !group.limit.equals(limit)) {
-        group = new Group(first, limit, now, new CompletableFuture<>());
+        group = new Group(first, limit, now, new CompletableFuture<>(), new CompletableFuture<>());
         waiting.add(group);
         noteOldest();
         sweepSoon();
       }
-      return group.fresh;
+      return group;
     }
 
     private void noteOldest() {
@@ -256,6 +288,14 @@ final class FreshReads {
       for (Group group = takeServedBy(check); group != null; group = takeServedBy(check)) {
         group.fresh.complete(state);
       }
+    }
+
+    void tell(long check, RecentChanges changes) {
+      List<Group> proven;
+      synchronized (this) {
+        proven = waiting.stream().takeWhile(group -> group.firstCheck <= check).toList();
+      }
+      proven.forEach(group -> group.unheard.complete(changes));
     }
 
     private synchronized @Nullable Group takeServedBy(long check) {

@@ -1,5 +1,6 @@
 package io.isochron.catalog.client;
 
+import io.isochron.catalog.wire.RecentChanges;
 import java.util.concurrent.CompletableFuture;
 
 /** A way to learn, resting on no clock, how far the catalog has got. */
@@ -13,8 +14,13 @@ interface Freshness {
    *
    * @param index that of a state that holds everything committed before the check
    * @param readIndex that of one in which every table reads the same, which may be earlier
+   * @param changes since a state that the node had before the check
    */
-  record Proof(long index, long readIndex) {}
+  record Proof(long index, long readIndex, RecentChanges changes) {
+    Proof(long index, long readIndex) {
+      this(index, readIndex, RecentChanges.ANY);
+    }
+  }
 
   /**
    * Does not block. If it cannot tell, the future fails or is abandoned, so the caller asks again

@@ -173,7 +173,7 @@ final class MajorityProbe implements Freshness {
   }
 
   private static Proof proofBy(Standing leader) {
-    return new Proof(leader.stateIndex(), leader.readIndex());
+    return new Proof(leader.stateIndex(), leader.readIndex(), leader.changes());
   }
 
   private final class Round {
@@ -191,7 +191,9 @@ final class MajorityProbe implements Freshness {
 
     Round(@Nullable Anchor anchor) {
       this.anchor = anchor;
-      probe = new CatalogMethods.Probe(clusterId, anchor == null ? 0 : anchor.committed());
+      probe =
+          new CatalogMethods.Probe(
+              clusterId, anchor == null ? 0 : anchor.committed(), follower.state().index());
     }
 
     /** Asks those of these members that it has not asked yet. */

@@ -183,7 +183,8 @@ public final class CatalogServer {
                 : new Standing.Lead(Math.min(lead.committed(), published.entry()), lead.voters()),
             published.stateIndex(),
             published.readIndex(),
-            replica.publisher().beacon().name()));
+            replica.publisher().beacon().name(),
+            published.changesAfter(probe.stateIndex())));
   }
 
   /**

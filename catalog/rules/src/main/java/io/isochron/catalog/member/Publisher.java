@@ -5,6 +5,8 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.wire.Beacon;
+import io.isochron.catalog.wire.RecentChanges;
+import java.util.Arrays;
 import java.util.Iterator;
 
 /**
@@ -18,10 +20,23 @@ final class Publisher {
    * @param entry the last that has been applied or skipped
    * @param stateIndex that of the state there
    * @param readIndex that of the last state that changed what a read of a table gives
+   * @param changedAt the same for each bit of {@link RecentChanges#tables}
    */
-  record Published(long entry, long stateIndex, long readIndex) {}
+  record Published(long entry, long stateIndex, long readIndex, long lastDelta, long[] changedAt) {
+    RecentChanges changesAfter(long index) {
+      long tables = 0;
+      for (int bit = 0; index < readIndex && bit < Long.SIZE; bit++) {
+        tables |= changedAt[bit] > index ? 1L << bit : 0;
+      }
+      return new RecentChanges(lastDelta, tables);
+    }
 
-  private volatile Published latest = new Published(0, 0, 0);
+    Published readingAlikeAt(long laterEntry, long laterState) {
+      return new Published(laterEntry, laterState, readIndex, lastDelta, changedAt);
+    }
+  }
+
+  private volatile Published latest = new Published(0, 0, 0, 0, new long[Long.SIZE]);
   private volatile Beacon beacon = Beacon.NONE;
 
   Beacon beacon() {
@@ -41,30 +56,34 @@ final class Publisher {
   }
 
   void skip(long entry) {
-    publish(new Published(entry, latest.stateIndex, latest.readIndex));
+    publish(latest.readingAlikeAt(entry, latest.stateIndex));
   }
 
   /** Publishes a state in which anything may have changed. */
   void publishWhole(long entry, CatalogState state) {
     beacon.beginChange(state.index(), state.lastDelta());
     beacon.showAllChanged(state.index());
-    publish(new Published(entry, state.index(), state.index()));
+    long[] changedAt = new long[Long.SIZE];
+    Arrays.fill(changedAt, state.index());
+    publish(new Published(entry, state.index(), state.index(), state.lastDelta(), changedAt));
   }
 
   @SuppressWarnings("ReferenceEquality") // States share the parts that did not change.
   void publish(long entry, CatalogState before, Step step) {
     CatalogState next = step.state();
     if (next.readsAs(before)) {
-      publish(new Published(entry, next.index(), latest.readIndex));
+      publish(latest.readingAlikeAt(entry, next.index()));
     } else if (changesOnlyRows(before, step)) {
       beacon.beginChange(next.index(), next.lastDelta());
+      long[] changedAt = latest.changedAt.clone();
       Iterator<Table> older = before.tables().values().iterator();
       for (Table table : next.tables().values()) {
         if (table != older.next()) {
           beacon.showChanged(table.id(), next.index());
+          changedAt[Math.floorMod(table.id(), Long.SIZE)] = next.index();
         }
       }
-      publish(new Published(entry, next.index(), next.index()));
+      publish(new Published(entry, next.index(), next.index(), next.lastDelta(), changedAt));
     } else {
       publishWhole(entry, next);
     }

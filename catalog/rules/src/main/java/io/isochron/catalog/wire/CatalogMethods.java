@@ -147,8 +147,8 @@ public final class CatalogMethods {
     }
   }
 
-  /** Names the last place in the log that the caller knows to be committed, or 0. */
-  public record Probe(UUID clusterId, long committed) {}
+  /** Names the last place in the log that the caller knows to be committed, or 0, and its state. */
+  public record Probe(UUID clusterId, long committed, long stateIndex) {}
 
   public record Proposal(UUID clusterId, Request request) {}
 

@@ -21,7 +21,8 @@ public record Standing(
     @Nullable Lead lead,
     long stateIndex,
     long readIndex,
-    MemoryFile.@Nullable Name beacon) {
+    MemoryFile.@Nullable Name beacon,
+    RecentChanges changes) {
 
   /** A leader's commit index, and the latest voters in its log. */
   public record Lead(long committed, Electorate voters) {}

@@ -2,6 +2,7 @@ package io.isochron.catalog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.catalog.wire.RecentChanges;
 import io.isochron.catalog.wire.Standing;
 import io.isochron.catalog.wire.Standing.Electorate;
 import java.util.Set;
@@ -13,11 +14,12 @@ class TallyTest {
       new Electorate(2, Set.of("a", "d", "e"), Set.of("a", "b", "c"));
 
   private static Standing leader(String name, long term, Electorate voters) {
-    return new Standing(name, term, false, new Standing.Lead(9, voters), 7, 7, null);
+    return new Standing(
+        name, term, false, new Standing.Lead(9, voters), 7, 7, null, RecentChanges.ANY);
   }
 
   private static Standing follower(String name, long term) {
-    return new Standing(name, term, true, null, 0, 0, null);
+    return new Standing(name, term, true, null, 0, 0, null, RecentChanges.ANY);
   }
 
   private static Tally of(Standing... answers) {

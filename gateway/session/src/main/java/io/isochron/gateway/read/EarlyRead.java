@@ -2,13 +2,16 @@ package io.isochron.gateway.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.isochron.catalog.Catalog.Latest;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import io.isochron.executor.plan.TableRef;
+import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.SessionState;
+import io.isochron.gateway.settings.Settings;
 import io.isochron.nodeapi.Peers;
 import io.isochron.sql.statement.TableName;
 import java.util.Optional;
@@ -64,7 +67,7 @@ abstract class EarlyRead<T> {
     Table table = tableIn(proven);
     return table == null
         ? completedFuture(Optional.empty())
-        : found(proven, lookUp(table, tableDelta(proven)));
+        : found(Latest.of(proven), lookUp(table, tableDelta(proven)));
   }
 
   /** Commits to other tables give the statement its delta, but need not have been heard of. */
@@ -96,27 +99,28 @@ abstract class EarlyRead<T> {
     if (guessed == null) {
       return completedFuture(Optional.empty());
     }
-    CompletableFuture<Optional<CatalogState>> fresh = fresh();
+    CompletableFuture<Optional<Latest>> fresh = fresh();
     long guessedDelta = tableDelta(known);
     CompletableFuture<T> guess = lookUp(guessed, guessedDelta);
     return fresh.thenCompose(
         proven -> {
-          CatalogState state = proven.orElse(null);
-          Table table = state == null ? null : tableIn(state);
-          if (state == null || table == null) {
+          Latest latest = proven.orElse(null);
+          Table table = latest == null ? null : tableIn(latest.state());
+          if (latest == null || table == null) {
             return completedFuture(Optional.empty());
           }
-          long delta = tableDelta(state);
+
+          long delta = tableDelta(latest.state());
           if (guessedDelta < table.floor() || !table.copies().equals(guessed.copies())) {
-            return found(state, lookUp(table, delta));
+            return found(latest, lookUp(table, delta));
           }
           if (delta != guessedDelta && lastChange(table) > guessedDelta) {
-            return found(state, amend(guess, guessedDelta, table, delta));
+            return found(latest, amend(guess, guessedDelta, table, delta));
           }
           // An older guess can be refused where the delta is not, as when a truncation overtakes
           // it.
           return found(
-              state,
+              latest,
               delta == guessedDelta
                   ? guess
                   : guess.exceptionallyCompose(
@@ -129,18 +133,22 @@ abstract class EarlyRead<T> {
   }
 
   /** The general path can read a delta that is named without a majority of the catalog. */
-  private CompletableFuture<Optional<CatalogState>> fresh() {
+  private CompletableFuture<Optional<Latest>> fresh() {
+    Cluster cluster = session.cluster();
+    Settings settings = session.settings();
     if (hasOpenWrite()) {
-      return session.cluster().fresh(session.settings()).thenApply(Optional::of);
+      return cluster.fresh(settings).thenApply(state -> Optional.of(Latest.of(state)));
+    } else if (namedDelta.isPresent() || fixedDelta != null) {
+      return cluster.freshIfQuick(settings).thenApply(state -> state.map(Latest::of));
+    } else if (session.transaction().isExplicit()) {
+      return cluster.freshForReads(settings).thenApply(state -> Optional.of(Latest.of(state)));
     }
-    return namedDelta.isPresent() || fixedDelta != null
-        ? session.cluster().freshIfQuick(session.settings())
-        : session.cluster().freshForReads(session.settings()).thenApply(Optional::of);
+    return cluster.freshForTable(planned.id(), settings).thenApply(Optional::of);
   }
 
-  private CompletableFuture<Optional<Found<T>>> found(
-      CatalogState state, CompletableFuture<T> rows) {
-    return rows.thenApply(stored -> Optional.of(new Found<>(statementDelta(state), stored)));
+  private CompletableFuture<Optional<Found<T>>> found(Latest latest, CompletableFuture<T> rows) {
+    long delta = fixedDelta == null ? latest.delta() : fixedDelta;
+    return rows.thenApply(stored -> Optional.of(new Found<>(delta, stored)));
   }
 
   private long statementDelta(CatalogState state) {

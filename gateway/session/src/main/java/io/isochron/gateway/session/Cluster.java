@@ -59,6 +59,11 @@ public record Cluster(
     return catalog.freshForReads(catalogWait(settings));
   }
 
+  /** The same for a read of one table, outside a transaction block. */
+  public CompletableFuture<Catalog.Latest> freshForTable(int table, Settings settings) {
+    return catalog.freshForTable(table, catalogWait(settings));
+  }
+
   /** For a read of a delta that is named. */
   public CompletableFuture<Catalog.Proven> provenForPast(Settings settings) {
     return catalog.provenForPast(catalogWait(settings));
