@@ -56,6 +56,11 @@ public final class Gateways {
     return connection;
   }
 
+  /** The host and port that a connection is to. */
+  public static String nameOf(Connection connection) throws SQLException {
+    return connection.getMetaData().getURL().split("/", -1)[2];
+  }
+
   /** Opens a connection of some kind. */
   public interface Dialer<C> {
     C dial(Address gateway) throws SQLException;

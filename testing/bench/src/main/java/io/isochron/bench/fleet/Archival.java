@@ -3,6 +3,7 @@ package io.isochron.bench.fleet;
 import static io.isochron.bench.Clock.pause;
 import static io.isochron.bench.Clock.secondsSince;
 
+import io.isochron.cli.kestrel.Judge;
 import io.isochron.cli.kestrel.Source;
 import io.isochron.cli.kestrel.Workload;
 import io.isochron.client.Sql;
@@ -27,14 +28,16 @@ record Archival(int rate, int connections, int oldRate) {
             .mapToObj(version -> new Source(Source.ANY_ENGINE, deltas.get(version)))
             .toList();
     Board board = new Board(link, client);
+    Judge ofLatest = Audience.judge(workload, deltas);
+    Judge ofPast = Audience.judge(workload, deltas);
     try (Audience latest = new Audience(client, "reads");
         Audience past = new Audience(client, "old-reads")) {
       latest.add(
           workload,
-          deltas,
+          ofLatest,
           client.share(rate),
           Collections.nCopies(Math.max(1, client.share(connections)), Source.LATEST));
-      past.add(workload, deltas, client.share(oldRate), old);
+      past.add(workload, ofPast, client.share(oldRate), old);
       List<Audience> both = List.of(latest, past);
       during("hot", both, () -> pause(AROUND));
       board.meet("archiving " + deltas.getLast(), "");
@@ -49,13 +52,14 @@ record Archival(int rate, int connections, int oldRate) {
           });
       during("cold", both, () -> pause(AROUND));
     }
+    Audience.verdict(client, List.of(ofLatest, ofPast));
   }
 
   private static void during(String window, List<Audience> audiences, Jobs.Job job)
       throws SQLException {
-    audiences.forEach(Audience::begin);
+    audiences.forEach(audience -> audience.timings().begin(window));
     job.run();
-    audiences.forEach(audience -> audience.end(window));
+    audiences.forEach(audience -> audience.timings().end());
   }
 
   private static void archive(Client client, Link link, String table, long delta)

@@ -1,66 +1,59 @@
 package io.isochron.bench.fleet;
 
-import static io.isochron.bench.Clock.secondsSince;
-
 import io.isochron.cli.kestrel.Judge;
-import io.isochron.cli.kestrel.Latencies;
 import io.isochron.cli.kestrel.Readers;
 import io.isochron.cli.kestrel.Source;
 import io.isochron.cli.kestrel.Workload;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
-/** One client's point reads, of any number of tables, and the windows in which they are timed. */
+/** One client's point reads, of any number of tables. */
 final class Audience implements AutoCloseable {
   private final Client client;
   private final String kind;
-  private final List<Readers> readers = new ArrayList<>();
-  private final List<Judge> judges = new ArrayList<>();
-  private long windowBegan;
+  private final Timings timings;
+  private final List<Readers> readers = new CopyOnWriteArrayList<>();
 
   Audience(Client client, String kind) {
     this.client = client;
     this.kind = kind;
+    timings = new Timings(client.results(), kind, System::nanoTime);
   }
 
-  /** Starts reading a table whose versions have these deltas, and returns the reads' judge. */
-  Judge add(Workload workload, List<Long> deltas, int rate, List<Source> sources)
-      throws SQLException {
+  /** The judge of a table whose versions have these deltas. */
+  static Judge judge(Workload workload, List<Long> deltas) {
     Judge judge = new Judge(workload);
     deltas.forEach(judge::acknowledged);
-    judges.add(judge);
-    if (rate > 0) {
-      readers.add(new Readers(client.settings(), workload, judge, rate, sources, client.index()));
-    }
     return judge;
   }
 
-  void begin() {
-    windowBegan = System.nanoTime();
-    readers.forEach(Readers::beginWindow);
+  /** Starts reading a table. */
+  void add(Workload workload, Judge judge, int rate, List<Source> sources) throws SQLException {
+    if (rate > 0) {
+      readers.add(
+          new Readers(client.settings(), workload, judge, rate, sources, client.index(), timings));
+    }
   }
 
-  /** Reports the window, and throws if any answer so far was wrong or stale. */
-  void end(String window) {
-    readers.forEach(Readers::closeWindow);
-    Latencies all = new Latencies();
-    readers.forEach(each -> all.add(each.awaitWindow()));
-    client.results().timed(kind, window, all, secondsSince(windowBegan));
-    judges.forEach(Judge::verdict);
+  Timings timings() {
+    return timings;
   }
 
   @Override
   public void close() {
     readers.forEach(Readers::close);
+    timings.report();
     for (Readers each : readers) {
       String failure = each.firstFailure();
       if (failure != null) {
         client.results().note("failure", "of", kind, "why", failure);
       }
     }
-    client
-        .results()
-        .note("right", "of", kind, "count", judges.stream().mapToLong(Judge::verdict).sum());
+  }
+
+  /** Reports how many answers were right, or throws if any was wrong or stale. */
+  static void verdict(Client client, List<Judge> judges) {
+    client.results().note("right", "count", judges.stream().mapToLong(Judge::verdict).sum());
   }
 }

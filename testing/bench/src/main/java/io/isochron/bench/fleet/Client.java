@@ -2,6 +2,7 @@ package io.isochron.bench.fleet;
 
 import io.isochron.client.ConnectionSettings;
 import io.isochron.client.Gateways;
+import io.isochron.client.wire.Connections;
 
 /**
  * One of the machines that share the work.
@@ -18,6 +19,7 @@ record Client(
     int streams,
     ConnectionSettings settings,
     Gateways gateways,
+    Connections connections,
     Results results) {
   /** Whether this client is the one that does a job which only one may. */
   boolean owns(int job) {

@@ -3,6 +3,7 @@ package io.isochron.bench.fleet;
 import io.isochron.cli.kestrel.Key;
 import io.isochron.cli.kestrel.Workload;
 import io.isochron.client.Sql;
+import io.isochron.core.batch.Shards;
 import io.isochron.core.error.SqlState;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -50,6 +51,12 @@ record Estate(long run, long seed, long rows, long deltaRows, long sliceRows, in
             Math.min(baseRows, deltaRows),
             Key.BIGINT);
     return table == 0 ? workload : workload.named("kestrel_%02d".formatted(table));
+  }
+
+  /** A small table's shards are no smaller than those of a table of one delta, or it has one. */
+  int shards(int table, int ofFirst) {
+    long share = Shards.DEFAULT * workload(table).baseRows() / deltaRows;
+    return table == 0 ? ofFirst : Integer.highestOneBit(Math.clamp(share, 1, Shards.DEFAULT));
   }
 
   List<Lines> slices(int table) {

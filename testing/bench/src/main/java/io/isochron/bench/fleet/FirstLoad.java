@@ -17,12 +17,12 @@ record FirstLoad(Client client, Link link) {
   /** More would only let the stages pile up. */
   private static final int MOST_UNAPPLIED = 2;
 
-  void run(Estate asked, String engines) throws SQLException {
-    Estate estate = agreeOn(asked, engines);
+  void run(Estate asked, String engines, int shards) throws SQLException {
+    Estate estate = agreeOn(asked, engines, shards);
     long began = System.nanoTime();
     long rows = 0;
     Deque<CompletableFuture<Void>> applying = new ArrayDeque<>();
-    for (int table = 0; table < estate.tables(); table++) {
+    for (int table = 0; client.sends() && table < estate.tables(); table++) {
       List<Lines> slices = estate.slices(table);
       for (int slice = 0; slice < slices.size(); slice++) {
         String label = estate.sliceLabel(table, slice);
@@ -33,12 +33,16 @@ record FirstLoad(Client client, Link link) {
           var part =
               new SharedWrite.Part(
                   estate.workload(table), 0, slices.get(slice), label, client.ownerOf(0));
-          applying.add(Writing.run(client, link, part, () -> {}, _ -> {}));
+          applying.add(Writing.run(client, link, part));
           rows += part.lines().count();
         }
       }
     }
     applying.forEach(Futures::join);
+    String last = estate.versionLabel(estate.tables() - 1, 0);
+    while (Estate.deltaOf(last, link) == null) {
+      Link.waitFor("the write " + last, began);
+    }
     if (client.owns(0)) {
       double seconds = secondsSince(began);
       client
@@ -48,15 +52,19 @@ record FirstLoad(Client client, Link link) {
   }
 
   /** The first client makes the tables, unless an earlier run has. */
-  private Estate agreeOn(Estate asked, String engines) throws SQLException {
+  private Estate agreeOn(Estate asked, String engines, int shards) throws SQLException {
     Board board = new Board(link, client);
     if (client.owns(0) && board.read(Estate.TOPIC, 0) == null) {
       board.create();
       for (int table = 0; table < asked.tables(); table++) {
         Workload workload = asked.workload(table);
         link.run(
-            "CREATE TABLE IF NOT EXISTS %s %s WITH (engines = %s)"
-                .formatted(workload.table(), workload.shape().definition(), Sql.literal(engines)));
+            "CREATE TABLE IF NOT EXISTS %s %s WITH (engines = %s, shards = %d)"
+                .formatted(
+                    workload.table(),
+                    workload.shape().definition(),
+                    Sql.literal(engines),
+                    asked.shards(table, shards)));
       }
       board.post(Estate.TOPIC, asked.note());
     }

@@ -3,6 +3,8 @@ package io.isochron.bench.fleet;
 import io.isochron.client.ConnectionSettings;
 import io.isochron.client.Gateways;
 import io.isochron.client.Sql;
+import io.isochron.client.wire.Connections;
+import io.isochron.client.wire.Login;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import java.nio.file.Path;
@@ -86,6 +88,7 @@ public final class Fleet {
             folder == null
                 ? ConnectionSettings.of(System.getenv())
                 : ConnectionSettings.read(folder);
+        Gateways gateways = new Gateways(settings);
         Client client =
             new Client(
                 index,
@@ -93,7 +96,8 @@ public final class Fleet {
                 readers,
                 streams,
                 settings,
-                new Gateways(settings),
+                gateways,
+                new Connections(gateways, new Login(settings)),
                 new Results(name, index, out));
         // A cluster that is not there at all is a mistake, and not an outage to wait out.
         client.gateways().connect(index, Link.ANSWER).close();
@@ -175,6 +179,12 @@ public final class Fleet {
               description = "Their option `engines`.")
           String engines,
       @Option(
+              names = "--shards",
+              paramLabel = "N",
+              defaultValue = "64",
+              description = "Of the large table.")
+          int shards,
+      @Option(
               names = "--seed",
               paramLabel = "N",
               defaultValue = "1",
@@ -188,7 +198,7 @@ public final class Fleet {
               "--tables and --slice-rows must be at least 1, and --rows at least --delta-rows");
           Estate asked =
               new Estate(System.currentTimeMillis(), seed, rows, deltaRows, sliceRows, tables);
-          new FirstLoad(client, link).run(asked, engines);
+          new FirstLoad(client, link).run(asked, engines, shards);
         });
   }
 

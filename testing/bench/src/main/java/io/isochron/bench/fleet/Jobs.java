@@ -2,8 +2,11 @@ package io.isochron.bench.fleet;
 
 import io.isochron.client.Sql;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Futures;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Runs work on threads of its own. */
 final class Jobs {
@@ -12,6 +15,11 @@ final class Jobs {
   }
 
   private Jobs() {}
+
+  /** Runs so many jobs at once, and waits for them. */
+  static void runAll(int count, IntFunction<Job> job) {
+    IntStream.range(0, count).mapToObj(job).map(Jobs::start).toList().forEach(Futures::join);
+  }
 
   /** The future fails with an error that carries the SQLSTATE in its message. */
   static CompletableFuture<Void> start(Job job) {

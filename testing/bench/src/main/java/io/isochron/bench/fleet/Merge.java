@@ -13,36 +13,33 @@ import java.util.regex.Pattern;
 final class Merge {
   private static final Pattern TIMED =
       Pattern.compile(
-          "(\\S+ step=\\S+) .* window=(\\S+) .* per_s=(\\d+) .*" + Results.HISTOGRAM + "(\\S+)");
+          "(\\S+ step=\\S+) .* window=(\\S+) .* per_s=(\\d+) .* unsent=(\\d+) late_p99_ms=(\\S+)"
+              + Results.HISTOGRAM
+              + "(\\S+)");
 
   private record Window(String of, String name) {}
-
-  private static final class Sum {
-    final Latencies latencies = new Latencies();
-    long rate;
-    int parts;
-  }
 
   private Merge() {}
 
   static void print(List<Path> files) {
-    Map<Window, Sum> sums = new LinkedHashMap<>();
+    Map<Window, Figures> sums = new LinkedHashMap<>();
     for (String line : files.stream().flatMap(file -> TextFiles.read(file).lines()).toList()) {
       Matcher timed = TIMED.matcher(line);
       if (timed.matches()) {
-        Sum sum = sums.computeIfAbsent(new Window(timed.group(1), timed.group(2)), _ -> new Sum());
-        sum.latencies.add(Latencies.decode(timed.group(4)));
-        sum.rate += Long.parseLong(timed.group(3));
-        sum.parts++;
+        sums.merge(
+            new Window(timed.group(1), timed.group(2)),
+            new Figures(
+                Latencies.decode(timed.group(6)),
+                Long.parseLong(timed.group(3)),
+                Long.parseLong(timed.group(4)),
+                Double.parseDouble(timed.group(5))),
+            Figures::plus);
       } else {
         System.out.println(line);
       }
     }
     sums.forEach(
         (window, sum) ->
-            System.out.println(
-                window.of
-                    + Results.pairs("clients", sum.parts)
-                    + Results.figures(window.name, sum.latencies, sum.rate)));
+            System.out.println(window.of + Results.pairs("window", window.name) + sum.pairs()));
   }
 }

@@ -1,6 +1,5 @@
 package io.isochron.bench.fleet;
 
-import io.isochron.cli.kestrel.Latencies;
 import io.isochron.config.TextFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,28 +21,17 @@ record Results(String step, int client, @Nullable Path file) {
     print(kind + origin() + pairs(pairs), "");
   }
 
-  void timed(String kind, String window, Latencies latencies, double seconds) {
-    if (latencies.reads() > 0) {
-      long rate = Math.round((latencies.reads() - latencies.failures()) / seconds);
-      print(kind + origin() + figures(window, latencies, rate), HISTOGRAM + latencies.encode());
+  void timed(String kind, String window, Figures figures) {
+    if (figures.took().reads() + figures.unsent() > 0) {
+      print(
+          kind + origin() + pairs("window", window) + figures.pairs(),
+          HISTOGRAM + figures.took().encode());
     }
   }
 
   private String origin() {
     return pairs(
         "step", step, "client", client, "at", Instant.now().truncatedTo(ChronoUnit.SECONDS));
-  }
-
-  static String figures(String window, Latencies latencies, long rate) {
-    return pairs(
-        "window", window,
-        "count", latencies.reads(),
-        "per_s", rate,
-        "p50_ms", latencies.millisAt(50),
-        "p99_ms", latencies.millisAt(99),
-        "p999_ms", latencies.millisAt(99.9),
-        "longest_ms", latencies.longestMillis(),
-        "errors", latencies.failures());
   }
 
   static String pairs(Object... pairs) {

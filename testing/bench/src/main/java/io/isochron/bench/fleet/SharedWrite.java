@@ -2,33 +2,33 @@ package io.isochron.bench.fleet;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isochron.bench.Clock;
 import io.isochron.cli.kestrel.Csv;
 import io.isochron.cli.kestrel.Workload;
+import io.isochron.client.Gateways;
 import io.isochron.client.Sql;
+import io.isochron.client.wire.Connections;
+import io.isochron.client.wire.ServerError;
+import io.isochron.client.wire.WireConnection;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
-import java.sql.Connection;
+import io.isochron.loader.load.Owner;
+import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyIn;
 
 /**
- * One client's part in a labelled write that all of them send, generated as it goes.
+ * One client's part in a labelled write that all senders send, generated as it goes.
  *
  * <p>Its owner opens it. The others find it by its label, join it, and say on the board when they
- * have sent their share. Then the owner commits. If anything fails, the write is rolled back and
- * all begin again, until the label has a delta.
+ * have sent their share. Then the owner commits. A share whose gateway fails is sent again through
+ * another. If the write is rolled back, all begin again, until the label has a delta.
  */
 final class SharedWrite {
   private static final Duration LOOK_INTERVAL = Duration.ofMillis(500);
@@ -47,16 +47,15 @@ final class SharedWrite {
   private final Link link;
   private final Board board;
   private final Part part;
-  private final Runnable mayCommit;
   private final AtomicLong bytes = new AtomicLong();
+  private final long began = System.nanoTime();
   private int tries;
+  private double sentSeconds;
 
-  /** The write cannot commit before {@code mayCommit} has run. */
-  SharedWrite(Client client, Link link, Part part, Runnable mayCommit) {
+  SharedWrite(Client client, Link link, Part part) {
     this.client = client;
     this.link = link;
     this.part = part;
-    this.mayCommit = mayCommit;
     board = new Board(link, client);
   }
 
@@ -65,13 +64,17 @@ final class SharedWrite {
     return bytes.get();
   }
 
+  /** How long after its start the owner knew that every share was sent. */
+  double sentSeconds() {
+    return sentSeconds;
+  }
+
   int tries() {
     return tries;
   }
 
   /** Returns the write's delta, which it may have had from an earlier run. */
   long run() throws SQLException {
-    long began = System.nanoTime();
     boolean owned = part.owner == client.index();
     String joined = null;
     while (true) {
@@ -88,10 +91,9 @@ final class SharedWrite {
           cancel(requireNonNull(open));
         } else if (open != null && !open.equals(joined) && mayJoin(open)) {
           joined = open;
-          if (client.sends()) {
-            send(open);
+          try (Connections connections = client.connections().anotherImpatient()) {
+            send(open, connections, nextTurn(), null);
           }
-          mayCommit.run();
           board.post("sent " + open, "");
         }
       } catch (SQLException e) {
@@ -123,37 +125,32 @@ final class SharedWrite {
     client.results().note("retry", "label", part.label, "why", why);
   }
 
+  private int nextTurn() {
+    return client.index() * client.streams() + TURNS.getAndAdd(client.streams());
+  }
+
   private void lead() throws SQLException {
-    try (Connection owner =
-        client.gateways().connect(client.index() + TURNS.getAndIncrement(), Link.ANSWER)) {
-      Sql.run(
-          owner,
-          "BEGIN; SET LOCAL label = %s; LOCK TABLE %s"
-              .formatted(Sql.literal(part.label), part.workload.table()));
-      String write = Sql.column(owner, "SELECT write_id()").getFirst();
+    try (Connections connections = client.connections().anotherImpatient()) {
+      int turn = nextTurn();
+      WireConnection first = connections.open(turn, Link.ANSWER);
+      String write =
+          first
+              .run(
+                  "BEGIN; SET LOCAL label = %s; LOCK TABLE %s; SELECT write_id()"
+                      .formatted(Sql.literal(part.label), part.workload.table()))
+              .getFirst();
+      Owner owner = new Owner(connections, turn, first, write, "");
       board.post("open " + write, "");
-      send(write);
-      long began = System.nanoTime();
-      for (int other = 0; other < client.count(); other++) {
+      send(write, connections, turn, owner);
+      for (int other = 0; other < client.senders(); other++) {
         while (other != client.index() && board.read("sent " + write, other) == null) {
           requireOpen(write);
           Link.waitFor("client " + other + " to send its share of " + part.label, began);
         }
       }
-      mayCommit.run();
-      commit(owner, write);
+      sentSeconds = Clock.secondsSince(began);
+      owner.connection().run("COMMIT");
     }
-  }
-
-  /** If the write ends and no answer comes, its gateway has vanished, and the label will tell. */
-  private void commit(Connection owner, String write) throws SQLException {
-    CompletableFuture<?> answer = Jobs.start(() -> Sql.run(owner, "COMMIT"));
-    while (!endsSoon(answer)) {
-      if (!write.equals(openWrite()) && !endsSoon(answer)) {
-        owner.abort(Runnable::run);
-      }
-    }
-    Futures.join(answer);
   }
 
   private static boolean endsSoon(CompletableFuture<?> job) {
@@ -168,56 +165,74 @@ final class SharedWrite {
     }
   }
 
-  private void send(String write) throws SQLException {
+  /** The first stream takes the same turn as the owner, and so notices if its gateway fails. */
+  private void send(String write, Connections connections, int turn, @Nullable Owner owner)
+      throws SQLException {
     tries++;
     bytes.set(0);
-    List<Lines> shares = part.lines.part(client.index(), client.senders()).split(client.streams());
-    int turn = client.index() * shares.size() + TURNS.getAndAdd(shares.size());
-    Queue<Connection> connections = new ConcurrentLinkedQueue<>();
+    Streams streams = new Streams(write, connections, turn, owner);
     CompletableFuture<?> all =
-        CompletableFuture.allOf(
-            IntStream.range(0, shares.size())
-                .mapToObj(
-                    i -> Jobs.start(() -> stream(write, turn + i, shares.get(i), connections)))
-                .toArray(CompletableFuture<?>[]::new));
+        Jobs.start(() -> Jobs.runAll(client.streams(), nth -> () -> sendShare(streams, nth)));
     boolean sent = false;
     try {
-      // A stream to a machine that has vanished would block for ever, so this watches the write.
       while (!endsSoon(all)) {
         requireOpen(write);
       }
       Futures.join(all);
       sent = true;
     } finally {
-      for (Connection connection : connections) {
-        connection.abort(Runnable::run);
-      }
       if (!sent) {
+        connections.close();
         cancel(write);
       }
     }
   }
 
-  private void stream(String write, int turn, Lines lines, Queue<Connection> connections)
-      throws SQLException {
-    Connection connection = client.gateways().connect(turn, Link.PATIENCE);
-    connections.add(connection);
-    Sql.run(connection, "SET write = " + Sql.literal(write));
+  /** What one client's streams of one write have in common. */
+  private record Streams(String write, Connections connections, int turn, @Nullable Owner owner) {}
+
+  private void sendShare(Streams streams, int nth) throws SQLException {
+    int number = client.index() * client.streams() + nth;
+    Lines lines = part.lines.part(number, client.senders() * client.streams());
+    for (int attempt = 0; ; attempt++) {
+      WireConnection connection =
+          streams.connections.open(streams.turn + nth + attempt, Link.PATIENCE);
+      try (connection) {
+        connection.run(
+            "SET write_part = %d; SET write = %s".formatted(number, Sql.literal(streams.write)));
+        bytes.addAndGet(copy(lines, connection));
+        return;
+      } catch (SQLException e) {
+        if (e instanceof ServerError refusal && refusal.constraint().equals("write_part")) {
+          return; // An earlier try has finished after all.
+        }
+        if (!Gateways.isGatewayTrouble(e) || streams.connections.isClosed()) {
+          throw e;
+        }
+        giveUpTry(true, "part " + number + ": " + Sql.describe(e));
+        streams.connections.blame(connection);
+        if (streams.owner != null) {
+          streams.owner.leave(connection);
+        }
+      }
+    }
+  }
+
+  /** Returns how many bytes it sent. */
+  private long copy(Lines lines, WireConnection connection) throws SQLException {
     Workload workload = part.workload;
-    CopyIn copy =
-        connection
-            .unwrap(PGConnection.class)
-            .getCopyAPI()
-            .copyIn(
-                "COPY %s %s FROM STDIN (FORMAT csv)"
-                    .formatted(workload.table(), workload.shape().copyColumns()));
+    var _ =
+        connection.beginCopy(
+            "COPY %s %s FROM STDIN (FORMAT csv)"
+                .formatted(workload.table(), workload.shape().copyColumns()));
     Csv text = new Csv();
+    long sent = 0;
     for (long line = lines.from(); line < lines.to(); ) {
       line = workload.fill(part.version, line, lines.to(), text);
-      copy.writeToCopy(text.bytes(), 0, text.length());
-      bytes.addAndGet(text.length());
+      connection.copy(ByteBuffer.wrap(text.bytes(), 0, text.length()));
+      sent += text.length();
     }
-    copy.endCopy();
-    connection.close();
+    connection.endCopy();
+    return sent;
   }
 }

@@ -1,11 +1,11 @@
 package io.isochron.bench.fleet;
 
 import static io.isochron.bench.Clock.pause;
-import static io.isochron.bench.Clock.secondsSince;
 import static java.util.Objects.requireNonNull;
 
-import io.isochron.cli.kestrel.Latencies;
+import io.isochron.cli.kestrel.Observer;
 import io.isochron.cli.kestrel.Workload;
+import io.isochron.client.Gateways;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Futures;
 import java.sql.PreparedStatement;
@@ -17,26 +17,25 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 
 /**
- * One-row writes to the small tables, each of which has one client. A write is timed from when it
- * fell due, and repeated until it is acknowledged. At the end, every one must be there.
+ * One-row writes to the small tables, each of which has one client. A write is repeated until it is
+ * acknowledged, and timed from its first try. At the end, every one must be there.
  */
 final class SmallCommits implements AutoCloseable {
-  private static final int CONNECTIONS_A_TABLE = 4;
+  private static final int CONNECTIONS_A_TABLE = 8;
 
   private final Client client;
   private final Estate estate;
-  private final Latencies latencies = new Latencies();
+  private final Timings timings;
   private final List<CompletableFuture<Void>> writers = new ArrayList<>();
-  private final long began = System.nanoTime();
   private volatile boolean closed;
 
   /** The rate is that of all clients together. */
   SmallCommits(Client client, Estate estate, int rate) {
     this.client = client;
     this.estate = estate;
+    timings = new Timings(client.results(), "commits", System::nanoTime);
     int tables = estate.tables() - Estate.LARGE_TABLES;
     for (int small = 0; rate > 0 && small < tables; small++) {
       int table = Estate.LARGE_TABLES + small;
@@ -48,6 +47,10 @@ final class SmallCommits implements AutoCloseable {
     }
   }
 
+  Timings timings() {
+    return timings;
+  }
+
   static long rows(Workload workload, Link link) throws SQLException {
     return Long.parseLong(requireNonNull(link.value("SELECT count(*) FROM " + workload.table())));
   }
@@ -55,32 +58,19 @@ final class SmallCommits implements AutoCloseable {
   private void write(int table, long offset, long gap) throws SQLException {
     try (Link link = client.link(table)) {
       Workload base = estate.workload(table);
-      long rows = rows(base, link);
-      long first = System.nanoTime() + offset;
-      AtomicLong taken = new AtomicLong();
-      long before = rows;
-      IntStream.range(0, CONNECTIONS_A_TABLE)
-          .mapToObj(
-              lane ->
-                  Jobs.start(
-                      () -> {
-                        try (Link own = client.link(table + lane * estate.tables())) {
-                          while (!closed) {
-                            long number = taken.getAndIncrement();
-                            long due = first + number * gap;
-                            long row = before + number;
-                            pause(Duration.ofNanos(due - System.nanoTime()));
-                            upsert(
-                                own,
-                                base.table(),
-                                requireNonNull(estate.workload(table, row + 1).row(row, 0)));
-                            latencies.record(System.nanoTime() - due);
-                          }
-                        }
-                      }))
-          .toList()
-          .forEach(Futures::join);
-      rows += taken.get();
+      AtomicLong nextRow = new AtomicLong(rows(base, link));
+      AtomicLong nextDue = new AtomicLong(System.nanoTime() + offset);
+      Jobs.runAll(
+          CONNECTIONS_A_TABLE,
+          lane ->
+              () -> {
+                try (Link own = client.link(table + lane)) {
+                  while (!closed) {
+                    commit(own, table, nextDue.getAndAdd(gap), nextRow);
+                  }
+                }
+              });
+      long rows = nextRow.get();
       long found = rows(base, link);
       if (found != rows) {
         throw SqlState.INTERNAL.error(
@@ -89,18 +79,33 @@ final class SmallCommits implements AutoCloseable {
     }
   }
 
-  private static void upsert(Link link, String table, String row) throws SQLException {
+  private void commit(Link link, int table, long due, AtomicLong nextRow) throws SQLException {
+    pause(Duration.ofNanos(due - System.nanoTime()));
+    long sent = System.nanoTime();
+    if (sent - due > Observer.MOST_LATE.toNanos()) {
+      timings.unsent(sent - due);
+      return;
+    }
+    long row = nextRow.getAndIncrement();
+    Workload grown = estate.workload(table, row + 1);
+    String gateway = upsert(link, grown.table(), requireNonNull(grown.row(row, 0)));
+    timings.answered(gateway, sent - due, System.nanoTime() - sent);
+  }
+
+  /** Returns the gateway that acknowledged it. */
+  private static String upsert(Link link, String table, String row) throws SQLException {
     String[] values = row.split(",", -1);
     String sql =
         "UPSERT INTO %s VALUES (%s)"
             .formatted(table, String.join(", ", Collections.nCopies(values.length, "?")));
-    link.persist(
+    return link.persist(
         connection -> {
           try (PreparedStatement upsert = connection.prepareStatement(sql)) {
             for (int i = 0; i < values.length; i++) {
               upsert.setObject(i + 1, values[i].isEmpty() ? null : values[i], Types.OTHER);
             }
-            return upsert.executeUpdate();
+            upsert.executeUpdate();
+            return Gateways.nameOf(connection);
           }
         });
   }
@@ -108,10 +113,7 @@ final class SmallCommits implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    double seconds = secondsSince(began);
     writers.forEach(Futures::join);
-    if (!writers.isEmpty()) {
-      client.results().timed("commits", "all", latencies, seconds);
-    }
+    timings.report();
   }
 }

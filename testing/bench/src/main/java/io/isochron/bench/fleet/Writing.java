@@ -4,29 +4,30 @@ import static io.isochron.bench.Clock.secondsSince;
 
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 
 /** Takes part in a shared write, and reports it. */
 final class Writing {
   private Writing() {}
 
+  static void awaitApplied(Client client, long delta) throws SQLException {
+    try (Link waiter = client.link(0)) {
+      waiter.run("SELECT await_applied(" + delta + ")");
+    }
+  }
+
   /**
    * Returns once the write is acknowledged, with a future for its being applied everywhere. So an
    * absent node, which delays only the second, does not hold up the next write.
    */
-  static CompletableFuture<Void> run(
-      Client client, Link link, SharedWrite.Part part, Runnable mayCommit, LongConsumer committed)
+  static CompletableFuture<Void> run(Client client, Link link, SharedWrite.Part part)
       throws SQLException {
     long began = System.nanoTime();
-    SharedWrite write = new SharedWrite(client, link, part, mayCommit);
+    SharedWrite write = new SharedWrite(client, link, part);
     long delta = write.run();
     double acknowledged = secondsSince(began);
-    committed.accept(delta);
     return Jobs.start(
         () -> {
-          try (Link waiter = client.link(0)) {
-            waiter.run("SELECT await_applied(" + delta + ")");
-          }
+          awaitApplied(client, delta);
           if (part.owner() == client.index() && write.tries() > 0) {
             client
                 .results()
@@ -42,6 +43,8 @@ final class Writing {
                     write.bytes() * client.senders() / 1_000_000,
                     "tries",
                     write.tries(),
+                    "sent_s",
+                    write.sentSeconds(),
                     "ack_s",
                     acknowledged,
                     "applied_s",

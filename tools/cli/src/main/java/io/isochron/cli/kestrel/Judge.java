@@ -51,6 +51,17 @@ public final class Judge {
     deferred.clear();
   }
 
+  /**
+   * For a reader that does not make the loads, and so called {@link #loading} once. These are the
+   * next versions' deltas, and no other version has one up to {@code through}.
+   */
+  public synchronized void committedElsewhere(List<Long> next, long through) {
+    newest.accumulateAndGet(through, Math::max);
+    timeline = new Timeline(Stream.concat(deltas().stream(), next.stream()).toList(), true);
+    deferred.stream().filter(it -> it.delta() <= through).forEach(this::compare);
+    deferred.removeIf(it -> it.delta() <= through);
+  }
+
   /** The least delta that a read which begins now may report. */
   long floor() {
     return newest.get();

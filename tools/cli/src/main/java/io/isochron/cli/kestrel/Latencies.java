@@ -20,7 +20,7 @@ public final class Latencies {
     micros.recordValue(Math.clamp(nanos / 1000, 0, ENDLESS_MICROS));
   }
 
-  void recordFailure() {
+  public void recordFailure() {
     micros.recordValue(ENDLESS_MICROS);
   }
 

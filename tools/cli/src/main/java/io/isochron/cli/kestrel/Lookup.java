@@ -20,6 +20,7 @@ final class Lookup implements AutoCloseable {
   private final Key key;
   private final Source source;
   private int turn;
+  private String gateway;
   private Connection connection;
   private PreparedStatement byKey;
   private @Nullable ResultSet result;
@@ -39,6 +40,7 @@ final class Lookup implements AutoCloseable {
 
   private void connect() throws SQLException {
     connection = gateways.connect(turn++, Readers.PATIENCE);
+    gateway = Gateways.nameOf(connection);
     Sql.run(connection, "SET engine = " + Sql.literal(source.engine()));
     if (source.delta() != null) {
       Sql.run(connection, "SET delta = " + source.delta());
@@ -47,6 +49,10 @@ final class Lookup implements AutoCloseable {
         connection.prepareStatement(
             "SELECT read_delta(), * FROM " + table + " WHERE " + key.condition);
     byKey.unwrap(PGStatement.class).setPrepareThreshold(1);
+  }
+
+  String gateway() {
+    return gateway;
   }
 
   /** Returns once the whole answer has arrived. */

@@ -34,6 +34,7 @@ public final class Readers implements AutoCloseable {
 
   private final Workload workload;
   private final Judge judge;
+  private final @Nullable Observer observer;
   private final double meanGapNanos;
   private final SplittableRandom schedule;
   private final long origin = System.nanoTime();
@@ -58,7 +59,7 @@ public final class Readers implements AutoCloseable {
   public Readers(
       ConnectionSettings settings, Workload workload, Judge judge, int rate, List<Source> sources)
       throws SQLException {
-    this(settings, workload, judge, rate, sources, 0);
+    this(settings, workload, judge, rate, sources, 0, null);
   }
 
   /** The same for one of several clients, whose number decides its keys, moments and gateways. */
@@ -68,10 +69,12 @@ public final class Readers implements AutoCloseable {
       Judge judge,
       int rate,
       List<Source> sources,
-      int client)
+      int client,
+      @Nullable Observer observer)
       throws SQLException {
     this.workload = workload;
     this.judge = judge;
+    this.observer = observer;
     meanGapNanos = 1e9 / rate;
     schedule = new SplittableRandom(workload.seed() + client);
     taken = new AtomicLongArray(sources.size());
@@ -149,18 +152,29 @@ public final class Readers implements AutoCloseable {
   }
 
   private void read(Lookup lookup, long id, long due) {
+    long late = now() - due;
+    if (observer != null && late > Observer.MOST_LATE.toNanos()) {
+      observer.unsent(late);
+      return;
+    }
     try {
-      if (now() - due > PATIENCE.toNanos()) {
+      if (late > PATIENCE.toNanos()) {
         throw new SQLException("the readers fell too far behind", SqlState.UNAVAILABLE.code());
       }
       long floor = judge.floor();
       lookup.send(id);
       long took = now() - due;
+      if (observer != null) {
+        observer.answered(lookup.gateway(), late, took - late);
+      }
       lookup.check(judge, id, floor);
       record(due, latencies -> latencies.record(took));
     } catch (SQLException e) {
       firstFailure.compareAndSet(null, Sql.describe(e));
       record(due, Latencies::recordFailure);
+      if (observer != null) {
+        observer.failed(now() - due);
+      }
     }
   }
 

@@ -6,7 +6,7 @@ import io.isochron.client.wire.WireConnection;
 import java.sql.SQLException;
 
 /** The connection that is to commit a load's write. If its gateway fails, another takes over. */
-final class Owner {
+public final class Owner {
   private final Connections connections;
   private final int turn;
   private final String write;
@@ -15,7 +15,8 @@ final class Owner {
   private WireConnection connection;
 
   /** {@code setUp} has the statements that a new connection needs, each with its semicolon. */
-  Owner(Connections connections, int turn, WireConnection connection, String write, String setUp) {
+  public Owner(
+      Connections connections, int turn, WireConnection connection, String write, String setUp) {
     this.connections = connections;
     this.turn = turn;
     this.connection = connection;
@@ -23,12 +24,12 @@ final class Owner {
     this.setUp = setUp;
   }
 
-  synchronized WireConnection connection() {
+  public synchronized WireConnection connection() {
     return connection;
   }
 
   /** Moves the write, if it is on the gateway of a connection that has failed. */
-  synchronized void leave(WireConnection failed) throws SQLException {
+  public synchronized void leave(WireConnection failed) throws SQLException {
     if (!connection.sharesGatewayWith(failed)) {
       return;
     }
