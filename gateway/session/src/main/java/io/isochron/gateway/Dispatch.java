@@ -10,6 +10,7 @@ import io.isochron.gateway.change.Definitions;
 import io.isochron.gateway.change.Granting;
 import io.isochron.gateway.change.IndexDefinitions;
 import io.isochron.gateway.change.LoneChange;
+import io.isochron.gateway.change.MaterializedViewDefinitions;
 import io.isochron.gateway.change.SchemaDefinitions;
 import io.isochron.gateway.change.SequenceDefinitions;
 import io.isochron.gateway.change.TablesFromQueries;
@@ -151,6 +152,10 @@ final class Dispatch {
       case Statement.AlterTable alter -> writing(() -> Alterations.run(session, alter, last));
       case Statement.CreateView create ->
           define(last, () -> ViewDefinitions.create(session, create));
+      case Statement.CreateMaterializedView create ->
+          define(last, () -> MaterializedViewDefinitions.create(session, create));
+      case Statement.RefreshView refresh ->
+          blocking(() -> MaterializedViewDefinitions.refresh(session, refresh));
       case Statement.DropView drop -> define(last, () -> ViewDefinitions.drop(session, drop));
       case Statement.CreateSchema it -> define(last, () -> SchemaDefinitions.create(session, it));
       case Statement.SetSchemaOwner it -> define(last, () -> SchemaDefinitions.give(session, it));

@@ -13,7 +13,6 @@ import io.isochron.core.run.Done;
 import io.isochron.core.run.Scheduler;
 import io.isochron.core.run.SystemScheduler;
 import io.isochron.engine.EngineProvider;
-import io.isochron.executor.ShardFragments;
 import io.isochron.host.Host;
 import io.isochron.host.HostSettings;
 import io.isochron.memorycatalog.MemoryLog;
@@ -127,7 +126,7 @@ final class SmallCluster {
             disk.folder("host"),
             provider.open(disk.folder("engine"), 256 << 20),
             ColdStore.NONE,
-            new ShardFragments());
+            new ForgetfulFragments());
       }
     }
   }

@@ -39,8 +39,7 @@ final class AggregateSteps {
       return unmergeable(aggregate, inputs, onNodes);
     }
     if (pipeline != null && onNodes) {
-      Work work = new Work.Group(aggregate.keys(), calls, Work.ALL).map(pipeline::inline);
-      return ofTable(new TableRead(pipeline, work), keyTypes, calls);
+      return ofTable(TableRead.grouping(pipeline, aggregate), keyTypes, calls);
     }
     Step input = Steps.of(new Plan.Project(aggregate.input(), inputs));
     boolean mayBroadcast = Broadcast.suits(aggregate.input());

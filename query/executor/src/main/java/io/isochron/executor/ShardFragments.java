@@ -4,6 +4,8 @@ import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.engine.fragment.Fragments;
 import io.isochron.engine.fragment.PageCursor;
+import io.isochron.engine.fragment.Summarizer;
+import io.isochron.executor.fragment.GroupSummarizer;
 import io.isochron.executor.fragment.Program;
 import io.isochron.executor.fragment.Pushdowns;
 import java.util.Optional;
@@ -18,5 +20,10 @@ public final class ShardFragments implements Fragments {
   @Override
   public Optional<Pushdown> pushdown(byte[] program) {
     return Pushdowns.of(program);
+  }
+
+  @Override
+  public Summarizer summarizer(byte[] program) {
+    return new GroupSummarizer(program);
   }
 }

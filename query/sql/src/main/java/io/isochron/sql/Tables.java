@@ -116,6 +116,7 @@ public interface Tables {
    * @param barrier whether the rows that it leaves out must be kept from the reader's conditions,
    *     whose errors could show their values
    * @param zone the one in which its literals were written; null if that is not known
+   * @param materialized whether engine nodes keep its groups
    */
   record View(
       String name,
@@ -123,11 +124,12 @@ public interface Tables {
       List<Column> columns,
       Map<String, Relation> seen,
       boolean barrier,
-      @Nullable ZoneId zone)
+      @Nullable ZoneId zone,
+      boolean materialized)
       implements Relation {
     /** One that says only what columns it has, or that anyone may see through. */
     public View(String name, String query, List<Column> columns) {
-      this(name, query, columns, Map.of(), false, null);
+      this(name, query, columns, Map.of(), false, null, false);
     }
   }
 

@@ -270,7 +270,13 @@ final class PlannerTest {
     Tables.SystemView now = Tables.SystemView.of("sys.deltas", "delta kind", BIGINT, DataType.TEXT);
     Tables.View view =
         new Tables.View(
-            "v", "table sys.deltas", then.columns(), Map.of("sys.deltas", then), false, null);
+            "v",
+            "table sys.deltas",
+            then.columns(),
+            Map.of("sys.deltas", then),
+            false,
+            null,
+            false);
     Planned planned =
         Planner.plan(
             new Statement.Query(new Source("table v", 0)),

@@ -28,7 +28,6 @@ select array[array[1]]
 update stock set (count, note) = (1, 'x')
 declare c scroll cursor for select 1
 set transaction isolation level serializable
-create materialized view w as select 1
 create table x (a interval primary key)
 create table x (a double precision primary key)
 create type pair as (a int, b int)

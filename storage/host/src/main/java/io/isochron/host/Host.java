@@ -42,6 +42,7 @@ import io.isochron.host.stage.StageFetcher;
 import io.isochron.host.stage.StageMerge;
 import io.isochron.host.stage.StageServer;
 import io.isochron.host.stage.Stages;
+import io.isochron.host.summary.SummaryServer;
 import io.isochron.nodeapi.HealthCalls;
 import io.isochron.nodeapi.HistoryHolds;
 import io.isochron.nodeapi.Peers;
@@ -157,6 +158,7 @@ public final class Host {
     new SettleServer(scheduler, stages, settings.stage()).serve(network);
     new ScanServer(peers, copies, cold, exports, fragments, memory, settings.scanBytes())
         .serve(network);
+    new SummaryServer(peers, copies, fragments, memory, settings.scanBytes()).serve(network);
     Sweeper.start(
         catalog, scheduler, coldStore, ownership, duty, deletions, settings.coldNamesAtOnce());
     Lister.start(peers, network, coldStore, ownership, duty, settings.unlistedBytes());

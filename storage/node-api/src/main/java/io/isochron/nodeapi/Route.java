@@ -29,6 +29,14 @@ public record Route(
   public static final List<String> FOR_RANGES = List.of("row", "column", "analytic", "memory");
   public static final List<String> FOR_SCANS = List.of("column", "analytic", "row", "memory");
 
+  /** The best of a table's engines, in an order of preference. */
+  public static String firstEngine(Table table, List<String> preference) {
+    return preference.stream()
+        .filter(table.engines()::contains)
+        .findFirst()
+        .orElse(table.engines().getFirst());
+  }
+
   /** The nodes to ask now, best first. */
   public List<Node> candidates(Peers peers) {
     return ranked(copy.shard(), peers, peers.catalog().state());

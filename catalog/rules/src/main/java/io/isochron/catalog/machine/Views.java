@@ -31,6 +31,10 @@ final class Views {
         || old != null && !create.replace()) {
       throw taken(view.name());
     }
+    if (old != null && old.materialized()) {
+      throw SqlState.WRONG_OBJECT_TYPE.error(
+          "\"%s\" is not a view; drop the materialized view first".formatted(view.name()));
+    }
     if (withReaders(draft, List.of(view.name())).stream().anyMatch(view.views()::containsKey)) {
       throw SqlState.INVALID_TABLE_DEFINITION.error(
           "view \"%s\" would read itself".formatted(view.name()));
@@ -80,7 +84,8 @@ final class Views {
                 view.zone(),
                 view.tags(),
                 schemas,
-                view.homes()));
+                view.homes(),
+                view.materialized()));
     if (draft.views.values().stream().mapToLong(Views::bytes).sum() > MAX_BYTES) {
       throw SqlState.LIMIT_EXCEEDED.error(
           "all views together can take at most %d MB; drop some first".formatted(MAX_BYTES >> 20));

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param schemas in place of those at {@code madeAt}, the columns of the tables that its own
  *     transaction had created or altered, by id
  * @param homes the schema of each name that its query leaves bare, unless that is {@code public}
+ * @param materialized whether engine nodes keep its groups
  */
 public record View(
     int id,
@@ -39,7 +40,8 @@ public record View(
     @Since(2) @Nullable String zone,
     @Since(2) Map<String, Long> tags,
     @Since(3) Map<Integer, Schema> schemas,
-    @Since(3) Map<String, String> homes) {
+    @Since(3) Map<String, String> homes,
+    @Since(3) boolean materialized) {
   /** A view over tables as they were at {@code madeAt}. */
   public View(
       int id,
@@ -66,7 +68,8 @@ public record View(
         zone,
         tags,
         Map.of(),
-        Map.of());
+        Map.of(),
+        false);
   }
 
   /** Whether its query names a column of a table, whatever either is called now. */
@@ -76,6 +79,11 @@ public record View(
             it ->
                 it.getValue() == table.id()
                     && used.getOrDefault(it.getKey(), List.of()).contains(column.id()));
+  }
+
+  /** Whether it is a materialized view of a table. */
+  public boolean summarizes(int table) {
+    return materialized && tables.containsValue(table);
   }
 
   /** The columns that its query means by one of its tables. */
@@ -102,6 +110,19 @@ public record View(
             ? Stream.concat(pastTables.stream(), Stream.of(successor)).toList()
             : pastTables;
     return new View(
-        id, name, query, columns, madeAt, read, used, views, past, zone, tags, meant, homes);
+        id,
+        name,
+        query,
+        columns,
+        madeAt,
+        read,
+        used,
+        views,
+        past,
+        zone,
+        tags,
+        meant,
+        homes,
+        materialized);
   }
 }

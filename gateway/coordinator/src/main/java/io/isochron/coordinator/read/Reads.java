@@ -72,6 +72,10 @@ public final class Reads {
     cached = new CachedReads(this, peers, cacheBytes);
   }
 
+  public SummaryReads summaries() {
+    return new SummaryReads(peers);
+  }
+
   public CachedReads cached() {
     return cached;
   }
@@ -301,7 +305,7 @@ public final class Reads {
     return backfills.isEmpty() ? stored : stored.thenApply(reply -> fill(reply, backfills, room));
   }
 
-  private static Route route(
+  static Route route(
       Table table, int shard, long delta, List<String> preference, ReadOptions options) {
     String engine = options.engine();
     if (engine != null && !table.copies().contains(engine)) {
@@ -320,11 +324,6 @@ public final class Reads {
   }
 
   private static String firstChoice(Table table, List<String> preference, ReadOptions options) {
-    return options.engine() != null
-        ? options.engine()
-        : preference.stream()
-            .filter(table.engines()::contains)
-            .findFirst()
-            .orElse(table.engines().getFirst());
+    return options.engine() != null ? options.engine() : Route.firstEngine(table, preference);
   }
 }

@@ -33,7 +33,8 @@ public final class CommentDefinitions {
       thing = relation.thing();
       if (thing == null || !kinds(statement).contains(relation.kind())) {
         throw SqlState.WRONG_OBJECT_TYPE.error(
-            "COMMENT ON %s cannot name \"%s\"".formatted(statement.kind(), statement.on()));
+            "COMMENT ON %s cannot name \"%s\""
+                .formatted(statement.kind().name().replace('_', ' '), statement.on()));
       }
       comment =
           switch (statement.kind()) {
@@ -52,9 +53,10 @@ public final class CommentDefinitions {
   private static String kinds(Statement.SetComment statement) {
     return switch (statement.kind()) {
       case VIEW -> "v";
+      case MATERIALIZED_VIEW -> "m";
       case INDEX -> "i";
       case SEQUENCE -> "S";
-      case COLUMN -> "rv";
+      case COLUMN -> "rvm";
       default -> "r";
     };
   }

@@ -9,6 +9,7 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.View;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.error.IsochronException;
@@ -110,6 +111,11 @@ public final class Definitions {
           ReadRules.everNamed(state, stored)
               .filter(table -> statement.purge() || table.droppedAt() == 0)
               .reduce((_, later) -> later);
+      View named = state.views().get(stored);
+      if (last.isEmpty() && named != null && named.materialized()) {
+        throw SqlState.WRONG_OBJECT_TYPE.error(
+            "\"" + name + "\" is not a table; use DROP MATERIALIZED VIEW");
+      }
       if (last.isEmpty() && !statement.ifExists()) {
         throw SqlState.UNDEFINED_TABLE.error("table \"" + name + "\" does not exist");
       }

@@ -23,13 +23,14 @@ import io.isochron.sql.statement.TableStatements;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** CREATE VIEW and DROP VIEW, which take no delta. They block. */
+/** CREATE VIEW, and DROP of either kind of view, which take no delta. They block. */
 public final class ViewDefinitions {
   /** A view is one entry in the catalog's log. */
   private static final int MAX_CHARACTERS = 1_000_000;
@@ -37,12 +38,20 @@ public final class ViewDefinitions {
   private ViewDefinitions() {}
 
   public static Result create(SessionState session, Statement.CreateView statement) {
-    String what = "CREATE VIEW";
+    Definitions.submit(
+        session, command(session, new Snapshot(session, Parameters.NONE), statement, false));
+    return new Result.Completed("CREATE VIEW");
+  }
+
+  static Command.CreateView command(
+      SessionState session,
+      Snapshot snapshot,
+      Statement.CreateView statement,
+      boolean materialized) {
     if (statement.query().source().text().length() > MAX_CHARACTERS) {
       throw SqlState.LIMIT_EXCEEDED.error(
           "a view's query can have at most " + MAX_CHARACTERS + " characters; split it up");
     }
-    Snapshot snapshot = new Snapshot(session, Parameters.NONE);
     String stored = session.searchPath().place(snapshot.state(), statement.view());
     ZoneId zone = session.settings().zone();
     Planned.Select query;
@@ -97,15 +106,15 @@ public final class ViewDefinitions {
             zone.getId(),
             tags,
             Map.of(),
-            homes);
+            homes,
+            materialized);
     Map<String, List<Column>> planned = new TreeMap<>();
     views
         .keySet()
         .forEach(
             name ->
                 planned.put(name, requireNonNull(snapshot.state().views().get(name)).columns()));
-    Definitions.submit(session, new Command.CreateView(view, statement.replace(), planned));
-    return new Result.Completed(what);
+    return new Command.CreateView(view, statement.replace(), planned);
   }
 
   static List<Column> columns(List<String> given, Planned.Select query) {
@@ -118,17 +127,27 @@ public final class ViewDefinitions {
     return new Planned.Select(query.plan(), names, null, Map.of(), List.of(), Map.of()).columns();
   }
 
+  private static String kind(boolean materialized) {
+    return materialized ? "MATERIALIZED VIEW" : "VIEW";
+  }
+
   public static Result drop(SessionState session, Statement.DropView statement) {
-    String what = "DROP VIEW";
+    String what = "DROP " + kind(statement.materialized());
     CatalogState state = session.fresh();
     List<String> names = new ArrayList<>();
     List<String> absent = new ArrayList<>();
     for (TableName view : statement.views()) {
       String name = session.searchPath().find(state, view);
-      if (state.views().containsKey(name)) {
+      View found = state.views().get(name);
+      if (found != null && found.materialized() == statement.materialized()) {
         names.add(name);
-      } else if (state.table(name, state.lastDelta()).isPresent()) {
-        throw SqlState.WRONG_OBJECT_TYPE.error("\"" + name + "\" is not a view; use DROP TABLE");
+      } else if (found != null || state.table(name, state.lastDelta()).isPresent()) {
+        throw SqlState.WRONG_OBJECT_TYPE.error(
+            "\"%s\" is not a %s; use DROP %s"
+                .formatted(
+                    name,
+                    kind(statement.materialized()).toLowerCase(Locale.ROOT),
+                    found == null ? "TABLE" : kind(found.materialized())));
       } else if (!statement.ifExists()) {
         throw SqlState.UNDEFINED_TABLE.error("view \"" + name + "\" does not exist");
       } else if (!state.hasRelation(name)) {

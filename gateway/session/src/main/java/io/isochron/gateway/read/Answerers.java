@@ -12,6 +12,7 @@ public final class Answerers {
   /** A request to one shard. */
   enum Kind {
     SCAN("Shard scans"),
+    SUMMARY("Shard summaries"),
     LOOKUP("Shard lookups");
 
     private final String label;

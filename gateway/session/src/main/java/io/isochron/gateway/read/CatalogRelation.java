@@ -33,7 +33,8 @@ public record CatalogRelation(
   public String kind() {
     return switch (source) {
       case OfTable _ -> "r";
-      case OfView _, BuiltIn _ -> "v";
+      case OfView(View view) -> view.materialized() ? "m" : "v";
+      case BuiltIn _ -> "v";
       case OfSequence _ -> "S";
       case OfIndex _ -> "i";
     };

@@ -17,12 +17,15 @@ import io.isochron.engine.Scan;
 import io.isochron.engine.fragment.PageCursor;
 import io.isochron.executor.context.FewRows;
 import io.isochron.executor.context.OpenTable;
+import io.isochron.executor.context.ViewSummaries;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** A table as its own write sees it: the committed rows, under the write's earlier changes. */
@@ -78,6 +81,18 @@ public record OverlaidTable(TableAccess committed, StagedRows staged) implements
       return committed.scan(shard, scan, program);
     }
     return committed.run(program, rows(shard, scan).map(batch -> batch.project(scan.columns())));
+  }
+
+  /** No summary has the staged changes, so the shards with any are left to {@link #scan}. */
+  @Override
+  public ViewSummaries summaries(
+      String view, List<Integer> shards, Scan scan, byte[] program, long bytesAShard) {
+    Set<Integer> scanned = new TreeSet<>(shards);
+    scanned.removeIf(shard -> !staged.mayTouch(shard, scan.keys()));
+    List<Integer> untouched = shards.stream().filter(it -> !scanned.contains(it)).toList();
+    ViewSummaries kept = committed.summaries(view, untouched, scan, program, bytesAShard);
+    scanned.addAll(kept.unanswered());
+    return new ViewSummaries(kept.summaries(), List.copyOf(scanned));
   }
 
   /** The rows of a shard in key order, with KEY and at least a scan's columns. */

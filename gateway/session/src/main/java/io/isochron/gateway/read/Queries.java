@@ -2,6 +2,7 @@ package io.isochron.gateway.read;
 
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Table;
+import io.isochron.catalog.state.View;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.coordinator.read.Reads;
 import io.isochron.core.batch.KeyRange;
@@ -146,6 +147,13 @@ public final class Queries {
         });
   }
 
+  /** Runs a query, and only counts its rows. */
+  public long count(CompiledPlan plan) {
+    long[] count = {0};
+    start(plan).drain(rows -> count[0] += rows.count());
+    return count[0];
+  }
+
   public Result copyOut(CompiledPlan plan, CopyOptions options) {
     CopyWriter writer =
         new CopyWriter(
@@ -240,7 +248,7 @@ public final class Queries {
   }
 
   public Result check(Statement.CheckTable statement) {
-    String name = session.searchPath().find(snapshot.state(), statement.table());
+    String name = tableUnder(session.searchPath().find(snapshot.state(), statement.table()));
     if (statement.delta() == null && snapshot.readsAltered(name) || snapshot.changesEngines(name)) {
       throw CatalogView.uncommitted(
           "CHECK TABLE compares the engines, but \"%s\" has changes of this transaction"
@@ -277,10 +285,28 @@ public final class Queries {
       Futures.join(CompletableFuture.allOf(sums.values().toArray(CompletableFuture<?>[]::new)));
     }
     sums.forEach((engine, sum) -> check.add(engine, Futures.join(sum)));
+    if (snapshot.state().views().values().stream().anyMatch(it -> it.summarizes(table.id()))) {
+      session
+          .cluster()
+          .reads()
+          .summaries()
+          .check(table, delta, session.cancellation()::await)
+          .forEach(check::add);
+    }
     session.cluster().progress().scrub(table.id(), check.disputed());
     Rows rows = Cells.rows(CHECK_COLUMNS, check.rows(delta));
     return new Result.Rows(
         CHECK_COLUMNS, RowSource.of(rows.count(), rows.columns()), check.warning(table.name()));
+  }
+
+  /** The table of a materialized view; any other name as it is. */
+  private String tableUnder(String name) {
+    View view = snapshot.state().views().get(name);
+    return snapshot.state().tables().values().stream()
+        .filter(it -> view != null && view.summarizes(it.id()))
+        .map(Table::name)
+        .findAny()
+        .orElse(name);
   }
 
   private RowCursor start(CompiledPlan plan) {

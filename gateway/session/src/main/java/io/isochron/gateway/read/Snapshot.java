@@ -306,7 +306,14 @@ public final class Snapshot implements Tables {
       require(reference, Securable.view(view.id()));
       boolean barrier = !rights().isSuperuser() && !owner(view).equals(session.user());
       ZoneId zone = view.zone() == null ? null : ZoneId.of(view.zone());
-      return new View(name, view.query(), view.columns(), seenBy(view), barrier, zone);
+      return new View(
+          name,
+          view.query(),
+          view.columns(),
+          seenBy(view, view.materialized() ? namedDelta(reference) : null),
+          barrier,
+          zone,
+          view.materialized());
     }
     Span span = span(reference);
     requireSameTable(reference, span);
@@ -325,26 +332,43 @@ public final class Snapshot implements Tables {
     String written =
         SearchPath.inSchema(state(), requireNonNullElse(name.schema(), home), name.name());
     Integer id = holder.tables().get(written);
-    return reference.isLatest() && id != null ? nameOf(id) : written;
+    return id != null && (reference.isLatest() || holder.materialized())
+        ? nameOf(id, namedDelta(reference))
+        : written;
+  }
+
+  /**
+   * The delta at which a materialized view, and so its table, is read. Null for the statement's
+   * own, and for one that is not known yet.
+   */
+  private @Nullable Long namedDelta(Reference reference) {
+    if (parameters == null && reference.hasParameter()) {
+      return null;
+    }
+    return switch (reference.period()) {
+      case CURRENT, HISTORY, CHANGES, EACH_CHANGE -> null;
+      case AS_OF_DELTA -> evaluate(reference.arguments().getFirst(), DataType.BIGINT);
+      case AS_OF_TIME -> deltaAt(evaluate(reference.arguments().getFirst(), DataType.TIMESTAMPTZ));
+    };
   }
 
   /** A table that a view reads, or at a delta before it was rebuilt, its predecessor. */
-  private Table incarnation(int id) {
+  private Table incarnation(int id, @Nullable Long at) {
     Table table = requireNonNull(state().tables().get(id));
-    return table.origin().predecessor() == 0 || readsAltered(table.name())
+    return table.origin().predecessor() == 0 || at == null && readsAltered(table.name())
         ? table
         : state().predecessors(table).stream()
-            .filter(it -> it.existsAt(delta()))
+            .filter(it -> it.existsAt(at == null ? delta() : at))
             .findAny()
             .orElse(table);
   }
 
-  /** What such a table is called at the statement's delta. */
-  private String nameOf(int id) {
-    Table table = incarnation(id);
-    return table.origin().formerNames().isEmpty() || readsAltered(table.name())
+  /** What such a table is called at a delta, or else at the statement's. */
+  private String nameOf(int id, @Nullable Long at) {
+    Table table = incarnation(id, at);
+    return table.origin().formerNames().isEmpty() || at == null && readsAltered(table.name())
         ? table.name()
-        : table.nameAt(delta());
+        : table.nameAt(at == null ? delta() : at);
   }
 
   /** The user's view whose query holds a reference, if one does. */
@@ -358,7 +382,9 @@ public final class Snapshot implements Tables {
    */
   private boolean meansView(Reference reference, String name) {
     if (!reference.isLatest()) {
-      return !state().tableIds().containsKey(name);
+      Long at =
+          requireNonNull(state().views().get(name)).materialized() ? namedDelta(reference) : null;
+      return at == null ? !state().tableIds().containsKey(name) : state().table(name, at).isEmpty();
     }
     var holder = holder(reference);
     return holder == null
@@ -375,9 +401,9 @@ public final class Snapshot implements Tables {
       return;
     }
     boolean same =
-        reference.isLatest()
+        reference.isLatest() || holder.materialized()
             ? holder.tables().values().stream()
-                .anyMatch(id -> incarnation(id).id() == span.table.id())
+                .anyMatch(id -> incarnation(id, namedDelta(reference)).id() == span.table.id())
             : holder.zone() == null || holder.pastTables().contains(span.table.id());
     if (!same) {
       throw SqlState.UNDEFINED_TABLE.error(
@@ -492,16 +518,16 @@ public final class Snapshot implements Tables {
     return state().access().on(Securable.view(view.id())).owner();
   }
 
-  private Map<String, Relation> seenBy(io.isochron.catalog.state.View view) {
+  private Map<String, Relation> seenBy(io.isochron.catalog.state.View view, @Nullable Long at) {
     Map<String, Relation> seen =
         new HashMap<>(view.zone() == null ? BuiltIns.inFormat1() : Map.of());
     view.tables()
         .forEach(
             (name, id) ->
                 seen.put(
-                    nameOf(id),
+                    nameOf(id, at),
                     new Stored(
-                        incarnation(id).id(),
+                        incarnation(id, at).id(),
                         name,
                         view.schemaOf(requireNonNull(state().tables().get(id))))));
     view.views()
@@ -551,7 +577,7 @@ public final class Snapshot implements Tables {
         switch (period) {
           case CURRENT, HISTORY -> delta();
           case AS_OF_DELTA -> arguments[0];
-          case AS_OF_TIME -> deltaAt(Instant.EPOCH.plus(arguments[0], ChronoUnit.MICROS));
+          case AS_OF_TIME -> deltaAt(arguments[0]);
           case CHANGES, EACH_CHANGE -> arguments[1];
         };
     requireCommitted(last);
@@ -609,7 +635,8 @@ public final class Snapshot implements Tables {
     return catalog().readableAt(table, at);
   }
 
-  private long deltaAt(Instant time) {
+  private long deltaAt(long micros) {
+    Instant time = Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
     Cluster cluster = session.cluster();
     if (!time.isBefore(state().stampedAt())) {
       // Until an entry is stamped later, a commit in flight could still change the answer. Whether

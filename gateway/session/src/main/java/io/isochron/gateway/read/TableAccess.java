@@ -7,6 +7,7 @@ import io.isochron.catalog.state.Table;
 import io.isochron.coordinator.read.ReadOptions;
 import io.isochron.coordinator.read.Reads;
 import io.isochron.coordinator.read.ScanTurns;
+import io.isochron.coordinator.read.SummaryReads;
 import io.isochron.core.batch.BatchCursor;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.KeyedRow;
@@ -20,15 +21,19 @@ import io.isochron.engine.fragment.PageCursor;
 import io.isochron.executor.ShardFragments;
 import io.isochron.executor.context.FewRows;
 import io.isochron.executor.context.OpenTable;
+import io.isochron.executor.context.ViewSummaries;
 import io.isochron.gateway.session.ReadSet;
 import io.isochron.gateway.session.SessionState;
 import io.isochron.nodeapi.ShardScan;
 import io.isochron.nodeapi.VersionScan;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -171,6 +176,32 @@ public record TableAccess(
     return cancellable(
         () ->
             session.cluster().reads().scan(table, shard, scan, program, options, session.memory()));
+  }
+
+  @Override
+  public ViewSummaries summaries(
+      String view, List<Integer> shards, Scan scan, byte[] program, long bytesAShard) {
+    if (isPending()) {
+      return new ViewSummaries(List.of(), shards);
+    }
+    shards.forEach(this::noteScan);
+    SummaryReads.Request request =
+        new SummaryReads.Request(view, shards, scan, program, bytesAShard);
+    Set<Integer> unanswered = new LinkedHashSet<>(shards);
+    List<byte[]> summaries = new ArrayList<>();
+    for (SummaryReads.Answer answer :
+        session
+            .cluster()
+            .reads()
+            .summaries()
+            .read(table, request, options, session.cancellation()::await)) {
+      summaries.add(answer.summary());
+      for (int shard : answer.shards()) {
+        unanswered.remove(shard);
+        answerers.note(Answerers.Kind.SUMMARY, table.id(), answer.node());
+      }
+    }
+    return new ViewSummaries(summaries, List.copyOf(unanswered));
   }
 
   /**

@@ -2,6 +2,7 @@ package io.isochron.gateway.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.isochron.coordinator.read.SummaryReads;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.LongVector;
 import io.isochron.core.error.IsochronException;
@@ -33,6 +34,7 @@ final class TableCheck {
   }
 
   private final Map<String, Map<Integer, Totals>> engines = new LinkedHashMap<>();
+  private final List<SummaryReads.Fault> faults = new ArrayList<>();
 
   private final int shardCount;
 
@@ -59,14 +61,22 @@ final class TableCheck {
     engines.put(engine, totals);
   }
 
-  /** A row for each engine. It agrees if, on every shard, it is with the majority. */
+  void add(SummaryReads.Fault fault) {
+    faults.add(fault);
+  }
+
+  /**
+   * A row for each engine. It agrees if, on every shard, it is with the majority, and its summaries
+   * of materialized views follow from its rows.
+   */
   List<List<@Nullable Object>> rows(long delta) {
     List<List<@Nullable Object>> rows = new ArrayList<>();
     engines.forEach(
         (engine, shards) -> {
           Totals sum = shards.values().stream().reduce(Totals.EMPTY, Totals::plus);
           boolean agrees =
-              IntStream.range(0, shardCount).allMatch(shard -> majority(shard).contains(engine));
+              IntStream.range(0, shardCount).allMatch(shard -> majority(shard).contains(engine))
+                  && faults.stream().noneMatch(it -> it.node().role().equals(engine));
           rows.add(Cells.row(engine, delta, sum.rows, "%032x".formatted(sum.checksum), agrees));
         });
     return rows;
@@ -90,6 +100,12 @@ final class TableCheck {
                 : "odd one out: " + String.join(", ", odd);
         findings.computeIfAbsent(finding, _ -> new ArrayList<>()).add(shard);
       }
+    }
+    for (SummaryReads.Fault fault : faults) {
+      findings.put(
+          "%s had wrong summaries of \"%s\", and makes them again"
+              .formatted(fault.node().name(), fault.view()),
+          fault.shards());
     }
     if (findings.isEmpty()) {
       return null;

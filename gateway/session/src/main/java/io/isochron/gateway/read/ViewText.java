@@ -130,7 +130,7 @@ record ViewText(CatalogObjects objects, Tables tables, View view) {
   private Tables.Relation withoutOwnNames(Tables.Reference reference) {
     Tables.Relation found = tables.resolve(reference);
     return reference.view() == null && found instanceof Tables.View it
-        ? new Tables.View(it.name(), it.query(), List.of(), it.seen(), false, it.zone())
+        ? new Tables.View(it.name(), it.query(), List.of(), it.seen(), false, it.zone(), false)
         : found;
   }
 }

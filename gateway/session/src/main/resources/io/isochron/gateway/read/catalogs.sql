@@ -13,7 +13,7 @@ create view pg_catalog.pg_class as
     (case kind when 'r' then 2 when 'i' then 403 else 0 end)::oid as relam, 0::oid as relfilenode,
     0::oid as reltablespace, 0 as relpages, -1::float8 as reltuples, 0 as relallvisible,
     0::oid as reltoastrelid, has_index as relhasindex, false as relisshared, 'p' as relpersistence,
-    kind as relkind, width::int2 as relnatts, checks::int2 as relchecks, kind = 'v' as relhasrules,
+    kind as relkind, width::int2 as relnatts, checks::int2 as relchecks, kind in ('v', 'm') as relhasrules,
     kind = 'r' as relhastriggers, false as relhassubclass, false as relrowsecurity,
     false as relforcerowsecurity, true as relispopulated,
     case kind when 'r' then 'd' else 'n' end as relreplident, false as relispartition,
@@ -67,7 +67,7 @@ create view pg_catalog.pg_sequence as
 create view pg_catalog.pg_rewrite as
   select 2618::oid as tableoid, oid, '_RETURN' as rulename, oid as ev_class, '1' as ev_type,
     'O' as ev_enabled, true as is_instead
-  from pg_catalog.isochron_relations where kind = 'v' and oid >= 16384;
+  from pg_catalog.isochron_relations where kind in ('v', 'm') and oid >= 16384;
 
 create view pg_catalog.pg_depend as
   select 2608::oid as tableoid, * from pg_catalog.isochron_dependencies;
@@ -182,6 +182,12 @@ create view pg_catalog.pg_views as
   select schema_name as schemaname, name as viewname, owner_name as viewowner,
     pg_get_viewdef(oid) as definition
   from pg_catalog.isochron_relations where kind = 'v';
+
+create view pg_catalog.pg_matviews as
+  select schema_name as schemaname, name as matviewname, owner_name as matviewowner,
+    null::text as tablespace, false as hasindexes, true as ispopulated,
+    pg_get_viewdef(oid) as definition
+  from pg_catalog.isochron_relations where kind = 'm';
 
 create view pg_catalog.pg_indexes as
   select t.schema_name as schemaname, t.name as tablename, r.name as indexname,

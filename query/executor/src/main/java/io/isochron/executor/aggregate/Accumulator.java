@@ -26,4 +26,15 @@ public interface Accumulator {
     /** Adds to a group what another accumulator of the same call has saved. */
     void merge(int group, ByteSource in);
   }
+
+  /** An accumulator from whose groups rows can be taken again, as {@link GroupSummary} does. */
+  interface Invertible extends Mergeable {
+    /** Takes from a group what another accumulator has saved of some of the same rows. */
+    void subtract(int group, ByteSource in);
+
+    /** Whether some group's result is no longer known, after a subtraction. */
+    default boolean isExhausted() {
+      return false;
+    }
+  }
 }

@@ -8,7 +8,7 @@ import io.isochron.executor.rows.Rows;
 import java.util.Arrays;
 
 /** Counts rows, or those whose argument is not NULL. */
-final class Count implements Accumulator.Mergeable {
+final class Count implements Accumulator.Invertible {
   private long[] counts = new long[0];
 
   long get(int group) {
@@ -48,6 +48,11 @@ final class Count implements Accumulator.Mergeable {
   @Override
   public void merge(int group, ByteSource in) {
     counts[group] += in.readUnsigned();
+  }
+
+  @Override
+  public void subtract(int group, ByteSource in) {
+    counts[group] -= in.readUnsigned();
   }
 
   @Override

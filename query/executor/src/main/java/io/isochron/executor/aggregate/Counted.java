@@ -66,6 +66,13 @@ abstract class Counted implements Accumulator.Mergeable {
     }
   }
 
+  /** Subtracts a saved count, and returns whether a state follows it. */
+  final boolean subtractCount(int group, ByteSource in) {
+    long before = counts.get(group);
+    counts.subtract(group, in);
+    return counts.get(group) < before;
+  }
+
   @Override
   public long byteSize() {
     return counts.byteSize() + (long) bytesPerGroup * groups;

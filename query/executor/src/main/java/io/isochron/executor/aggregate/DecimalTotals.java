@@ -29,6 +29,12 @@ final class DecimalTotals {
     totals[group] = get(group).add(value);
   }
 
+  void clear(int group) {
+    if (group < totals.length) {
+      totals[group] = null;
+    }
+  }
+
   long byteSize() {
     return 96L * totals.length;
   }

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The sum or mean of doubles, from their exact sum rounded once. */
-final class DoubleSum extends Counted {
+final class DoubleSum extends Counted implements Accumulator.Invertible {
   private final boolean mean;
   private final boolean real;
   private final List<DoubleTotal> totals = new ArrayList<>();
@@ -53,5 +53,12 @@ final class DoubleSum extends Counted {
   @Override
   void mergeState(int group, ByteSource in) {
     totals.get(group).merge(in);
+  }
+
+  @Override
+  public void subtract(int group, ByteSource in) {
+    if (subtractCount(group, in)) {
+      totals.get(group).subtract(in);
+    }
   }
 }

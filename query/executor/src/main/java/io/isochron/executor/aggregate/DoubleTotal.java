@@ -120,4 +120,16 @@ final class DoubleTotal {
     int first = (int) in.readUnsigned();
     add(new BigInteger(in.readSized()), first);
   }
+
+  /** Right only if all the values were of one {@link #kindOf}, as IEEE sums have no inverse. */
+  void subtract(ByteSource in) {
+    in.skip(Long.BYTES);
+    int first = (int) in.readUnsigned();
+    add(new BigInteger(in.readSized()).negate(), first);
+  }
+
+  /** Tells apart -0.0, NaN, each infinity, and all other values. */
+  static long kindOf(double value) {
+    return value != 0 && Double.isFinite(value) ? 0 : Double.doubleToLongBits(value);
+  }
 }

@@ -15,7 +15,7 @@ import java.math.BigInteger;
 import java.util.Arrays;
 
 /** The sum or mean of integers or decimals: 128 bits a group, and a BigDecimal for what is more. */
-final class ExactSum extends Counted {
+final class ExactSum extends Counted implements Accumulator.Invertible {
   private final DataType input;
   private final DataType result;
   private final boolean mean;
@@ -135,14 +135,42 @@ final class ExactSum extends Counted {
 
   @Override
   void mergeState(int group, ByteSource in) {
+    addSaved(group, in, false);
+  }
+
+  /** The scale stays the greatest that the group ever had. */
+  @Override
+  public void subtract(int group, ByteSource in) {
+    if (subtractCount(group, in)) {
+      addSaved(group, in, true);
+      shrink(group);
+    }
+  }
+
+  /** Brings a total that fits a long again back into one. */
+  private void shrink(int group) {
+    if (!isSmall(group)) {
+      BigDecimal total = total(group);
+      if (total.unscaledValue().bitLength() < Long.SIZE) {
+        sums[group] = total.unscaledValue().longValue();
+        carries[group] = 0;
+        scales[group] = total.scale();
+        rest.clear(group);
+      }
+    }
+  }
+
+  private void addSaved(int group, ByteSource in, boolean negated) {
     if (in.readByte() != 0) {
-      rest.add(group, DecimalTotals.read(in));
+      BigDecimal total = DecimalTotals.read(in);
+      rest.add(group, negated ? total.negate() : total);
       return;
     }
     int scale = (int) in.readUnsigned();
     long unscaled = in.readSigned();
-    if (!tryAdd(group, unscaled, scale)) {
-      rest.add(group, BigDecimal.valueOf(unscaled, scale));
+    if (unscaled == Long.MIN_VALUE || !tryAdd(group, negated ? -unscaled : unscaled, scale)) {
+      BigDecimal total = BigDecimal.valueOf(unscaled, scale);
+      rest.add(group, negated ? total.negate() : total);
     }
   }
 

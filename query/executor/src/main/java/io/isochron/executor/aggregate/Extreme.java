@@ -55,12 +55,8 @@ final class Extreme implements Accumulator.Mergeable {
 
   private void offer(int group, Vector values, int row) {
     int held = best[group];
-    if (held != 0) {
-      int lead = order.compare(values, row, candidates, held);
-      if (sign * (lead != 0 ? lead : ValueOrder.STORED.compare(values, row, candidates, held))
-          <= 0) {
-        return;
-      }
+    if (held != 0 && lead(values, row, candidates, held) <= 0) {
+      return;
     }
     if (held != 0 && candidates instanceof LongVector longs) {
       longs.values()[held] = ((LongVector) values).get(row);
@@ -94,21 +90,37 @@ final class Extreme implements Accumulator.Mergeable {
   @Override
   public void save(int group, ByteSink out) {
     if (best[group] != 0) {
-      switch (candidates) {
-        case LongVector longs -> out.writeSigned(longs.get(best[group]));
-        case BytesVector strings -> out.writeSized(strings.get(best[group]));
-      }
+      write(candidates, best[group], out);
     }
+  }
+
+  static void write(Vector values, int row, ByteSink out) {
+    switch (values) {
+      case LongVector longs -> out.writeSigned(longs.get(row));
+      case BytesVector strings -> out.writeSized(strings.get(row));
+    }
+  }
+
+  /** What {@link #write} wrote, as a vector of one row. */
+  static Vector read(boolean holdsBytes, ByteSource in) {
+    return holdsBytes ? BytesVector.of(in.readSized()) : LongVector.filled(in.readSigned(), 1);
+  }
+
+  /** An accumulator of the same function from which rows can be subtracted. */
+  TopValues invertible() {
+    return new TopValues(this::lead, candidates instanceof BytesVector);
+  }
+
+  /** Positive if the one value is the better, and 0 only if the two are stored alike. */
+  private int lead(Vector one, int row, Vector other, int otherRow) {
+    int lead = order.compare(one, row, other, otherRow);
+    return sign * (lead != 0 ? lead : ValueOrder.STORED.compare(one, row, other, otherRow));
   }
 
   @Override
   public void merge(int group, ByteSource in) {
     if (in.remaining() > 0) {
-      Vector value =
-          candidates instanceof LongVector
-              ? LongVector.filled(in.readSigned(), 1)
-              : BytesVector.of(in.readSized());
-      offer(group, value, 0);
+      offer(group, read(candidates instanceof BytesVector, in), 0);
     }
   }
 

@@ -20,6 +20,7 @@ import io.isochron.executor.value.ValueOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,11 +44,15 @@ public final class Groups {
   private int capacity;
 
   public Groups(List<DataType> keyTypes, List<AggregateCall> calls) {
+    this(keyTypes, calls, calls.stream().map(Accumulators::create).toList());
+  }
+
+  Groups(List<DataType> keyTypes, List<AggregateCall> calls, List<Accumulator> accumulators) {
     this.keyTypes = keyTypes;
     this.calls = calls;
     table = new KeyTable(keyTypes);
     numbers = new FewKeys(table, keyTypes.size());
-    accumulators = calls.stream().map(Accumulators::create).toList();
+    this.accumulators = accumulators;
     keys = Rows.empty(keyTypes).columns();
     spellings = new Extreme[keys.length];
     for (int i = 0; i < keys.length; i++) {
@@ -76,13 +81,25 @@ public final class Groups {
   }
 
   public void merge(Rows partial) {
+    combine(partial, call -> ((Accumulator.Mergeable) call)::merge);
+  }
+
+  /** The inverse of {@link #merge}. The accumulators must all be invertible. */
+  void subtract(Rows partial) {
+    combine(partial, call -> ((Accumulator.Invertible) call)::subtract);
+  }
+
+  private interface StateReader {
+    void read(int group, ByteSource state);
+  }
+
+  private void combine(Rows partial, Function<Accumulator, StateReader> readers) {
     int[] groups = number(partial);
     for (int i = 0; i < calls.size(); i++) {
-      Accumulator.Mergeable accumulator = (Accumulator.Mergeable) accumulators.get(i);
+      StateReader reader = readers.apply(accumulators.get(i));
       BytesVector states = (BytesVector) partial.column(keys.length + i);
       for (int row = 0; row < groups.length; row++) {
-        accumulator.merge(
-            groups[row], new ByteSource(states.data(), states.start(row), states.end(row)));
+        reader.read(groups[row], new ByteSource(states.data(), states.start(row), states.end(row)));
       }
     }
   }

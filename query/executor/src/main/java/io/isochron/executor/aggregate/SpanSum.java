@@ -8,7 +8,7 @@ import io.isochron.core.schema.Interval;
 import java.math.BigDecimal;
 
 /** The sum or mean of intervals. Only the total can overflow, so order cannot matter. */
-final class SpanSum extends Counted {
+final class SpanSum extends Counted implements Accumulator.Invertible {
   private static final int PARTS = 3;
 
   private final boolean mean;
@@ -62,6 +62,15 @@ final class SpanSum extends Counted {
   void mergeState(int group, ByteSource in) {
     for (int i = 0; i < PARTS; i++) {
       parts.add(PARTS * group + i, DecimalTotals.read(in));
+    }
+  }
+
+  @Override
+  public void subtract(int group, ByteSource in) {
+    if (subtractCount(group, in)) {
+      for (int i = 0; i < PARTS; i++) {
+        parts.add(PARTS * group + i, DecimalTotals.read(in).negate());
+      }
     }
   }
 }

@@ -31,4 +31,14 @@ public interface OpenTable {
    * must all come from one attempt. Another thread may read and close the result.
    */
   PageCursor scan(int shard, Scan scan, byte[] program);
+
+  /**
+   * The kept results of a materialized view's program over some shards, where nodes have them.
+   *
+   * @param bytesAShard about the most that the result may take, for each shard that it covers
+   */
+  default ViewSummaries summaries(
+      String view, List<Integer> shards, Scan scan, byte[] program, long bytesAShard) {
+    return new ViewSummaries(List.of(), shards);
+  }
 }

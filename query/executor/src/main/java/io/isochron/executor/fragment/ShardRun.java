@@ -76,6 +76,11 @@ final class ShardRun implements Scope {
         memory);
   }
 
+  /** The work's columns for the rows of a batch that meet the conditions. */
+  RowCursor columnsOf(Batch batch) {
+    return batch.rows() == 0 ? () -> null : RowCursor.of(reader.apply(batch)).map(sieve);
+  }
+
   private PageCursor atTheEnd() {
     RowCursor read =
         () -> {

@@ -2,14 +2,38 @@ package io.isochron.executor.plan;
 
 import io.isochron.core.schema.Schema;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table, and the deltas at which a plan reads it.
  *
  * @param schema the columns against which names were resolved
  * @param arguments of the period; they read no column
+ * @param view the materialized one through which it is read, if any
  */
-public record TableRef(int id, String name, Schema schema, Period period, List<Expr> arguments) {
+public record TableRef(
+    int id,
+    String name,
+    Schema schema,
+    Period period,
+    List<Expr> arguments,
+    @Nullable Materialized view) {
+  /** A table that is read for itself. */
+  public TableRef(int id, String name, Schema schema, Period period, List<Expr> arguments) {
+    this(id, name, schema, period, arguments, null);
+  }
+
+  /**
+   * A materialized view.
+   *
+   * @param groups its GROUP BY, before any reader has added a condition or left a call out
+   */
+  public record Materialized(String name, Plan.Aggregate groups) {}
+
+  public TableRef through(Materialized materialized) {
+    return new TableRef(id, name, schema, period, arguments, materialized);
+  }
+
   /** Which versions are read. */
   public enum Period {
     /** Those valid at the statement's delta. No arguments. */

@@ -19,10 +19,12 @@ import org.jspecify.annotations.Nullable;
  * grouping there to pay, that shard and the rest stream their rows instead.
  */
 public record PartialGroups(Parts partial, Parts raw, boolean hasRaw) {
-  static PartialGroups of(ShardScans scans, Task task) {
+  /** Those of some scans, after some that are known already. */
+  static PartialGroups of(List<Rows> known, ShardScans scans, Task task) {
     ChunkStore store = new ChunkStore(task);
     Spool partial = new Spool();
     try {
+      known.forEach(batch -> partial.add(batch, store));
       int shard = 0;
       try (Parts shards = scans.byShard()) {
         for (; shard < scans.shardCount(); shard++) {

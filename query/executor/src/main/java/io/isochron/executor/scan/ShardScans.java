@@ -87,6 +87,11 @@ record ShardScans(
         shardCount);
   }
 
+  /** The scans of some of these shards. */
+  ShardScans only(List<Integer> some) {
+    return new ShardScans(table, scan, program, some, shardCount);
+  }
+
   private List<PageCursor> start() {
     IntFunction<byte[]> programs = program.encoder();
     List<PageCursor> pages = new ArrayList<>();

@@ -1,5 +1,7 @@
 package io.isochron.executor.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.core.batch.Batch;
 import io.isochron.core.batch.ColumnIds;
 import io.isochron.core.batch.KeyRange;
@@ -24,6 +26,7 @@ import io.isochron.executor.plan.Comparison;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.ExprTrees;
 import io.isochron.executor.plan.Narrowing;
+import io.isochron.executor.plan.Plan;
 import io.isochron.executor.plan.ScanColumn;
 import io.isochron.executor.plan.TableRef;
 import io.isochron.executor.rows.Memory;
@@ -128,6 +131,12 @@ public final class TableRead {
     return new TableRead(pipeline, new Work.Pass(pipeline.columns(), Work.ALL));
   }
 
+  /** The read of the partial groups of a GROUP BY, whose input is this pipeline. */
+  public static TableRead grouping(Pipeline input, Plan.Aggregate groups) {
+    return new TableRead(
+        input, new Work.Group(groups.keys(), groups.calls(), Work.ALL).map(input::inline));
+  }
+
   public boolean isLookup() {
     return lookup != null;
   }
@@ -207,11 +216,25 @@ public final class TableRead {
         if (!canCopy(scans, copies)) {
           yield new PartialGroups(Parts.none(), scans.computedHere(task, false), true);
         }
-        PartialGroups groups = PartialGroups.of(scans, task);
+        PartialGroups groups = groupsOf(scans, context, task);
         yield new PartialGroups(
             groups.partial(), groups.raw().onClose(copies::close), groups.hasRaw());
       }
     };
+  }
+
+  private PartialGroups groupsOf(ShardScans scans, QueryContext context, Task task) {
+    TableRef.Materialized view = table.view();
+    if (view == null) {
+      return PartialGroups.of(List.of(), scans, task);
+    }
+    TableRead whole = grouping(requireNonNull(Pipeline.of(view.groups().input())), view.groups());
+    Ranges ranges = new Ranges(whole.restrictions, whole.layout, task.evaluators());
+    return ViewRead.groups(
+        view.name(),
+        whole.scans(scans.table(), ranges, whole.work, context, task.evaluators()),
+        scans,
+        task);
   }
 
   private Source source(QueryContext context, Task task, long limit, boolean byKey) {
@@ -389,7 +412,9 @@ public final class TableRead {
       case Work.Top _ -> notes.add("top rows");
       case Work.Group _ -> notes.add("partial aggregate");
     }
-    return (lookup == null ? "Scan on " : "Key lookup on ")
+    TableRef.Materialized view = shown instanceof Work.Group ? table.view() : null;
+    String scan = view == null ? "Scan on " : "Summaries of " + view.name() + ", or else scan on ";
+    return (lookup == null ? scan : "Key lookup on ")
         + table.name()
         + (notes.isEmpty() ? "" : " (" + String.join(", ", notes) + ")");
   }

@@ -46,6 +46,9 @@ public final class Binding {
   /** What every part of a change sees: the queries of its WITH clause. */
   Scope changeScope = Scope.EMPTY;
 
+  /** The period at which the materialized view that is being bound is read, if it names one. */
+  TableBinder.@Nullable When whenOfView;
+
   public Binding(Tables tables, ParameterTypes parameters, ZoneId zone) {
     this.tables = tables;
     workspace = new Workspace(tables::checkCancelled);

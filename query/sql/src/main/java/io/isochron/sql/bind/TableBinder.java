@@ -216,15 +216,28 @@ final class TableBinder {
         operands.set(i, withOffset(instant));
       }
     }
+    When inherited = queries.binding.whenOfView;
+    return table(
+        name,
+        period == Period.CURRENT && inherited != null
+            ? inherited
+            : new When(period, List.copyOf(operands), values));
+  }
+
+  /** A period, with its arguments as they are written and as they are computed. */
+  record When(Period period, List<Operand> operands, List<Expr> values) {}
+
+  private From table(TableName name, When when) {
+    Period period = when.period;
     Tables.Reference reference =
-        new Tables.Reference(name, period, List.copyOf(operands), false, queries.binding.view());
+        new Tables.Reference(name, period, when.operands, false, queries.binding.view());
     Tables.Relation relation = queries.binding.resolve(reference);
     From from =
         switch (relation) {
           case Tables.Stored table ->
               stored(
                   name.name(),
-                  new TableRef(table.id(), table.name(), table.schema(), period, values));
+                  new TableRef(table.id(), table.name(), table.schema(), period, when.values));
           case Tables.SystemView view when period == Period.CURRENT -> {
             List<DataType> types = view.columns().stream().map(Column::type).toList();
             List<String> names = view.columns().stream().map(Column::name).toList();
@@ -236,6 +249,7 @@ final class TableBinder {
                   FromBinder.of(
                       name.name(),
                       queries.workspace.materialize(Views.bind(view, queries.binding))));
+          case Tables.View view when view.materialized() -> materializedAt(name, view, when);
           case Tables.Type _ -> throw new IllegalStateException("a table's name has meant a type");
           case Tables.SystemView _, Tables.View _ ->
               throw SqlState.NOT_SUPPORTED.error(
@@ -248,10 +262,26 @@ final class TableBinder {
         && relation instanceof Tables.Stored table) {
       queries.binding.uses().watch(table, from.columns());
     }
-    if (reference.isLatest()) {
+    if (reference.isLatest() || queries.binding.whenOfView != null) {
       from = Views.asSeen(from, relation, queries.seen.get(relation.name()), queries.binding);
     }
     return from.inSchema(relation.schemaAs(name.name()));
+  }
+
+  /** A materialized view at a delta is its query over its table at that delta. */
+  private From materializedAt(TableName name, Tables.View view, When when) {
+    if (when.period == Period.HISTORY || when.period == Period.CHANGES) {
+      throw SqlState.NOT_SUPPORTED.error(
+          "the rows of materialized view %s have no versions; read it AS OF one delta at a time"
+              .formatted(name));
+    }
+    queries.binding.whenOfView = when;
+    try {
+      return FromBinder.of(
+          name.name(), queries.workspace.materialize(Views.bind(view, queries.binding)));
+    } finally {
+      queries.binding.whenOfView = null;
+    }
   }
 
   /** An instant in a form that means the same to every reader. */

@@ -4,11 +4,16 @@ import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.Column;
 import io.isochron.core.schema.DataType;
 import io.isochron.core.schema.Widening;
+import io.isochron.executor.MaterializedViews;
 import io.isochron.executor.plan.Expr;
 import io.isochron.executor.plan.Exprs;
+import io.isochron.executor.plan.Plan;
+import io.isochron.executor.plan.TableRef;
 import io.isochron.sql.Tables;
 import io.isochron.sql.bind.FromBinder.From;
 import io.isochron.sql.logical.Barrier;
+import io.isochron.sql.logical.Node;
+import io.isochron.sql.logical.Nodes;
 import io.isochron.sql.logical.Relation;
 import io.isochron.sql.statement.Source;
 import java.util.ArrayList;
@@ -34,6 +39,10 @@ final class Views {
             view.seen());
     Relation query =
         binding.inView(view, () -> queries.bindTyped(queries.syntax.root(), Scope.EMPTY));
+    if (view.materialized()) {
+      Plan.Aggregate groups = MaterializedViews.groupsOf(binding.workspace().plan(query));
+      query = query.withNode(through(new TableRef.Materialized(view.name(), groups), query.node()));
+    }
     if (view.columns().isEmpty()) {
       return query;
     }
@@ -50,6 +59,13 @@ final class Views {
         view.barrier() ? Barrier.over(shown.node()) : shown.node(),
         view.columns().stream().map(Column::name).toList(),
         shown.values());
+  }
+
+  /** A view's query, whose scan names the view, however the planner then rewrites the rest. */
+  private static Node through(TableRef.Materialized view, Node node) {
+    return node instanceof Node.Leaf(Plan.TableScan scan, List<Expr.Input> columns)
+        ? new Node.Leaf(new Plan.TableScan(scan.table().through(view), scan.columns()), columns)
+        : Nodes.mapInputs(node, input -> through(view, input));
   }
 
   /** An enum may have gained labels since the view was made. */

@@ -21,7 +21,7 @@ public final class Nodes {
   private Nodes() {}
 
   /** The node with each direct input replaced. */
-  static Node mapInputs(Node node, UnaryOperator<Node> f) {
+  public static Node mapInputs(Node node, UnaryOperator<Node> f) {
     return switch (node) {
       case Node.Leaf n -> n;
       case Node.Filter n -> new Node.Filter(f.apply(n.input()), n.conditions());

@@ -98,7 +98,14 @@ public sealed interface Statement {
   record CreateView(TableName view, boolean replace, List<String> columns, Query query)
       implements Statement {}
 
-  record DropView(List<TableName> views, boolean ifExists, boolean cascade) implements Statement {}
+  /** CREATE MATERIALIZED VIEW. Without data, its query is not run until the view is read. */
+  record CreateMaterializedView(CreateView definition, boolean ifNotExists, boolean withData)
+      implements Statement {}
+
+  record RefreshView(TableName view) implements Statement {}
+
+  record DropView(List<TableName> views, boolean ifExists, boolean cascade, boolean materialized)
+      implements Statement {}
 
   /**
    * CREATE SCHEMA. With no owner it is the session's user's, and with no name it has its owner's.
@@ -199,10 +206,11 @@ public sealed interface Statement {
    * @param text empty for NULL
    */
   record SetComment(Kind kind, TableName on, String part, String text) implements Statement {
-    /** The word after ON. */
+    /** The words after ON. */
     public enum Kind {
       TABLE,
       VIEW,
+      MATERIALIZED_VIEW,
       SEQUENCE,
       COLUMN,
       INDEX,

@@ -26,7 +26,7 @@ public final class Statements {
       Keywords.of(
           """
           alter call checkpoint cluster create do drop import listen
-          load notify prepare reassign refresh reindex security\
+          load notify prepare reassign reindex security\
           """);
 
   private static final Set<String> QUERY = Set.of("select", "values", "with", "table", "(");

@@ -200,7 +200,7 @@ public final class TableStatements {
     Map<String, String> options = tokens.accept("with") ? options() : Map.of();
     tokens.expect("as");
     Statement.Query rows = query.get();
-    boolean withData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
+    boolean withData = ViewStatements.withData(tokens);
     return new Statement.CreateTableAs(table, ifNotExists, columns, options, rows, withData);
   }
 

@@ -34,7 +34,7 @@ final class UserStatements {
       boolean ifExists = tokens.accept("if", "exists");
       return new Statement.DropUser(tokens.list(tokens::name), ifExists);
     }
-    if (tokens.accept("alter", "view")) {
+    if (tokens.accept("alter", "view") || tokens.accept("alter", "materialized", "view")) {
       boolean ifExists = tokens.accept("if", "exists");
       TableName view = Statements.tableName(tokens);
       if (!tokens.accept("owner", "to")) {

@@ -30,10 +30,9 @@ final class UtilityStatements {
   private static Statement comment(Tokens tokens) {
     Statement.SetComment.Kind kind =
         Stream.of(Statement.SetComment.Kind.values())
-            .filter(it -> tokens.at(it.name().toLowerCase(Locale.ROOT)))
-            .findAny()
+            .filter(it -> tokens.accept(it.name().toLowerCase(Locale.ROOT).split("_", -1)))
+            .findFirst()
             .orElseThrow(() -> tokens.unsupported("a comment on this kind of object"));
-    tokens.next();
     String part = "";
     if (kind == Statement.SetComment.Kind.CONSTRAINT) {
       part = tokens.name();

@@ -5,21 +5,45 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads CREATE VIEW and DROP VIEW. */
+/** Reads the statements that create, refresh and drop views. */
 final class ViewStatements {
   private ViewStatements() {}
 
   /** Returns null, having taken nothing, if the statement is of another kind. */
   static @Nullable Statement read(Tokens tokens, Supplier<Statement.Query> query) {
-    if (tokens.accept("drop", "view")) {
+    boolean materialized = tokens.accept("drop", "materialized", "view");
+    if (materialized || tokens.accept("drop", "view")) {
       boolean ifExists = tokens.accept("if", "exists");
       List<TableName> views = tokens.list(() -> Statements.tableName(tokens));
-      return new Statement.DropView(views, ifExists, TableStatements.cascade(tokens));
+      return new Statement.DropView(views, ifExists, TableStatements.cascade(tokens), materialized);
+    }
+    if (tokens.accept("refresh", "materialized", "view")) {
+      return refresh(tokens);
+    }
+    if (tokens.accept("create", "materialized", "view")) {
+      boolean ifNotExists = tokens.accept("if", "not", "exists");
+      Statement.CreateView definition = definition(tokens, false, query);
+      return new Statement.CreateMaterializedView(definition, ifNotExists, withData(tokens));
     }
     boolean replace = tokens.accept("create", "or", "replace", "view");
-    if (!replace && !tokens.accept("create", "view")) {
-      return null;
+    return replace || tokens.accept("create", "view") ? definition(tokens, replace, query) : null;
+  }
+
+  private static Statement refresh(Tokens tokens) {
+    tokens.accept("concurrently");
+    TableName view = Statements.tableName(tokens);
+    if (!withData(tokens)) {
+      throw tokens.unsupported("emptying a materialized view, which always equals its query,");
     }
+    return new Statement.RefreshView(view);
+  }
+
+  static boolean withData(Tokens tokens) {
+    return tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
+  }
+
+  private static Statement.CreateView definition(
+      Tokens tokens, boolean replace, Supplier<Statement.Query> query) {
     TableName view = TableStatements.newName(tokens);
     List<String> columns = tokens.at("(") ? tokens.enclosedList(tokens::name) : List.of();
     if (tokens.at("with")) {

@@ -1,6 +1,7 @@
 package io.isochron.engine.fragment;
 
 import io.isochron.core.batch.BatchCursor;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget.Account.Hold;
 import io.isochron.engine.Aggregation;
 import java.util.Optional;
@@ -27,5 +28,10 @@ public interface Fragments {
   /** Empty unless the program is just an {@link Aggregation}. */
   default Optional<Pushdown> pushdown(byte[] program) {
     return Optional.empty();
+  }
+
+  /** The arithmetic for a program that is the GROUP BY of a materialized view. */
+  default Summarizer summarizer(byte[] program) {
+    throw SqlState.NOT_SUPPORTED.error("this node keeps no materialized views");
   }
 }

@@ -200,7 +200,8 @@ public final class ColdHistory {
     return scanHot(handle, scan, _ -> {});
   }
 
-  private static BatchCursor scanHot(CopyHandle handle, Scan scan, LongConsumer memory) {
+  /** The same, telling how many more bytes its cursor holds. */
+  public static BatchCursor scanHot(CopyHandle handle, Scan scan, LongConsumer memory) {
     BatchCursor rows = () -> null;
     try {
       rows = handle.copy().scan(scan, memory);

@@ -60,7 +60,7 @@ public final class Copies {
   }
 
   /** The same, or null if it is not serving. */
-  @Nullable CopyHandle tryAcquire(CopyId id) {
+  public @Nullable CopyHandle tryAcquire(CopyId id) {
     ApplyLoop follower = followers.get(id);
     return follower == null ? null : follower.slot.tryAcquire();
   }

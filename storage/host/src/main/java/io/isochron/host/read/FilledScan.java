@@ -12,7 +12,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a scan so that versions older than a column show its default. */
-final class FilledScan implements BatchCursor {
+public final class FilledScan implements BatchCursor {
   private final BatchCursor stored;
   private final List<Backfill> backfills;
 
@@ -30,7 +30,8 @@ final class FilledScan implements BatchCursor {
   }
 
   /** Opens a scan, by way of one of the rows as they are stored. */
-  static BatchCursor open(Scan scan, List<Backfill> backfills, Function<Scan, BatchCursor> source) {
+  public static BatchCursor open(
+      Scan scan, List<Backfill> backfills, Function<Scan, BatchCursor> source) {
     List<Scan.Bound> bounds =
         scan.bounds().stream()
             .filter(bound -> backfills.stream().noneMatch(backfill -> passes(backfill, bound)))
