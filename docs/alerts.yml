@@ -76,6 +76,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is full in {{ $value }} days. See sys.disks."
 
+      - alert: IsochronStandbyBehind
+        expr: isochron_standby_lag_seconds > 60
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The standby is {{ $value | humanizeDuration }} behind its primary. See sys.replication."
+
       - alert: IsochronOpenFiles
         expr: process_open_fds{job="isochron"} / process_max_fds{job="isochron"} > 0.8
         for: 5m

@@ -20,6 +20,10 @@
     </dependency>
     <dependency>
       <groupId>io.isochron</groupId>
+      <artifactId>isochron-coordinator</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isochron</groupId>
       <artifactId>isochron-host</artifactId>
     </dependency>
   </dependencies>

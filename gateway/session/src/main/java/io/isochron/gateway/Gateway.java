@@ -46,8 +46,10 @@ public final class Gateway implements AutoCloseable {
 
   private final PgServer server;
   private final Traffic traffic;
+  private final Writes writes;
 
-  private Gateway(PgServer server, Traffic traffic) {
+  private Gateway(PgServer server, Traffic traffic, Writes writes) {
+    this.writes = writes;
     this.traffic = traffic;
     this.server = server;
   }
@@ -98,7 +100,11 @@ public final class Gateway implements AutoCloseable {
             cluster.reports(),
             start -> SliceRun.of(start, server.memory().open(), sessions::internal))
         .serve(network);
-    return new Gateway(server, cluster.traffic());
+    return new Gateway(server, cluster.traffic(), cluster.writes());
+  }
+
+  public Writes writes() {
+    return writes;
   }
 
   public Traffic traffic() {

@@ -130,17 +130,21 @@ public record Secrets(Path folder) {
     SslContext client =
         context(
             () ->
-                SslContextBuilder.forClient()
+                client()
                     .keyManager(certificateFile().toFile(), privateKey())
-                    .trustManager(authority)
-                    .endpointIdentificationAlgorithm("HTTPS")
-                    .protocols(TLS_VERSION));
+                    .trustManager(authority));
     return new Credentials(name, secret, new Credentials.Tls(server, client));
   }
 
   /** What a gateway offers its clients, who prove themselves by password. */
   public SslContext tlsForClients() {
     return context(this::server);
+  }
+
+  static SslContextBuilder client() {
+    return SslContextBuilder.forClient()
+        .endpointIdentificationAlgorithm("HTTPS")
+        .protocols(TLS_VERSION);
   }
 
   private SslContextBuilder server() {

@@ -13,6 +13,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.stream.Stream;
 
 /** Small text files that only their owner may read. */
 public final class TextFiles {
@@ -64,6 +66,17 @@ public final class TextFiles {
       Files.deleteIfExists(file);
     } catch (IOException e) {
       throw failure("delete", file, e);
+    }
+  }
+
+  /** Deletes a folder with all that is in it, if it exists. It follows no link. */
+  public static void deleteTree(Path folder) {
+    if (Files.exists(folder)) {
+      try (Stream<Path> tree = Files.walk(folder)) {
+        tree.sorted(Comparator.reverseOrder()).forEach(TextFiles::delete);
+      } catch (IOException e) {
+        throw failure("delete", folder, e);
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package io.isochron.node;
 import io.isochron.backup.BackupCatalogServer;
 import io.isochron.backup.Encoder;
 import io.isochron.backup.Receiver;
+import io.isochron.backup.standby.Follower;
 import io.isochron.catalog.Catalog;
 import io.isochron.catalog.client.CatalogClient;
 import io.isochron.catalog.client.KnownMembers;
@@ -320,6 +321,7 @@ public final class Wiring {
                     scheduler,
                     new Seats(network.bulkLoops(), network.lookupLoops()),
                     disk));
+    Follower.start(catalog, scheduler, secrets, gateway.writes());
     Runnable stop =
         () -> {
           health.dependOn(() -> Optional.of("it is stopping, and lets its transactions finish"));

@@ -52,7 +52,7 @@ class ArchitectureTest {
     "config, core rpc catalog engine cold",
     "client, core pgvalues rpc catalog config",
     "loader, core pgvalues rpc catalog config client pgwire",
-    "backup, core rpc catalog engine cold nodeapi host config client",
+    "backup, core rpc catalog engine cold nodeapi host coordinator config client",
     "node, core rpc catalog memorycatalog pgwire engine cold nodeapi host executor coordinator supervisor gateway console config client backup",
     "cli, core rpc catalog config client loader backup node",
   })

@@ -189,6 +189,15 @@ final class ClusterCommand {
     System.out.println("recovered");
   }
 
+  @Command(description = "Makes a standby take writes. It says first what could be lost.")
+  void promote(
+      @ArgGroup(multiplicity = "1") Place place,
+      @Option(names = "--yes", description = "Goes ahead. Without it, nothing changes.")
+          boolean agreed) {
+    place.requireOwnNodes();
+    StandbyCommand.promote(place.file(), agreed);
+  }
+
   @Command(
       description =
           "Adds a node to a running cluster. The role spare is a catalog member that stands by.")

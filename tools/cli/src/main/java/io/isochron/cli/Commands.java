@@ -20,7 +20,16 @@ import picocli.CommandLine.ScopeType;
     footer = "%nThere is also demo, and in a checkout: test, bench, torture and release.")
 final class Commands {
   private static final List<String> NAMES =
-      List.of("cluster", "node", LoadCommand.NAME, "export", "backup", "restore", "sql", "status");
+      List.of(
+          "cluster",
+          "node",
+          LoadCommand.NAME,
+          "export",
+          "backup",
+          "restore",
+          "standby",
+          "sql",
+          "status");
 
   @Command(description = LoadCommand.PURPOSE)
   private static final class ListedLoad {}
@@ -75,6 +84,7 @@ final class Commands {
       case "export" -> new ExportCommand();
       case "backup" -> new BackupCommand();
       case "restore" -> new RestoreCommand();
+      case "standby" -> new StandbyCommand();
       case "sql" -> new SqlCommand();
       case "status" -> new StatusCommand();
       default -> new ListedLoad();

@@ -9,12 +9,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * The plan that `cluster recover` last showed, kept beside the configuration until it is carried
- * out.
+ * The plan that `cluster recover` or `cluster promote` last showed, kept beside the configuration
+ * until it is carried out.
  */
 record ReviewedPlan(Path file) {
   static ReviewedPlan beside(ConfigFile config) {
     return new ReviewedPlan(config.folder().resolve("recovery-plan.txt"));
+  }
+
+  static ReviewedPlan ofPromotion(ConfigFile config) {
+    return new ReviewedPlan(config.folder().resolve("promotion-plan.txt"));
   }
 
   /** Notes that a plan has been shown, and refuses to go ahead unless it is the one agreed to. */

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 public final class Status {
   private static final List<String> QUERIES =
       List.of(
+          "SELECT role, cluster_id, last_delta, primary_delta, lag_seconds, trouble FROM sys.replication",
           "SELECT name, role, address, state, is_leader, votes, trouble FROM sys.nodes ORDER BY role, name",
           "SELECT table_name, engines, last_delta, oldest_delta, damaged_cold_files FROM sys.tables ORDER BY table_name",
           """

@@ -12,6 +12,7 @@ import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Edits;
 import io.isochron.catalog.state.EventRecord;
 import io.isochron.catalog.state.Lineage;
+import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.catalog.state.OpenWrite;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Sequences;
@@ -29,7 +30,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
 
 /**
  * Takes over another cluster's commits, under their own numbers and stamps. That cluster has
@@ -244,7 +247,12 @@ final class Replays {
     draft.site =
         Site.following(upstream.knowing(head.delta(), isLevel ? head.stampedAt() : Instant.EPOCH));
     if (isLevel) {
+      draft.consumers = TreePMap.empty(); // The upstream cluster has decided whom floors may pass.
       checkpoint.floors().forEach((id, floor) -> raiseFloor(draft, id, floor));
+      Stream.concat(
+              checkpoint.consumers().stream(),
+              draft.before.consumers().values().stream().filter(NamedConsumer::isOfCluster))
+          .forEach(it -> draft.consumers = draft.consumers.plus(it.name(), it));
     }
   }
 

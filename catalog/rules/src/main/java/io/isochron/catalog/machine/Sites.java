@@ -1,6 +1,7 @@
 package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.ConsumerChange;
 import io.isochron.catalog.SiteCommand;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.CatalogState;
@@ -58,6 +59,10 @@ public final class Sites {
       // A backup's tags belong to no user, and to one site.
       case Command.CreateTag tag -> !tag.user().isEmpty();
       case Command.DropTag drop -> !state.tag(drop.name()).user().isEmpty();
+      case Command.ChangeConsumer it ->
+          it.change() instanceof ConsumerChange.Create create
+              ? !create.tables().isEmpty()
+              : !state.consumer(it.name()).isOfCluster();
       case Command.Definition _,
           Command.As _,
           Command.Together _,
@@ -146,7 +151,7 @@ public final class Sites {
   }
 
   private static void demote(Draft draft, SiteCommand.Demote demote) {
-    if (!canFollow(draft.before, demote.promotion())) {
+    if (!demote.promotion().hasAllOf(draft.site, draft.before.lastDelta())) {
       throw SqlState.HISTORY_GONE.error(
           "this cluster is not fenced, or has changes that the promoted one lacks");
     }
@@ -156,14 +161,6 @@ public final class Sites {
     draft.site =
         Site.following(new Site.Upstream(from, from.delta(), complete, demote.link(), null, false));
     record(draft, "follow", "it is now a standby of cluster " + from.cluster());
-  }
-
-  /** Whether a former primary has nothing that its standby lacked when that was promoted. */
-  public static boolean canFollow(CatalogState former, Site.Promotion promotion) {
-    Site.Fence fence = former.site().fence();
-    return fence != null
-        && promotion.theirs().covers(fence.end())
-        && promotion.theirs().delta() == former.lastDelta();
   }
 
   private static void promote(Draft draft, SiteCommand.Promote promote) {

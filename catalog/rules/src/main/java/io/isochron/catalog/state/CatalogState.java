@@ -272,6 +272,7 @@ public record CatalogState(
   public boolean readsAs(CatalogState other) {
     return lastDelta == other.lastDelta
         && access == other.access
+        && site.takesWrites() == other.site.takesWrites()
         && recoveries == other.recoveries
         && lastFence == other.lastFence
         && (tables == other.tables || differOnlyInLocksAndShards(tables, other.tables));

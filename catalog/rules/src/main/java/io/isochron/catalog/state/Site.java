@@ -2,6 +2,7 @@ package io.isochron.catalog.state;
 
 import io.isochron.core.error.Failure;
 import io.isochron.core.error.SqlState;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,21 @@ public record Site(
       return trouble != null && trouble.state() == SqlState.HISTORY_GONE;
     }
 
+    /** The trouble, with the way out if it needs the operator. */
+    public @Nullable String advice() {
+      return trouble == null
+          ? null
+          : trouble.message()
+              + (needsSnapshot()
+                  ? "; run `isochron standby` again, which starts from a new snapshot"
+                  : "");
+    }
+
+    /** How much of the primary's latest time a promotion without it could lose. */
+    public double lagSeconds(Instant now) {
+      return Math.max(0, Duration.between(completeUntil, now).toMillis()) / 1000.0;
+    }
+
     public Upstream withLink(byte[] changed) {
       return new Upstream(position, latestDelta, completeUntil, changed, null, recovered);
     }
@@ -78,7 +94,14 @@ public record Site(
   public record Fence(UUID successor, StreamPosition end) {}
 
   /** One and the same state, as a place in the former primary's stream and in this cluster's. */
-  public record Promotion(StreamPosition theirs, StreamPosition ours) {}
+  public record Promotion(StreamPosition theirs, StreamPosition ours) {
+    /** Whether the former primary is fenced, and has nothing that the promoted cluster lacked. */
+    public boolean hasAllOf(Site former, long itsLastDelta) {
+      return former.fence != null
+          && theirs.covers(former.fence.end)
+          && theirs.delta() == itsLastDelta;
+    }
+  }
 
   public static Site following(Upstream upstream) {
     return new Site(upstream, null, null);
@@ -86,6 +109,13 @@ public record Site(
 
   public boolean takesWrites() {
     return upstream == null && fence == null;
+  }
+
+  /** Whether no other site can have a delta, committed by this time, that this cluster lacks. */
+  public boolean isCompleteAt(Instant time) {
+    return upstream != null
+        ? !time.isAfter(upstream.completeUntil)
+        : fence == null || !time.isAfter(fence.end.stampedAt());
   }
 
   /** As {@code sys.replication} shows it. */

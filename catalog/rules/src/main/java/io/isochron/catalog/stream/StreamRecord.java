@@ -1,6 +1,7 @@
 package io.isochron.catalog.stream;
 
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.catalog.state.Sequences;
 import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.state.Table;
@@ -50,9 +51,13 @@ public sealed interface StreamRecord {
    * @param head where the source stood, which may be beyond the batches so far
    * @param counters those of the sequences, by id
    * @param floors by table, for those that have one
+   * @param consumers those of tables; one of the whole cluster belongs to its site
    */
   record Checkpoint(
-      StreamPosition head, Map<Integer, Sequences.Counter> counters, Map<Integer, Long> floors)
+      StreamPosition head,
+      Map<Integer, Sequences.Counter> counters,
+      Map<Integer, Long> floors,
+      List<NamedConsumer> consumers)
       implements StreamRecord {
     public static Checkpoint of(CatalogState state) {
       Map<Integer, Long> floors = new TreeMap<>();
@@ -61,13 +66,18 @@ public sealed interface StreamRecord {
           floors.put(table.id(), table.floor());
         }
       }
-      return new Checkpoint(StreamPosition.of(state), state.sequences().counters(), floors);
+      return new Checkpoint(
+          StreamPosition.of(state),
+          state.sequences().counters(),
+          floors,
+          state.consumers().values().stream().filter(it -> !it.isOfCluster()).toList());
     }
 
     /** Without what a state has already. */
     public Checkpoint newTo(CatalogState state) {
       Checkpoint known = of(state);
-      return new Checkpoint(head, without(counters, known.counters), without(floors, known.floors));
+      return new Checkpoint(
+          head, without(counters, known.counters), without(floors, known.floors), consumers);
     }
 
     private static <V> Map<Integer, V> without(Map<Integer, V> all, Map<Integer, V> known) {

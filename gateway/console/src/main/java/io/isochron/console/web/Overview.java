@@ -25,6 +25,9 @@ final class Overview {
               "nodes",
               "SELECT name, role, address, state, is_leader, machine, trouble FROM sys.nodes ORDER BY name"),
           new Query(
+              "replication",
+              "SELECT role, last_delta, primary_delta, lag_seconds, trouble FROM sys.replication"),
+          new Query(
               "domains",
               "SELECT kind, name, bytes, could_lose, could_heal, trouble FROM sys.failure_domains ORDER BY bytes DESC, name"),
           new Query(

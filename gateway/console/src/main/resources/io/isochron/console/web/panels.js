@@ -5,6 +5,7 @@ import {bytes, clock, count, list, span, whole} from './words.js';
 
 /** Copies are always a moment behind a busy writer, which is no news. */
 const NOTABLE_LAG_MS = 2000;
+const NOTABLE_STANDBY_LAG_S = 10;
 
 const text = value => titled(el('td', 'name', value ?? ''), value ?? '');
 const number = value => el('td', 'number', value == null ? '' : whole(value));
@@ -39,6 +40,15 @@ function headline({nodes, tables}, copies) {
   return ['current', 'Every node is up, and every engine is keeping up'];
 }
 
+/** A cluster that is not the primary says so before all else. */
+function withRole([site], [className, words]) {
+  if (site.role === 'primary') return [className, words];
+  if (site.role === 'fenced') return ['fenced', `Read-only, since its standby was promoted. ${words}`];
+  const lag = `Standby, ${span(site.lag_seconds * 1000)} behind its primary`;
+  if (site.trouble) return ['down', `${lag}, and not following: ${site.trouble}`];
+  return [className === 'current' && site.lag_seconds > NOTABLE_STANDBY_LAG_S ? 'lagging' : className, `${lag}. ${words}`];
+}
+
 function nodeChip(node) {
   const remark = node.state === 'up' ? node.is_leader && 'leader' : node.state.replace('_', ' ');
   return titled(
@@ -67,7 +77,7 @@ function outlook(domain) {
 
 export function updatePanels(overview, copies) {
   const {deltas, writes, consumers, nodes, domains, disks, session: [session]} = overview;
-  setHeadline(...headline(overview, copies));
+  setHeadline(...withRole(overview.replication, headline(overview, copies)));
   show(byId('latest'), `Delta ${whole(session.delta)}`);
   show(byId('user'), session.user_name);
 

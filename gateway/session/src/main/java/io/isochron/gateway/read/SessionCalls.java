@@ -133,7 +133,7 @@ final class SessionCalls {
       case PG_CANCEL_BACKEND -> interrupt((int) number(in, 0, row), false);
       case PG_TERMINATE_BACKEND -> interrupt((int) number(in, 0, row), true);
       case PG_BLOCKING_PIDS -> Cells.array(activity().blockers((int) number(in, 0, row)).stream());
-      case PG_IS_IN_RECOVERY -> false;
+      case PG_IS_IN_RECOVERY -> session.settings().isInHotStandby();
       case PG_SLEEP -> sleep(Double.longBitsToDouble(number(in, 0, row)));
       case PG_ADVISORY_UNLOCK_ALL -> {
         session.advisoryLocks().unlockAll();

@@ -646,6 +646,10 @@ public final class Snapshot implements Tables {
     if (!time.isBefore(state().stampedAt())) {
       throw SqlState.INVALID_PARAMETER.error("cannot read at " + time + ", which is in the future");
     }
+    if (!state().site().isCompleteAt(time)) {
+      var _ = delta(); // The statement's own delta must not move with the state.
+      catalog = session.definitions().over(Replication.awaitCompleteAt(time, cluster, settings));
+    }
     state().gaps().requireKnownAt(time);
     return cluster.catalog().deltaAt(time, cluster.deadline(settings));
   }

@@ -148,6 +148,16 @@ enum SysView {
       BOOLEAN,
       TIMESTAMPTZ),
   GRANTS("object_type object_name user_name privilege dropped_by", TEXT, TEXT, TEXT, TEXT, BIGINT),
+  REPLICATION(
+      "role cluster_id primary_id last_delta primary_delta complete_until lag_seconds trouble",
+      TEXT,
+      TEXT,
+      TEXT,
+      BIGINT,
+      BIGINT,
+      TIMESTAMPTZ,
+      DataType.DOUBLE,
+      TEXT),
   FAILURE_DOMAINS(
       "kind name nodes bytes could_lose could_heal trouble",
       TEXT,
@@ -212,6 +222,7 @@ enum SysView {
           case TABLES, COLD_FILES, TAGS, USERS, GRANTS -> snapshot.state();
           case WRITES,
               CONSUMERS,
+              REPLICATION,
               TRAFFIC,
               NODES,
               DISKS,
@@ -266,6 +277,8 @@ enum SysView {
                   .map(tag -> row(tag, state, rights)));
       case CONSUMERS -> cursor(ConsumerRows.of(state, rights));
       case USERS -> cursor(new AccessRows(state, rights).users());
+      case REPLICATION ->
+          cursor(Stream.of(Replication.row(state, cluster.scheduler().now(), rights)));
       case GRANTS -> cursor(new AccessRows(state, rights).grants());
       case TRAFFIC -> cursor(cluster.traffic().ofAllGateways(state).stream().map(SysView::row));
       case FAILURE_DOMAINS ->

@@ -8,6 +8,7 @@ import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.User;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The user who logged in, as opposed to any later one of the same name. Thread-safe. */
@@ -17,20 +18,25 @@ public final class Identity {
 
   private final User user;
   private final String role;
+
+  /** The index of a state in which this login found the cluster taking writes, or 0. */
+  private final AtomicLong metPrimaryAt;
+
   private @Nullable Allowed last;
 
   public Identity(User user) {
-    this(user, user.name());
+    this(user, user.name(), new AtomicLong());
   }
 
-  private Identity(User user, String role) {
+  private Identity(User user, String role, AtomicLong metPrimaryAt) {
+    this.metPrimaryAt = metPrimaryAt;
     this.user = user;
     this.role = role;
   }
 
   /** The same user after SET ROLE. */
   Identity as(String otherRole) {
-    return new Identity(user, otherRole);
+    return new Identity(user, otherRole, metPrimaryAt);
   }
 
   /** That of the role whose rights count. */
@@ -54,10 +60,27 @@ public final class Identity {
         "terminating connection because user \"%s\" has been dropped".formatted(user.name()));
   }
 
+  /** Notes that the client has been told that this cluster is the primary. */
+  void meetPrimary(CatalogState state) {
+    metPrimaryAt.set(state.index());
+  }
+
+  /** Why the connection must end, if it must. A fenced primary's latest delta is no longer that. */
+  public @Nullable IsochronException endingIn(CatalogState state) {
+    if (!state.site().takesWrites()
+        && metPrimaryAt.get() != 0
+        && metPrimaryAt.get() < state.index()) {
+      return SqlState.TERMINATED.error(
+          "terminating connection because this cluster is no longer the primary; connect to the promoted one");
+    }
+    return existsIn(state.access()) ? null : dropped();
+  }
+
   /** The user's rights, or an error if they have been dropped or have lost their role. */
   public Rights rights(CatalogState state) {
-    if (!existsIn(state.access())) {
-      throw dropped();
+    IsochronException ending = endingIn(state);
+    if (ending != null) {
+      throw ending;
     }
     if (!mayTakeRole(state)) {
       throw SqlState.NOT_PERMITTED.error(
@@ -70,6 +93,9 @@ public final class Identity {
   /** For point reads, to which it costs two comparisons for as long as no right changes. */
   @SuppressWarnings("ReferenceEquality") // States share the one object until a right changes.
   public boolean mayRead(CatalogState state, int table) {
+    if (!state.site().takesWrites() && endingIn(state) != null) {
+      return false;
+    }
     Allowed known = last;
     if (known != null && known.access == state.access() && known.table == table) {
       return true;

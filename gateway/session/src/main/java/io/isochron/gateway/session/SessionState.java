@@ -86,6 +86,14 @@ public final class SessionState {
             this::hasFixedMode);
     watchdog = new Watchdog(cluster, client);
     definitions = new OwnDefinitions(this);
+    showRole(cluster.catalog().state());
+  }
+
+  private void showRole(CatalogState state) {
+    if (state.site().takesWrites()) {
+      login.meetPrimary(state);
+    }
+    settings.setInHotStandby(!state.site().takesWrites());
   }
 
   /** A role is left out if the user may not take it. */
@@ -205,6 +213,9 @@ public final class SessionState {
   }
 
   public Cancellation startStatement() {
+    if (settings().isInHotStandby()) {
+      showRole(cluster.catalog().state());
+    }
     if (transaction != null) {
       transaction.beginsStatement(user());
     }

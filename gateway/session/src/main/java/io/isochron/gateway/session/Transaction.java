@@ -411,6 +411,10 @@ public final class Transaction {
 
   /** Refuses unless the settings allow changes. */
   public static void requireWritable(Settings settings) {
+    if (settings.isInHotStandby()) {
+      throw SqlState.READ_ONLY.error(
+          "cannot write in a read-only transaction: this cluster is not the primary; see sys.replication");
+    }
     if (settings.isReadOnly()) {
       throw SqlState.READ_ONLY.error("cannot write in a read-only transaction");
     }

@@ -71,6 +71,16 @@ public final class SessionSettings {
     return tried.get(setting);
   }
 
+  /** No rollback or RESET undoes this. */
+  public void setInHotStandby(boolean is) {
+    if (current.isInHotStandby() != is) {
+      atConnect = atConnect.inHotStandby(is);
+      afterRollback = afterRollback.inHotStandby(is);
+      afterCommit = afterCommit.inHotStandby(is);
+      current = current.inHotStandby(is);
+    }
+  }
+
   public Settings current() {
     return current;
   }
@@ -103,6 +113,11 @@ public final class SessionSettings {
                 ? keepingMode(current)
                 : current)
             .with(setting, given);
+    if (setting == Setting.READ_ONLY
+        && next.isInHotStandby()
+        && !next.inHotStandby(false).isReadOnly()) {
+      throw SqlState.NOT_SUPPORTED.error("cannot set transaction read-write mode during recovery");
+    }
     if (current.isReadOnly() && !next.isReadOnly() && hasFixedMode.getAsBoolean()) {
       throw SqlState.ACTIVE_TRANSACTION.error(
           "transaction read-write mode must be set before any query or savepoint");

@@ -31,6 +31,7 @@ public final class Settings {
   private final Duration idleTimeout;
   private final Duration lockTimeout;
   private final ZoneId zone;
+  private final boolean isInHotStandby;
   private final @Nullable String role;
   private final List<String> searchPath;
 
@@ -41,6 +42,7 @@ public final class Settings {
     delta = number(Setting.DELTA);
     write = number(Setting.WRITE);
     role = ifSet(Setting.ROLE);
+    isInHotStandby = ifSet(Setting.IN_HOT_STANDBY) != null;
     readOptions = new ReadOptions(ifSet(Setting.ENGINE), span(Setting.MAX_WAIT));
     statementTimeout = span(Setting.STATEMENT_TIMEOUT);
     idleTimeout = span(Setting.IDLE_IN_TRANSACTION);
@@ -92,7 +94,8 @@ public final class Settings {
   }
 
   public String get(Setting setting) {
-    String value = changed.get(setting);
+    boolean isForced = setting == Setting.READ_ONLY && changed.containsKey(Setting.IN_HOT_STANDBY);
+    String value = isForced ? "on" : changed.get(setting);
     if (value != null) {
       return value;
     }
@@ -177,6 +180,17 @@ public final class Settings {
   /** Whether a query sees its own transaction's changes, where by default it is refused. */
   public boolean seesOwnChanges() {
     return ifSet(Setting.OWN_CHANGES) != null;
+  }
+
+  /** Whether the cluster takes no writes, which makes every transaction read-only. */
+  public boolean isInHotStandby() {
+    return isInHotStandby;
+  }
+
+  Settings inHotStandby(boolean is) {
+    Map<Setting, String> next = new EnumMap<>(changed);
+    next.compute(Setting.IN_HOT_STANDBY, (_, _) -> is ? "on" : null);
+    return new Settings(next, custom);
   }
 
   public boolean isReadOnly() {

@@ -1,7 +1,9 @@
 package io.isochron.gateway.users;
 
+import static java.util.Objects.requireNonNull;
+
 import io.isochron.catalog.Catalog;
-import io.isochron.catalog.state.Access;
+import io.isochron.catalog.state.CatalogState;
 import io.isochron.core.run.Scheduler;
 import io.isochron.gateway.session.Identity;
 import io.isochron.pgwire.Client;
@@ -10,8 +12,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Closes the connections of dropped users. Their statements are refused at once without this, but
- * an idle connection would keep its seat. Thread-safe.
+ * Closes the connections of dropped users, and those that a fence has outdated. Their statements
+ * are refused at once without this, but an idle connection would keep its seat. Thread-safe.
  */
 public final class Evictions {
   private static final Duration INTERVAL = Duration.ofMillis(500);
@@ -44,11 +46,11 @@ public final class Evictions {
   }
 
   private synchronized void sweep() {
-    Access access = catalog.state().access();
+    CatalogState state = catalog.state();
     connected.entrySet().stream()
-        .filter(it -> !it.getValue().existsIn(access))
+        .filter(it -> it.getValue().endingIn(state) != null)
         .toList()
-        .forEach(it -> it.getKey().terminate(it.getValue().dropped()));
+        .forEach(it -> it.getKey().terminate(requireNonNull(it.getValue().endingIn(state))));
     sweepDue = false;
     sweepSoon();
   }

@@ -170,7 +170,7 @@ public final class LocalCluster {
    * Returns how many do, which leaves out any that has yet to be let in.
    */
   public long up() {
-    if (Files.exists(restoring()) && Files.exists(unformed())) {
+    if (isBeingRestored()) {
       if (!wasFormedByRestore()) {
         throw SqlState.BAD_CONFIGURATION.error(
             "the restore into " + folder + " did not finish; run it again, or delete the folder");
@@ -247,6 +247,23 @@ public final class LocalCluster {
     }
     markRestored();
     serve();
+  }
+
+  public boolean isFormed() {
+    return !Files.exists(unformed());
+  }
+
+  public boolean isBeingRestored() {
+    return Files.exists(restoring()) && Files.exists(unformed());
+  }
+
+  /** Stops the cluster and deletes its data. From the first step on, only a restore can form it. */
+  public void clearForRestore() {
+    new Formation(file).end();
+    TextFiles.write(restoring(), "A restore into this cluster has yet to finish.\n");
+    TextFiles.write(unformed(), "This cluster has yet to be bootstrapped.\n");
+    down();
+    config().names().forEach(node -> TextFiles.deleteTree(dataFolder(node)));
   }
 
   private void requireRestorable() {

@@ -1,0 +1,225 @@
+package io.isochron.backup.standby;
+
+import io.isochron.backup.stream.DeltaReader;
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.ConsumerChange;
+import io.isochron.catalog.SiteCommand;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Site;
+import io.isochron.catalog.state.StreamPosition;
+import io.isochron.catalog.state.User;
+import io.isochron.catalog.stream.StreamMethods.Page;
+import io.isochron.catalog.wire.CatalogMethods;
+import io.isochron.client.OperatorMethods;
+import io.isochron.config.Secrets;
+import io.isochron.coordinator.write.Replayer;
+import io.isochron.coordinator.write.Writes;
+import io.isochron.core.error.Failure;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Backoff;
+import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.RetryingTask;
+import io.isochron.core.run.Scheduler;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a standby up with its primary. Every gateway has one, and the first that is up by name does
+ * the work. Two may overlap, since the catalog takes each commit only at its own place.
+ */
+public final class Follower {
+  private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
+
+  /** Gathers small commits, so that a busy primary answers few requests. */
+  private static final Duration BETWEEN_PAGES = Duration.ofMillis(20);
+
+  /**
+   * Each is an entry in the primary's log, and its stamp shows the standby that nothing is missing.
+   */
+  private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(1);
+
+  private static final Duration BETWEEN_CHECKPOINTS = Duration.ofMillis(250);
+  private static final Duration REPORT_ANSWER = Duration.ofSeconds(3);
+  private static final Duration ROWS_PATIENCE = Duration.ofSeconds(3);
+
+  /** An election on either side is no trouble to tell of. */
+  private static final Duration GRACE = Duration.ofSeconds(3);
+
+  private final Catalog catalog;
+  private final Scheduler scheduler;
+  private final Secrets secrets;
+  private final Writes writes;
+
+  private Follower(Catalog catalog, Scheduler scheduler, Secrets secrets, Writes writes) {
+    this.catalog = catalog;
+    this.scheduler = scheduler;
+    this.secrets = secrets;
+    this.writes = writes;
+  }
+
+  public static void start(Catalog catalog, Scheduler scheduler, Secrets secrets, Writes writes) {
+    Follower follower = new Follower(catalog, scheduler.forRequests(), secrets, writes);
+    RetryingTask.repeat(
+        scheduler, "following the primary", BETWEEN_LOOKS, follower::followIfChosen);
+  }
+
+  /** What to follow, if it is this gateway's turn. */
+  private Site.@Nullable Upstream duty() {
+    CatalogState state = catalog.state();
+    Site.Upstream upstream = state.site().upstream();
+    String self = catalog.boot().node();
+    return upstream == null
+            || upstream.link().length == 0
+            || !state.nodes().values().stream()
+                .filter(node -> node.role().equals(Node.GATEWAY) && node.up())
+                .map(Node::name)
+                .min(Comparator.naturalOrder())
+                .orElse(self)
+                .equals(self)
+        ? null
+        : upstream;
+  }
+
+  private void followIfChosen() {
+    Site.Upstream first = duty();
+    if (first == null) {
+      return;
+    }
+    try (Session session = new Session(PrimaryLink.decrypt(first.link(), secrets))) {
+      LOG.info(
+          "Following cluster {} from delta {}",
+          first.position().cluster(),
+          first.position().delta());
+      for (Site.Upstream now = first;
+          now != null && Arrays.equals(now.link(), first.link());
+          now = duty()) {
+        session.tryStep(now);
+      }
+    } catch (IsochronException e) {
+      tell(first, 0, e);
+      throw e;
+    }
+  }
+
+  /** Puts a reason for not following into the standby's catalog, unless it has one like it. */
+  private void tell(Site.Upstream upstream, long latestDelta, IsochronException reason) {
+    Failure known = upstream.trouble();
+    boolean isNews = known == null || known.state() != reason.state() && !upstream.needsSnapshot();
+    if (!isNews && latestDelta <= upstream.latestDelta()) {
+      return;
+    }
+    Failure told = known == null || isNews ? Failure.of(reason) : known;
+    try {
+      submit(new SiteCommand.ReportTrouble(upstream.position(), latestDelta, told));
+    } catch (IsochronException e) {
+      LOG.debug("The catalog does not take the reason for not following: {}", e.getMessage());
+    }
+  }
+
+  private void submit(SiteCommand command) {
+    catalog.submit(new Command.OfSite(command), scheduler.deadline(GRACE));
+  }
+
+  /** One gateway's turn, over one link. */
+  private final class Session implements AutoCloseable {
+    private final PrimaryLink link;
+    private final PrimaryConnection primary;
+    private final DeltaReader reader;
+    private final Replayer replayer = new Replayer(writes);
+    private Backoff pauses = newPauses();
+    private Deadline troubleDue = scheduler.deadline(GRACE);
+    private Deadline reportDue = scheduler.deadline(Duration.ZERO);
+    private Deadline checkpointDue = scheduler.deadline(Duration.ZERO);
+    private CompletableFuture<?> report = CompletableFuture.completedFuture(Done.DONE);
+    private Instant checkpointed = Instant.EPOCH;
+    private long reportedDelta = -1;
+    private long latestDelta;
+
+    Session(PrimaryLink link) {
+      this.link = link;
+      primary = new PrimaryConnection(link, scheduler);
+      reader = new DeltaReader(primary.network()::enter, scheduler, link.members());
+    }
+
+    private static Backoff newPauses() {
+      return new Backoff(Duration.ofMillis(10), Duration.ofSeconds(1));
+    }
+
+    void tryStep(Site.Upstream upstream) {
+      try {
+        var _ = scheduler.contain(Futures.asSupplier(() -> step(upstream)));
+        troubleDue = scheduler.deadline(GRACE);
+        pauses = newPauses();
+      } catch (IsochronException e) {
+        LOG.debug(
+            "Following failed after delta {}: {}", upstream.position().delta(), e.getMessage());
+        replayer.close();
+        if (troubleDue.hasPassed() || e.state() == SqlState.HISTORY_GONE) {
+          tell(upstream, latestDelta, e);
+        }
+        scheduler.sleep(pauses.next());
+      }
+    }
+
+    private void step(Site.Upstream upstream) {
+      Deadline nextPage = scheduler.deadline(BETWEEN_PAGES);
+      reportIfDue(upstream.position().delta());
+      Page page = reader.next(upstream.position(), true);
+      StreamPosition head = page.checkpoint().head();
+      latestDelta = head.delta();
+      var _ = reader.read(page, upstream.position(), replayer, ROWS_PATIENCE);
+      if (head.stampedAt().isAfter(checkpointed) && checkpointDue.hasPassed()) {
+        replayer.accept(page.checkpoint());
+        checkpointed = head.stampedAt();
+        checkpointDue = scheduler.deadline(BETWEEN_CHECKPOINTS);
+        List<String> members = CatalogMethods.Members.among(page.nodes()).addresses();
+        if (!link.members().containsAll(members)
+            && head.stampedAt().isAfter(upstream.completeUntil())) {
+          submit(
+              new SiteCommand.Relink(head.cluster(), link.withMembers(members).encrypt(secrets)));
+        }
+      }
+      scheduler.sleep(nextPage.remaining());
+    }
+
+    /** A member that cannot pass a report on is cut off from its leader, and so has no news. */
+    private void reportIfDue(long delta) {
+      if (!report.isDone() || !reportDue.hasPassed()) {
+        return;
+      }
+      Command command = new Command.Tick();
+      if (report.isCompletedExceptionally()) {
+        reader.askAnother();
+        reportedDelta = -1;
+      } else if (delta != reportedDelta) {
+        command =
+            new Command.ChangeConsumer(
+                link.consumer(), User.ADMIN, new ConsumerChange.Advance(delta));
+        reportedDelta = delta;
+      }
+      report =
+          primary.network().call(reader.member(), OperatorMethods.SUBMIT, command, REPORT_ANSWER);
+      reportDue = scheduler.deadline(BETWEEN_REPORTS);
+    }
+
+    @Override
+    public void close() {
+      replayer.close();
+      primary.close();
+    }
+  }
+}

@@ -1,0 +1,233 @@
+package io.isochron.backup.standby;
+
+import static java.util.Objects.requireNonNull;
+
+import io.isochron.catalog.Command;
+import io.isochron.catalog.ConsumerChange;
+import io.isochron.catalog.SiteCommand;
+import io.isochron.catalog.SiteCommand.Promote;
+import io.isochron.catalog.state.DeltaGaps;
+import io.isochron.catalog.state.Site;
+import io.isochron.catalog.state.StreamPosition;
+import io.isochron.catalog.state.User;
+import io.isochron.client.Operator;
+import io.isochron.client.OperatorMethods;
+import io.isochron.client.OperatorMethods.SiteReport;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Deadline;
+import io.isochron.core.run.Done;
+import io.isochron.core.run.Scheduler;
+import io.isochron.rpc.Method;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes a standby take writes: first a plan that says what could be lost, and then the deed. */
+public final class Promotion {
+  private static final Logger LOG = LoggerFactory.getLogger(Promotion.class);
+
+  /** A primary that has not answered for so long counts as out of reach. */
+  private static final Duration REACH = Duration.ofSeconds(8);
+
+  /** How long a standby may go without progress before the wait for it is given up. */
+  private static final Duration STALL = Duration.ofMinutes(10);
+
+  private final Operator standby;
+  private final UUID id;
+  private final Site.Upstream upstream;
+  private final PrimaryLink link;
+
+  /** Null if the primary is out of reach. */
+  private @Nullable SiteReport primary;
+
+  private String silence = "";
+
+  /** Works out a plan, and changes nothing. Empty if the cluster has been promoted already. */
+  public static Optional<Promotion> plan(Operator standby) {
+    SiteReport own = standby.ask(OperatorMethods.SITE, Done.DONE);
+    Site.Upstream upstream = own.site().upstream();
+    if (own.site().takesWrites() && own.site().promotion() != null) {
+      return Optional.empty();
+    } else if (upstream == null) {
+      throw SqlState.WRONG_OBJECT_TYPE.error(
+          own.site().takesWrites()
+              ? "this cluster is not a standby; it takes writes already"
+              : "this cluster has been fenced; make it a standby of its successor with `isochron standby`, and promote it then");
+    } else if (upstream.link().length == 0) {
+      throw SqlState.WRONG_OBJECT_TYPE.error(
+          "the restore into this cluster did not finish; run it again");
+    }
+    return Optional.of(new Promotion(standby, own.head().cluster(), upstream));
+  }
+
+  private Promotion(Operator standby, UUID id, Site.Upstream upstream) {
+    this.standby = standby;
+    this.id = id;
+    this.upstream = upstream;
+    link = PrimaryLink.decrypt(upstream.link(), standby.file().secrets());
+    try {
+      SiteReport found = askPrimary(OperatorMethods.SITE, Done.DONE);
+      boolean isOwn = found.head().cluster().equals(upstream.position().cluster());
+      primary = isOwn ? found : null;
+      silence = "another cluster answers at its addresses";
+    } catch (IsochronException e) {
+      silence = e.getMessage();
+    }
+  }
+
+  private <Q, R> R askPrimary(Method<Q, R> method, Q request) {
+    Deadline deadline = standby.scheduler().deadline(REACH);
+    try (PrimaryConnection connection = new PrimaryConnection(link, standby.scheduler())) {
+      while (true) {
+        try {
+          return connection.askAll(method, request, REACH);
+        } catch (IsochronException e) {
+          if (deadline.hasPassed()) {
+            throw e;
+          }
+          standby.scheduler().sleep(Duration.ofMillis(200));
+        }
+      }
+    }
+  }
+
+  /** Whether the primary has made way for some other cluster, which may be taking writes. */
+  public boolean hasRival() {
+    if (primary == null || primary.site().takesWrites()) {
+      return false;
+    }
+    Site.Fence fence = primary.site().fence();
+    return fence == null || !fence.successor().equals(id);
+  }
+
+  private boolean losesNothing() {
+    return primary != null && !hasRival() && !upstream.needsSnapshot();
+  }
+
+  /** Why the primary is out of reach, if it is. The words may differ from one try to the next. */
+  public Optional<String> silence() {
+    return primary == null ? Optional.of(silence) : Optional.empty();
+  }
+
+  /** What will happen, and what could be lost. It stays the same for as long as that does. */
+  public String describe() {
+    UUID old = upstream.position().cluster();
+    if (losesNothing()) {
+      return "The primary, cluster %s, answers. It will be fenced: it rolls its open writes back and takes no more.\nThis cluster then gets all its deltas and takes over. Nothing is lost."
+          .formatted(old);
+    }
+    String situation =
+        primary == null
+            ? "cannot be reached, and so cannot be fenced. If it still runs, it goes on taking writes, so keep clients away from it."
+            : hasRival()
+                ? "has already made way for another cluster. If that one still runs, there will be two that take writes."
+                : "will be fenced, but this standby can no longer catch up with it. To lose nothing, run `isochron standby` again first.";
+    long latest =
+        Math.max(upstream.latestDelta(), hasRival() ? requireNonNull(primary).head().delta() : 0);
+    long own = upstream.position().delta();
+    return "The primary, cluster %s, %s\nThis cluster has every delta up to %d, and all that had committed by %s. Whatever committed later is lost%s.\nDelta numbers and sequences will jump, so that none is used twice."
+        .formatted(
+            old,
+            situation,
+            own,
+            upstream.completeUntil(),
+            latest > own ? ", and the primary is known to have reached delta " + latest : "");
+  }
+
+  /**
+   * Carries the plan out, and returns the latest delta once every gateway that is up takes writes.
+   */
+  public long carryOut() {
+    if (primary != null && !hasRival()) {
+      StreamPosition end = fence();
+      if (losesNothing()) {
+        awaitStandby(end);
+      }
+      dropConsumer();
+    }
+    Scheduler scheduler = standby.scheduler();
+    // A jump by the clock alone could land among the numbers of a primary that has lately jumped
+    // too.
+    long next =
+        DeltaGaps.nextNumber(
+            Math.max(upstream.latestDelta(), primary == null ? 0 : primary.head().delta()),
+            Instant.MAX,
+            scheduler.now(),
+            scheduler.random());
+    Promote promote =
+        new Promote(losesNothing() ? Promote.Kind.SWITCHOVER : Promote.Kind.FAILOVER, next);
+    try {
+      standby.ask(OperatorMethods.SUBMIT, new Command.OfSite(promote));
+    } catch (IsochronException e) {
+      // A request whose answer was lost is sent again, and then finds no standby.
+      if (!standby.ask(OperatorMethods.SITE, Done.DONE).site().takesWrites()) {
+        throw e;
+      }
+    }
+    return Standby.informGateways(standby).head().delta();
+  }
+
+  private StreamPosition fence() {
+    try {
+      askPrimary(OperatorMethods.SUBMIT, new Command.OfSite(new SiteCommand.Fence(id)));
+      return requireNonNull(askPrimary(OperatorMethods.SITE, Done.DONE).site().fence()).end();
+    } catch (IsochronException e) {
+      throw unfinished("may be fenced, but has stopped answering", e.getMessage());
+    }
+  }
+
+  private void dropConsumer() {
+    Command drop =
+        new Command.ChangeConsumer(link.consumer(), User.ADMIN, new ConsumerChange.Drop());
+    try (PrimaryConnection connection = new PrimaryConnection(link, standby.scheduler())) {
+      connection.askAll(OperatorMethods.SUBMIT, drop, Duration.ofSeconds(1));
+    } catch (IsochronException e) {
+      LOG.debug("The consumer {} is left to expire: {}", link.consumer(), e.getMessage());
+    }
+  }
+
+  /** Waits for a checkpoint from after the fence, which has the sequences' last counters too. */
+  private void awaitStandby(StreamPosition end) {
+    StreamPosition reached = upstream.position();
+    Deadline stalled = standby.scheduler().deadline(STALL);
+    Deadline troubled = standby.scheduler().deadline(REACH);
+    while (true) {
+      Site.Upstream now = standby.ask(OperatorMethods.SITE, Done.DONE).site().upstream();
+      if (now == null
+          || now.position().covers(end) && !now.completeUntil().isBefore(end.stampedAt())) {
+        return;
+      }
+      if (!reached.covers(now.position())) {
+        reached = now.position();
+        stalled = standby.scheduler().deadline(STALL);
+      }
+      if (now.trouble() == null) {
+        troubled = standby.scheduler().deadline(REACH);
+      }
+      if (stalled.hasPassed() || troubled.hasPassed()) {
+        throw unfinished(
+            "is fenced at delta %d, but this standby is stuck at delta %d"
+                .formatted(end.delta(), reached.delta()),
+            now.trouble() == null ? "see its gateways" : now.trouble().message());
+      }
+      standby
+          .progress()
+          .offer(
+              () ->
+                  "the primary is fenced at delta %d, and this cluster is at %d"
+                      .formatted(end.delta(), now.position().delta()));
+      Operator.pause();
+    }
+  }
+
+  private static IsochronException unfinished(String situation, String cause) {
+    return SqlState.UNAVAILABLE.error(
+        "the primary %s (%s). This cluster is still a standby; run the command again"
+            .formatted(situation, cause));
+  }
+}

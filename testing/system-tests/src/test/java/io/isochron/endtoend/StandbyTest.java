@@ -1,0 +1,227 @@
+package io.isochron.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isochron.backup.Backup;
+import io.isochron.backup.BackupLocation;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.cli.cluster.LocalCluster;
+import io.isochron.config.ConfigFile;
+import java.lang.reflect.RecordComponent;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class StandbyTest extends OnTwoSites {
+  /** The parts of a catalog's state that describe one site. Any other must reach a standby. */
+  private static final Set<String> OF_ONE_SITE =
+      Set.of(
+          "index",
+          "clusterId",
+          "stampedAt",
+          "nodes",
+          "writes",
+          "stages",
+          "recoveries",
+          "decidedAt",
+          "coldClaims",
+          "backlog",
+          "audit",
+          "lineage",
+          "site",
+          "sessions",
+          "clocks",
+          "lastFence");
+
+  @Test
+  @Order(1)
+  void aStandbyHasEveryDeltaAndDefinition(@TempDir Path folder) throws Exception {
+    first.run(
+        "CREATE TABLE early (id INTEGER PRIMARY KEY, n INTEGER)",
+        "INSERT INTO early SELECT g, g FROM generate_series(1, 1000) g",
+        "CREATE USER ann PASSWORD 'a-long-password'");
+    assertThat(follow(cluster, standby).succeeded()).endsWith("delta 2");
+    try (Client copy = connect(standby)) {
+      // First while the stages are there, and then from the engines once they are gone.
+      changeEverything("live");
+      awaitLevel(first, copy);
+      link.cut();
+      changeEverything("late");
+      first.run("DROP TABLE late.doomed PURGE", "DROP TABLE live.doomed PURGE");
+      await(copy, "trouble IS NOT NULL AND lag_seconds > 2");
+      String meanwhile = first.rows("SELECT now()").getFirst();
+      copy.run("SET max_wait = '100ms'");
+      copy.refusal(
+          "55000", "SELECT * FROM early FOR SYSTEM_TIME AS OF TIMESTAMPTZ '" + meanwhile + "'");
+      copy.run("SET max_wait = '2min'");
+      awaitNoStages("row-1");
+      link.heal();
+      awaitLevel(first, copy);
+
+      List<String> queries =
+          new ArrayList<>(
+              List.of(
+                  "SELECT * FROM sys.deltas ORDER BY delta",
+                  "SELECT sum(n) FROM early FOR SYSTEM_TIME AS OF TIMESTAMPTZ '" + meanwhile + "'",
+                  "SELECT happened_at, latest_delta, user_name, kind, object, detail FROM sys.events WHERE kind <> 'restore' ORDER BY event"));
+      for (String schema : List.of("live", "late")) {
+        queries.add(
+            "SELECT sys_from, sys_to, * FROM %s.orders FOR SYSTEM_TIME ALL ORDER BY id, sys_from"
+                .formatted(schema));
+        queries.add("SELECT * FROM %s.moods ORDER BY 1".formatted(schema));
+        queries.add("SELECT * FROM %s.renamed ORDER BY 1".formatted(schema));
+      }
+      for (String row :
+          first.rows(
+              "SELECT delta, tables FROM sys.deltas WHERE tables IN ('live.orders', 'late.orders', 'early')")) {
+        String[] cells = row.split(",", -1);
+        queries.add(
+            "SELECT count(*), sum(id), sum(sys_from) FROM %s FOR SYSTEM_TIME AS OF DELTA %s"
+                .formatted(cells[1], cells[0]));
+      }
+      for (String query : queries) {
+        assertThat(copy.rowsOfEach(STANDBY_ENGINES, query))
+            .as(query)
+            .isNotEmpty()
+            .isEqualTo(first.rows(query));
+      }
+    }
+    assertSameDefinitions(
+        stateOf(cluster, folder.resolve("one")), stateOf(standby, folder.resolve("other")));
+  }
+
+  private void changeEverything(String schema) throws SQLException {
+    String script =
+        """
+        CREATE SCHEMA $; CREATE TYPE $.mood AS ENUM ('sad', 'glad');
+        CREATE TABLE $.orders (id SERIAL PRIMARY KEY, n INTEGER CHECK (n >= 0), m $.mood);
+        INSERT INTO $.orders (n, m) SELECT g, 'sad' FROM generate_series(1, 60000) g;
+        UPDATE $.orders SET n = 0 WHERE id = 7; DELETE FROM $.orders WHERE id = 8; DELETE FROM $.orders WHERE id = -1;
+        UPDATE $.orders SET m = 'glad' WHERE id = 7; DELETE FROM $.orders WHERE id > 3000;
+        BEGIN; SET LOCAL label = '$'; UPSERT INTO $.orders SELECT g, 1, 'glad' FROM generate_series(2000, 4000) g;
+        ALTER TABLE $.orders ADD COLUMN note TEXT DEFAULT 'old'; UPSERT INTO $.orders VALUES (2500, 2, NULL, 'new');
+        SAVEPOINT s; UPSERT INTO early SELECT g, -1 FROM generate_series(1, 90000) g; ROLLBACK TO s;
+        UPDATE early SET n = n + 1 WHERE id = 1; COMMIT;
+        ALTER TYPE $.mood ADD VALUE 'mad'; ALTER TABLE $.orders DROP COLUMN n; CREATE INDEX by_note ON $.orders (note);
+        CREATE VIEW $.moods AS SELECT m, count(*) AS n FROM $.orders GROUP BY m; CREATE TAG $ FOR TABLE $.orders;
+        CREATE USER $ PASSWORD 'x'; GRANT SELECT ON $.moods TO $; ALTER USER $ SET max_wait = '5s'; COMMENT ON TABLE $.orders IS 'all';
+        BEGIN; CREATE TABLE $.pairs (a INTEGER PRIMARY KEY, b INTEGER NOT NULL) WITH (shards = 2); INSERT INTO $.pairs VALUES (1, 2), (3, 4); COMMIT;
+        ALTER TABLE $.pairs ALTER COLUMN a TYPE TEXT; ALTER TABLE $.pairs RENAME TO renamed; INSERT INTO $.renamed VALUES ('x', 5);
+        CREATE TABLE $.doomed (a INTEGER PRIMARY KEY) WITH (shards = 1); INSERT INTO $.doomed VALUES (1); CREATE INDEX of_doomed ON $.doomed (a);
+        CREATE TABLE $.dropped (a INTEGER PRIMARY KEY) WITH (shards = 1); INSERT INTO $.dropped VALUES (1); TRUNCATE $.dropped; DROP TABLE $.dropped;
+        CREATE CONSUMER $ FOR TABLE $.orders; CREATE SEQUENCE $.tickets; SELECT nextval('$.tickets'); ALTER TABLE $.renamed SET (retain_history = '90 days')
+        """;
+    first.run(script.replace("$", schema).split(";", -1));
+    first.run("BEGIN");
+    for (int n = 0; n < 70; n++) {
+      first.run("CREATE VIEW %s.v%d AS SELECT '%s' AS t".formatted(schema, n, "x".repeat(200)));
+    }
+    first.run("COMMIT");
+  }
+
+  private static CatalogState stateOf(LocalCluster site, Path place) {
+    return Backup.take(ConfigFile.in(site.folder()), BackupLocation.of(place.toString(), Map.of()))
+        .state();
+  }
+
+  private static void assertSameDefinitions(CatalogState primary, CatalogState copy)
+      throws Exception {
+    for (RecordComponent part : CatalogState.class.getRecordComponents()) {
+      if (!OF_ONE_SITE.contains(part.getName())) {
+        assertThat(part.getAccessor().invoke(copy))
+            .as(part.getName())
+            .usingRecursiveComparison()
+            .ignoringFieldsMatchingRegexes("(.*\\.)?(copies|shards)", "standby_.*")
+            .ignoringCollectionOrder()
+            .isEqualTo(part.getAccessor().invoke(primary));
+      }
+    }
+  }
+
+  @Test
+  @Order(2)
+  void aStandbyIsReadOnlyAndClientsCanTell() throws Exception {
+    try (Client copy = connect(standby)) {
+      for (String write :
+          List.of(
+              "INSERT INTO early VALUES (0, 0)",
+              "CREATE TABLE t (a INTEGER PRIMARY KEY)",
+              "CREATE TAG t",
+              "DROP USER ann",
+              "SELECT nextval('live.tickets')",
+              "ALTER TABLE early TRUNCATE HISTORY BEFORE DELTA 2")) {
+        copy.refusal("25006", write);
+      }
+      copy.refusal("0A000", "BEGIN READ WRITE");
+      copy.run("ROLLBACK", "RESET ALL");
+      assertThat(
+              copy.rows(
+                  "SELECT pg_is_in_recovery(), current_setting('in_hot_standby'), current_setting('transaction_read_only')"))
+          .containsExactly("t,on,on");
+    }
+    assertThat(roleReached("primary", standby, cluster)).isEqualTo("primary");
+    assertThat(roleReached("secondary", cluster, standby)).isEqualTo("standby");
+    assertThat(isochron(standby, "status").succeeded()).contains("standby", "lag_seconds");
+    assertThat(isochron(cluster, "cluster", "promote", "--yes").failed()).contains("not a standby");
+    assertThat(follow(standby, cluster).failed()).contains("takes no writes");
+    assertThat(follow(cluster, cluster).failed()).contains("of its own");
+  }
+
+  private static String roleReached(String wanted, LocalCluster one, LocalCluster other)
+      throws SQLException {
+    String url =
+        "jdbc:postgresql://%s,%s/isochron?targetServerType=%s"
+            .formatted(
+                one.connection().gateways().getFirst(),
+                other.connection().gateways().getFirst(),
+                wanted);
+    try (Client client = new Client(DriverManager.getConnection(url, "ann", "a-long-password"))) {
+      return client.rows("SELECT role FROM sys.replication").getFirst();
+    }
+  }
+
+  @Test
+  @Order(3)
+  void retentionWaitsForAStandbyAndOnePassedByTruncationStartsAgain() throws Exception {
+    String all = "SELECT sys_from, * FROM early ORDER BY id";
+    try (Client copy = connect(standby)) {
+      first.run("ALTER TABLE early SET (retain_history = '1 deltas')");
+      link.cut();
+      long last = 0;
+      for (int round = 0; round < 5; round++) {
+        last = first.commit("UPDATE early SET n = n + 1 WHERE id < 100");
+      }
+      await(copy, "trouble IS NOT NULL");
+      link.heal();
+      while (copy.number("SELECT oldest_delta FROM sys.tables WHERE table_name = 'early'")
+          < last - 1) {
+        Thread.sleep(100);
+      }
+      assertThat(copy.rows(all)).isEqualTo(first.rows(all));
+
+      link.cut();
+      last =
+          first.commit(
+              "UPSERT INTO early SELECT g, 0 FROM generate_series(1, 90000) g",
+              "DELETE FROM early WHERE id > 10");
+      first.run("ALTER TABLE early TRUNCATE HISTORY BEFORE DELTA " + last);
+      awaitNoStages("row-1");
+      link.heal();
+      await(copy, "trouble LIKE '%new snapshot'");
+    }
+    assertThat(follow(cluster, standby).succeeded()).contains("starting from");
+    try (Client copy = connect(standby)) {
+      assertThat(copy.rowsOfEach(STANDBY_ENGINES, all)).hasSize(10).isEqualTo(first.rows(all));
+    }
+  }
+}
