@@ -28,7 +28,8 @@ public final class KeyCodec {
 
   public KeyCodec(List<DataType> types) {
     this.types = types;
-    widths = types.stream().mapToInt(KeyCodec::width).toArray();
+    widths = new int[types.size()];
+    Arrays.setAll(widths, i -> width(types.get(i)));
   }
 
   /** Shards keys by their first few columns. */

@@ -3,9 +3,11 @@ package io.isochron.core.schema;
 import io.isochron.core.batch.Sharding;
 import io.isochron.core.batch.Shards;
 import io.isochron.core.bytes.Since;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -139,7 +141,12 @@ public record Schema(
   }
 
   public Column column(int id) {
-    return columns.stream().filter(column -> column.id() == id).findFirst().orElseThrow();
+    for (Column column : columns) {
+      if (column.id() == id) {
+        return column;
+      }
+    }
+    throw new NoSuchElementException("no column has the id " + id);
   }
 
   public boolean isKey(Column column) {
@@ -147,7 +154,9 @@ public record Schema(
   }
 
   public List<Column> keyColumns() {
-    return keyIds.stream().map(this::column).toList();
+    Column[] key = new Column[keyIds.size()];
+    Arrays.setAll(key, i -> column(keyIds.get(i)));
+    return List.of(key);
   }
 
   /** The ids of the columns outside the key, ascending: those that batches carry as values. */

@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Small reads that the gateway answers by itself where it can. The caller has checked rights and
@@ -39,7 +40,14 @@ public final class CachedReads {
 
   private static final int KEYS_A_REFRESH = 128;
   private static final ReadOptions WITHOUT_WAITING = new ReadOptions(null, Duration.ZERO);
-  private static final int ROW_BYTES = 112;
+
+  /** The rows of a range or an index value, or null if a scan has to find them. */
+  private record Few(@Nullable List<KeyedRow> rows) {}
+
+  private static final RowCache.Kind<StoredRow> BY_KEY =
+      new RowCache.Kind<>(0, Codec.of(StoredRow.class), _ -> true);
+  private static final RowCache.Kind<Few> BY_RANGE =
+      new RowCache.Kind<>(1, Codec.of(Few.class), few -> few.rows != null);
   private static final Codec<Scan> SCAN = Codec.of(Scan.class);
 
   private final Reads reads;
@@ -48,8 +56,7 @@ public final class CachedReads {
   private final Scheduler scheduler;
   private final ChangedKeys changes = new ChangedKeys();
   private final LocalCopies local;
-  private final RowCache<StoredRow> byKey;
-  private final RowCache<Optional<List<KeyedRow>>> byRange;
+  private final RowCache cache;
   private final AtomicBoolean refreshDue = new AtomicBoolean();
   private volatile int newestTable;
 
@@ -60,10 +67,7 @@ public final class CachedReads {
     catalog = peers.catalog();
     scheduler = peers.scheduler();
     local = new LocalCopies(peers);
-    byKey =
-        new RowCache<>(
-            bytes / 3 * 2, row -> row.values().length, changes, peers, this::refreshSoon);
-    byRange = new RowCache<>(bytes / 3, CachedReads::weight, changes, peers, () -> {});
+    cache = new RowCache(bytes, changes, peers, this::refreshSoon);
   }
 
   /** As {@link Reads#lookup(Table, long, byte[], ReadOptions)}. */
@@ -81,7 +85,8 @@ public final class CachedReads {
         return completedFuture(row);
       }
     }
-    return byKey.get(
+    return cache.get(
+        BY_KEY,
         table,
         delta,
         key,
@@ -110,7 +115,16 @@ public final class CachedReads {
     }
     noteTable(table);
     int slot = ChangedKeys.slotOf(table, scan.keys());
-    return byRange.get(table, scan.last(), describe(scan, values, shards), shards, slot, fetch);
+    return cache
+        .get(
+            BY_RANGE,
+            table,
+            scan.last(),
+            describe(scan, values, shards),
+            shards,
+            slot,
+            () -> fetch.get().thenApply(rows -> new Few(rows.orElse(null))))
+        .thenApply(few -> Optional.ofNullable(few.rows));
   }
 
   /** Whenever a newer table is read, what is kept for the shards of purged ones goes. */
@@ -144,14 +158,8 @@ public final class CachedReads {
     return out.toArray();
   }
 
-  private static int weight(Optional<List<KeyedRow>> found) {
-    return found
-        .map(rows -> rows.stream().mapToInt(row -> ROW_BYTES + row.byteSize()).sum())
-        .orElse(RowCache.NOT_KEPT);
-  }
-
-  private void refreshSoon() {
-    if (!refreshDue.get() && refreshDue.compareAndSet(false, true)) {
+  private void refreshSoon(RowCache.Kind<?> outdated) {
+    if (outdated.equals(BY_KEY) && !refreshDue.get() && refreshDue.compareAndSet(false, true)) {
       scheduler.after(
           BEFORE_REFRESH,
           () ->
@@ -184,14 +192,14 @@ public final class CachedReads {
                 reads.lookup(table, shard, delta, keys, ReplyRoom.LIGHT, WITHOUT_WAITING, _ -> {}))
             .rows();
     for (int i = 0; i < rows.size(); i++) {
-      RowCache.Key key = new RowCache.Key(table.id(), keys.get(i));
-      byKey.put(key, table, delta, List.of(shard), ticket, rows.get(i));
+      cache.put(BY_KEY, keys.get(i), table, delta, List.of(shard), ticket, rows.get(i));
     }
   }
 
   private Map<CopyId, List<byte[]>> outdated(CatalogState state) {
     Map<CopyId, List<byte[]>> keys = new TreeMap<>();
-    byKey.forEachUsed(
+    cache.forEachUsed(
+        BY_KEY,
         (key, through) -> {
           Table table = state.tables().get(key.table());
           if (table == null) {

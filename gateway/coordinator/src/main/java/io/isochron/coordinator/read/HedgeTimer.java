@@ -51,22 +51,24 @@ final class HedgeTimer {
 
   /** Runs {@code hedge} if the reply to a lookup of so many keys is late. */
   void ifSlow(CompletableFuture<?> reply, int keys, Runnable hedge) {
+    int moreTurns = keys / KEYS_IN_TIME - 1;
+    Runnable whenLate =
+        moreTurns <= 0 ? hedge : () -> ifLaterStill(reply, slow().multipliedBy(moreTurns), hedge);
+    watch(new Watched(scheduler.nanoTime(), reply, whenLate), keys <= KEYS_IN_TIME);
+  }
+
+  /** Runs {@code hedge} unless a reply that is late comes within a further span. */
+  void ifLaterStill(CompletableFuture<?> reply, Duration span, Runnable hedge) {
     Watched watched = new Watched(scheduler.nanoTime(), reply, hedge);
-    if (keys > KEYS_IN_TIME) {
-      Scheduler.Timer timer =
-          scheduler.after(slow().multipliedBy(keys / KEYS_IN_TIME), watched::hedgeIfUnanswered);
-      Futures.always(reply, timer::cancel);
-    } else {
-      watch(watched);
-    }
+    Futures.always(reply, scheduler.after(span, watched::hedgeIfUnanswered)::cancel);
   }
 
   private Duration slow() {
     return Duration.ofNanos(USUAL_TIMES * usual.nanos());
   }
 
-  private synchronized void watch(Watched watched) {
-    if (++watches % SAMPLE_EVERY == 0) {
+  private synchronized void watch(Watched watched, boolean isUsual) {
+    if (isUsual && ++watches % SAMPLE_EVERY == 0) {
       Futures.when(watched.reply, _ -> usual.record(scheduler.nanoTime() - watched.sent), _ -> {});
     }
     dropAnswered();

@@ -5,7 +5,6 @@ import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.KeyedRow;
 import io.isochron.core.run.Done;
 import io.isochron.core.run.Futures;
-import io.isochron.core.run.Scheduler;
 import io.isochron.engine.Scan;
 import io.isochron.nodeapi.HealthCalls;
 import io.isochron.nodeapi.Peers;
@@ -30,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * many or a shard runs out of copies.
  */
 final class RangeLookup {
-  private static final Duration BEFORE_PING = Duration.ofMillis(100);
+  static final Duration BEFORE_PING = Duration.ofMillis(100);
+  private static final Duration SLOW_BY_INDEX = Duration.ofMillis(500);
   private static final Duration PING_TIMEOUT = Duration.ofMillis(600);
 
   /** One shard's part. Guarded by the lookup. */
@@ -130,28 +130,36 @@ final class RangeLookup {
             index == null
                 ? RangeCalls.TIMEOUT
                 : RangeCalls.TIMEOUT.plus(RangeCalls.APPLY_PATIENCE));
-    hedges.ifSlow(
-        reply,
-        numbers.length,
+    Runnable hedge =
         () -> {
           peers.suspect(node);
           askNext(shards);
-        });
-    RangeCalls.Found refusal =
-        new RangeCalls.Found(List.of(), Arrays.stream(numbers).boxed().toList(), false);
-    if (index != null) {
-      giveUpIfSilent(node, reply, refusal);
+        };
+    if (index == null) {
+      hedges.ifSlow(reply, numbers.length, hedge);
+    } else {
+      hedges.ifSlow(
+          reply,
+          1,
+          () -> {
+            giveUpIfSilent(node, reply, refusalOf(numbers));
+            hedges.ifLaterStill(reply, SLOW_BY_INDEX, hedge);
+          });
     }
     Futures.when(
         reply,
         found -> accept(node, shards, found),
         failure -> {
           if (Refusals.isRefusal(failure)) {
-            accept(node, shards, refusal);
+            accept(node, shards, refusalOf(numbers));
           } else {
             result.completeExceptionally(failure);
           }
         });
+  }
+
+  private static RangeCalls.Found refusalOf(int[] shards) {
+    return new RangeCalls.Found(List.of(), Arrays.stream(shards).boxed().toList(), false);
   }
 
   /**
@@ -160,20 +168,13 @@ final class RangeLookup {
    */
   private void giveUpIfSilent(
       Node node, CompletableFuture<RangeCalls.Found> reply, RangeCalls.Found refusal) {
-    Scheduler.Timer timer =
-        peers
-            .scheduler()
-            .after(
-                BEFORE_PING,
-                () -> {
-                  if (!reply.isDone() && !result.isDone()) {
-                    Futures.when(
-                        peers.call(node, HealthCalls.PING, Done.DONE, PING_TIMEOUT),
-                        _ -> giveUpIfSilent(node, reply, refusal),
-                        _ -> reply.complete(refusal));
-                  }
-                });
-    Futures.always(reply, timer::cancel);
+    Runnable again = () -> giveUpIfSilent(node, reply, refusal);
+    if (!result.isDone()) {
+      Futures.when(
+          peers.call(node, HealthCalls.PING, Done.DONE, PING_TIMEOUT),
+          _ -> hedges.ifLaterStill(reply, BEFORE_PING, again),
+          _ -> reply.complete(refusal));
+    }
   }
 
   private void accept(Node node, List<Shard> asked, RangeCalls.Found found) {

@@ -61,12 +61,16 @@ public final class Reads {
   private final Peers peers;
   private final HistoryHolds holds;
   private final PerLoop<HedgeTimer> hedges;
+  private final PerLoop<HedgeTimer> indexPings;
   private final HedgeTimer coldHedges;
 
   public Reads(Catalog catalog, Network network, Scheduler scheduler) {
     peers = new Peers(catalog, network, scheduler);
     holds = new HistoryHolds(network);
     hedges = new PerLoop<>(network, scheduler, loop -> new HedgeTimer(scheduler, loop, SLOW));
+    indexPings =
+        new PerLoop<>(
+            network, scheduler, loop -> new HedgeTimer(scheduler, loop, RangeLookup.BEFORE_PING));
     coldHedges = new HedgeTimer(scheduler, scheduler::after, SLOW_WHEN_COLD);
     long cacheBytes = Runtime.getRuntime().maxMemory() / CACHE_SHARE;
     cached = new CachedReads(this, peers, cacheBytes);
@@ -189,7 +193,7 @@ public final class Reads {
     try {
       Route anyShard = route(table, 0, scan.last(), Route.FOR_RANGES, options);
       // A lookup by index may be waiting for an apply, which is no sign of a slow node.
-      HedgeTimer timer = index == null ? hedges.get() : coldHedges;
+      HedgeTimer timer = index == null ? hedges.get() : indexPings.get();
       found =
           new RangeLookup(peers, timer, table, stored, index, served)
               .start(shards, anyShard.candidatesOf(shards, peers));

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.isochron.catalog.state.Table;
+import io.isochron.core.bytes.Codec;
 import io.isochron.core.bytes.Hash;
 import io.isochron.nodeapi.Peers;
 import java.time.Duration;
@@ -12,18 +13,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 
 /**
- * Answers that engines have given to one kind of read. An answer is used again only at a delta at
- * which every engine would give it too. Thread-safe.
- *
- * @param <V> an answer, which nobody changes
+ * Answers that engines have given, each packed into one array. An answer is used again only at a
+ * delta at which every engine would give it too. Thread-safe.
  */
-final class RowCache<V> {
-  /** The weight of an answer that is not to be kept. */
-  static final int NOT_KEPT = Integer.MAX_VALUE;
+final class RowCache {
+  /** A kind of read, and how its answers are packed. */
+  record Kind<V>(int number, Codec<V> codec, Predicate<V> isWorthKeeping) {}
 
   /** A faulty copy that is moved or lost before it is ever compared is never fenced. */
   static final Duration LONGEST_KEPT = Duration.ofMinutes(1);
@@ -34,10 +34,13 @@ final class RowCache<V> {
   private static final int LEAST_ENTRIES = 256;
 
   /** A read of a table, at no particular delta. */
-  record Key(int table, byte[] bytes) {
+  record Key(int kind, int table, byte[] bytes) {
     @Override
     public boolean equals(Object other) {
-      return other instanceof Key key && table == key.table && Arrays.equals(bytes, key.bytes);
+      return other instanceof Key key
+          && kind == key.kind
+          && table == key.table
+          && Arrays.equals(bytes, key.bytes);
     }
 
     @Override
@@ -46,8 +49,8 @@ final class RowCache<V> {
     }
   }
 
-  private static final class Entry<V> {
-    final V answer;
+  private static final class Entry {
+    final byte[] answer;
     final Table.Columns columns;
     final Ticket ticket;
 
@@ -59,7 +62,7 @@ final class RowCache<V> {
 
     volatile boolean wasUsed;
 
-    Entry(V answer, Table.Columns columns, Ticket ticket, long from, long through) {
+    Entry(byte[] answer, Table.Columns columns, Ticket ticket, long from, long through) {
       this.answer = answer;
       this.columns = columns;
       this.ticket = ticket;
@@ -85,17 +88,14 @@ final class RowCache<V> {
 
   private final Peers peers;
   private final ChangedKeys changes;
-  private final ToIntFunction<V> weigher;
-  private final Runnable onOutdated;
+  private final Consumer<Kind<?>> onOutdated;
   private final long mostAnswerBytes;
-  private final Cache<Key, Entry<V>> entries;
+  private final Cache<Key, Entry> entries;
 
   /** {@code onOutdated} is run whenever an answer that has been of use may no longer hold. */
-  RowCache(
-      long bytes, ToIntFunction<V> weigher, ChangedKeys changes, Peers peers, Runnable onOutdated) {
+  RowCache(long bytes, ChangedKeys changes, Peers peers, Consumer<Kind<?>> onOutdated) {
     this.peers = peers;
     this.changes = changes;
-    this.weigher = weigher;
     this.onOutdated = onOutdated;
     mostAnswerBytes = bytes / LEAST_ENTRIES;
     entries =
@@ -103,8 +103,8 @@ final class RowCache<V> {
             .executor(Runnable::run) // Waking another thread costs more than the upkeep does.
             .initialCapacity((int) (bytes / ENTRY_BYTES)) // Growing would stall a loop.
             .maximumWeight(bytes)
-            .<Key, Entry<V>>weigher(
-                (key, entry) -> ENTRY_BYTES + key.bytes.length + weigher.applyAsInt(entry.answer))
+            .<Key, Entry>weigher(
+                (key, entry) -> ENTRY_BYTES + key.bytes.length + entry.answer.length)
             .build();
   }
 
@@ -113,25 +113,26 @@ final class RowCache<V> {
    *
    * @param slot where {@link ChangedKeys} records the changes that can alter it
    */
-  CompletableFuture<V> get(
+  <V> CompletableFuture<V> get(
+      Kind<V> kind,
       Table table,
       long delta,
       byte[] read,
       List<Integer> shards,
       int slot,
       Supplier<CompletableFuture<V>> fetch) {
-    Key key = new Key(table.id(), read);
+    Key key = new Key(kind.number, table.id(), read);
     Ticket now = Ticket.now(peers);
-    Entry<V> entry = entries.getIfPresent(key);
+    Entry entry = entries.getIfPresent(key);
     if (entry != null && suits(entry, table, delta, now)) {
       if (holdsThrough(entry, table, delta, shards, slot)) {
         if (!entry.wasUsed) {
           entry.wasUsed = true;
         }
-        return completedFuture(entry.answer);
+        return completedFuture(kind.codec.decode(entry.answer));
       }
       if (entry.wasUsed) {
-        onOutdated.run();
+        onOutdated.accept(kind);
       }
     }
     if (entry != null && delta < entry.from) {
@@ -141,20 +142,20 @@ final class RowCache<V> {
         .get()
         .thenApply(
             answer -> {
-              put(key, table, delta, shards, now, answer);
+              put(kind, read, table, delta, shards, now, answer);
               return answer;
             });
   }
 
   @SuppressWarnings("ReferenceEquality") // States share the parts that did not change.
-  private static boolean suits(Entry<?> entry, Table table, long delta, Ticket now) {
+  private static boolean suits(Entry entry, Table table, long delta, Ticket now) {
     return delta >= entry.from
         && entry.columns == table.columnsAt(delta)
         && entry.ticket.isValidAt(now);
   }
 
   private boolean holdsThrough(
-      Entry<V> entry, Table table, long delta, List<Integer> shards, int slot) {
+      Entry entry, Table table, long delta, List<Integer> shards, int slot) {
     long through = entry.through;
     if (delta <= through) {
       return true;
@@ -169,23 +170,33 @@ final class RowCache<V> {
   }
 
   /** Keeps what an engine has answered at a delta. */
-  void put(Key key, Table table, long delta, List<Integer> shards, Ticket ticket, V answer) {
-    if (weigher.applyAsInt(answer) <= mostAnswerBytes) {
+  <V> void put(
+      Kind<V> kind,
+      byte[] read,
+      Table table,
+      long delta,
+      List<Integer> shards,
+      Ticket ticket,
+      V answer) {
+    byte[] packed = kind.codec.encode(answer);
+    if (kind.isWorthKeeping.test(answer) && packed.length <= mostAnswerBytes) {
       long from = 0;
       for (int shard : shards) {
         from = Math.max(from, table.shards().get(shard).neededFor(delta));
       }
-      entries.put(key, new Entry<>(answer, table.columnsAt(delta), ticket, from, delta));
+      entries.put(
+          new Key(kind.number, table.id(), read),
+          new Entry(packed, table.columnsAt(delta), ticket, from, delta));
     }
   }
 
   /** Gives each read that has been answered from here, and the last delta that is known to fit. */
-  void forEachUsed(BiConsumer<Key, Long> action) {
+  void forEachUsed(Kind<?> kind, BiConsumer<Key, Long> action) {
     entries
         .asMap()
         .forEach(
             (key, entry) -> {
-              if (entry.wasUsed) {
+              if (entry.wasUsed && key.kind == kind.number) {
                 action.accept(key, entry.through);
               }
             });
