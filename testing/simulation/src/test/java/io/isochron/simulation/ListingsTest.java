@@ -217,15 +217,7 @@ class ListingsTest {
   void theListOfFilesHasEachVersionOnceThoughItsRangesAreJoinedWhileItIsRead() {
     play(
         (clock, sql) -> {
-          for (int move = 1; move < 8; move++) {
-            sql.run("INSERT INTO t VALUES (1), (2), (3), (4), (5)");
-            sql.run("TRUNCATE t");
-            if (move < 7) {
-              sql.run("ALTER TABLE t ARCHIVE HISTORY BEFORE DELTA " + (3 + 2 * move));
-            }
-          }
-          clock.sleep(Duration.ofSeconds(10));
-          assertThat(stored(store, ".list")).hasSize(7);
+          listSevenRanges(clock, sql);
           Runnable join =
               () -> {
                 sql.run("ALTER TABLE t ARCHIVE HISTORY BEFORE DELTA 17");
@@ -235,6 +227,43 @@ class ListingsTest {
           assertThat(sql.runSlowly("SELECT through_delta, row_count FROM sys.cold_files", join))
               .isEqualTo(Collections.nCopies(5, "17\t8"));
         });
+  }
+
+  @ParameterizedTest(name = "after {0} ms")
+  @ValueSource(ints = {100, 700, 1300})
+  void theListOfFilesHasEachVersionOnceThoughItsRangesAreJoinedBetweenTwoListings(int millis) {
+    play(
+        (clock, sql) -> {
+          listSevenRanges(clock, sql);
+          sql.run("ALTER TABLE t ARCHIVE HISTORY BEFORE DELTA 17");
+          cluster.cold.latency = Duration.ofMillis(300);
+          String query = "SET max_wait = '5min'; SELECT through_delta, row_count FROM sys.cold_files";
+          var shown = clock.spawn(() -> sql.run(query));
+          clock.sleep(Duration.ofMillis(millis));
+
+          List<SimNode.Gateway> gateways = cluster.gateways();
+          gateways.forEach(it -> it.process().pause());
+          assertThat(shown).isNotDone();
+          cluster.cold.latency = Duration.ZERO;
+          clock.sleep(Duration.ofSeconds(30));
+          assertThat(stored(store, ".list")).hasSize(1);
+          gateways.forEach(it -> it.process().resume());
+
+          assertThat(shown.join()).isEqualTo(Collections.nCopies(5, "17\t8"));
+        });
+  }
+
+  /** A move up to delta 17 makes the eighth, after which all are joined. */
+  private void listSevenRanges(Scheduler clock, SqlClient sql) {
+    for (int move = 1; move < 8; move++) {
+      sql.run("INSERT INTO t VALUES (1), (2), (3), (4), (5)");
+      sql.run("TRUNCATE t");
+      if (move < 7) {
+        sql.run("ALTER TABLE t ARCHIVE HISTORY BEFORE DELTA " + (3 + 2 * move));
+      }
+    }
+    clock.sleep(Duration.ofSeconds(10));
+    assertThat(stored(store, ".list")).hasSize(7);
   }
 
   private byte[] bytes(String file) {

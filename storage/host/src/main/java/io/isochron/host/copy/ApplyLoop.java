@@ -296,6 +296,7 @@ final class ApplyLoop {
         && context
             .rounds()
             .inTurn(
+                context.sources().hasQueue(),
                 waited -> waited ? applySmallAfter(applied) : small.applyFirstOf(table, pending))) {
       return;
     }

@@ -21,10 +21,14 @@ public final class ApplyRounds {
   private static final int REST_A_UNIT_OF_WORK = 8;
   private static final Duration SHORTEST_REST = Duration.ofMillis(2);
 
+  /** An apply that waits costs no more for it, so it leaves a slow engine to the repairs. */
+  private static final int MOST_AMID_REPAIRS = 2;
+
   private final Scheduler scheduler;
   private final Duration longestRest;
   private final RetryingTask rounds;
   private final @Nullable Semaphore turns;
+  private final int turnsAmidRepairs;
   private final AtomicLong spentNanos = new AtomicLong();
 
   // Guarded by this.
@@ -34,6 +38,7 @@ public final class ApplyRounds {
   public ApplyRounds(Scheduler scheduler, int mostAtOnce, Duration longestRest) {
     this.longestRest = longestRest;
     turns = mostAtOnce == 0 ? null : new Semaphore(mostAtOnce, true);
+    turnsAmidRepairs = Math.ceilDiv(mostAtOnce, MOST_AMID_REPAIRS);
     this.scheduler = scheduler;
     rounds = new RetryingTask(scheduler, "applying small changes", this::round);
   }
@@ -52,17 +57,19 @@ public final class ApplyRounds {
    * Runs a copy's small apply in its turn. Copies queue here and not for a thread, so that they
    * keep no open, catch-up or large apply waiting, and take all that came while they waited.
    *
+   * @param amidRepairs whether other copies wait to be rebuilt or caught up
    * @param apply is told whether it may have waited
    */
-  boolean inTurn(Predicate<Boolean> apply) {
+  boolean inTurn(boolean amidRepairs, Predicate<Boolean> apply) {
     if (turns == null) {
       return apply.test(false);
     }
-    turns.acquireUninterruptibly();
+    int taken = amidRepairs ? turnsAmidRepairs : 1;
+    turns.acquireUninterruptibly(taken);
     try {
       return apply.test(true);
     } finally {
-      turns.release();
+      turns.release(taken);
     }
   }
 

@@ -87,6 +87,11 @@ public final class PeerVersions {
     return holding(turns, work);
   }
 
+  /** Whether any copy waits for its turn. */
+  boolean hasQueue() {
+    return turns.hasQueuedThreads();
+  }
+
   /** Runs work on versions that do not come from a peer, once their lane is free. */
   <T> T inLane(boolean areFew, Function<Lane, T> work) {
     Lane lane = areFew ? forFew : forMany;
