@@ -40,6 +40,23 @@ requests under one lock, behind 16 others.
 | A server's copy drops history at most once a minute, and a small copy is scanned without a sample | The emptied server had its copies back in 40 s. Other waits took up to 109 s, and the last one failed: a round over the copies took 30 s, a copy lagged by two, and an open waited a third |
 | Small applies queue in the host, 16 at a time, before they choose their changes or take a thread | Passed, with no wait over 75 s, at a load of 110 on the machine's 32 cores |
 
+## Columns that come and go
+
+On 32 cores the same test failed again. Copying the server's disk took 117 s, and 120 s after that a copy was still waiting to be rebuilt. The logs were full of moves of history, which were not the cause.
+Samples of `system.processes` were: of 175 running statements, 107 were `ALTER TABLE ADD COLUMN`, 38 were `CREATE VIEW` and 4 were inserts. The workload adds and drops a column every 1.5 s. Each became four more files in every later part,
+and changed the view, whose definition locks the 64 tables that the next `ALTER` needs. A catch-up made a step for each schema that it had missed, while it held one of the turns that rebuilds also use.
+
+| Change | What it removes |
+| --- | --- |
+| Small deltas go in one step across schemas | A catch-up's cost no longer grows with the outage |
+| A column that is already dropped goes in `sys_rest` | After 330 s a copy had about 12 dead columns |
+| Merged parts go after 1 s, not 10, and a busy node gathers changes for 2 s | About 1,000 outdated parts became 350. Ten seconds were too few to outlast a power loss anyway |
+| The views rest four times as long as they took | Their locks |
+| Two small applies at a time while repairs queue | Rebuilds waited behind 16 of them at each request |
+
+These were measured together, on a crowded machine. The server had 50,000 files after 330 s of the workload, where it had had 79,000 after 90 s, and no sample showed an `ALTER`.
+Half of its time is still the kernel's, making files: in 18.16 a part has at least 22.
+
 ## Tarantool
 
 It has Valkey's layout: changes that are only added, and an apply as a chain of steps. Its one thread takes requests in order, so lookups wait for whatever

@@ -27,6 +27,13 @@ because the only node that knows it is the lost one, and `shard_by` can make one
 
 Not built: moving shards off a node that fills by its own growth.
 
+## Evening out afterwards
+
+In a model of two nodes an engine, with zones lost at random, a node could end with all 64 of its engine's copies and the other with none. The first guess, that it takes two moves at once,
+was half of it: with three engines in three zones it takes three. So a move may be a chain, in which each copy fills the zone that the last one left. Only the first must come from a node above its share,
+and none goes above one, so chains end. The other half was a spare copy that healing had added for a second zone. The move that made it needless was refused, because it let two holders go.
+Four engines in three zones never got stuck. A spare still stays where no node is above its share.
+
 ## Two rebuilds that went wrong
 
 - A source that gave 53200 was asked again for ever. A scan of plain versions computes nothing, so its memory depends on the engine and the node, and it now goes on at the next copy. Queries do not: their 53200 would recur, at the cost of running four times.

@@ -39,3 +39,15 @@ of 87 ms meanwhile, against 26 before. **It has not been run on 64.**
 
 With tiny pieces, four of 80 seeds ended with files that nobody listed. The simulation's last check ended every move each five seconds,
 so a policy's rewrite that took longer never finished. It now ends only moves that have stopped adding files, as the sweeper does.
+
+## A client that times out
+
+The fault test's client gives a statement 25 s, and then sends it again. With all bulk work on one core, an `ARCHIVE HISTORY` of 64 small files was still not done after 120 s, and its log showed why:
+it had got to 11, 11, 15 and 6 pieces in turn. Each try began anew beside the last. The gateway noticed the lost connection at its next warning, and that cancel ended the epoch, and so the newer try too.
+A move that took longer than the timeout could never end.
+
+| Option | Verdict |
+| --- | --- |
+| Carry on after a lost connection | The tries still compete, and `statement_timeout` has the same cliff |
+| Keep finished pieces for the next try | Their names have the move's id and attempt, and the cuts differ from node to node, so all that would have to be kept too |
+| One move for each table and gateway, which statements wait for | Chosen. With nobody waiting it begins no further piece, so a cancel still ends the load, and after a minute it is given up |

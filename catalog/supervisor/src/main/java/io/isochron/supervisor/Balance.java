@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -27,6 +26,8 @@ import java.util.stream.Stream;
  *       table's reads and writes are spread.
  *   <li>It narrows a gap in bytes, within those shares.
  * </ol>
+ *
+ * <p>Where the second would bring the copies closer, other engines' copies may move along with it.
  */
 final class Balance {
   /** A move must narrow a gap by one part in this many of the mean, or merges would cause moves. */
@@ -42,6 +43,16 @@ final class Balance {
       return table.shards().get(shard).holders();
     }
   }
+
+  /** What a pass looks for. */
+  private enum Aim {
+    SHARES,
+    CHAINS,
+    GAPS
+  }
+
+  /** One copy's part in a move. */
+  private record Shift(Node from, Node to) {}
 
   private final String engine;
   private final Placement placement;
@@ -67,17 +78,20 @@ final class Balance {
   List<Command.Move> plan(List<Settled> shards, int most) {
     shards.sort(Comparator.comparingLong(it -> -loads.weight(it.table.id(), engine)));
     // Gaps wait for the rest, which may close them. Otherwise shards would move twice.
-    List<Command.Move> moves = plan(shards, most, false);
-    return moves.isEmpty() ? plan(shards, most, true) : moves;
+    return Stream.of(Aim.values())
+        .map(aim -> plan(shards, most, aim))
+        .filter(moves -> !moves.isEmpty())
+        .findFirst()
+        .orElse(List.of());
   }
 
-  private List<Command.Move> plan(List<Settled> shards, int most, boolean forGaps) {
+  private List<Command.Move> plan(List<Settled> shards, int most, Aim aim) {
     List<Command.Move> moves = new ArrayList<>();
     Offer offer = null;
     for (var each = shards.iterator(); each.hasNext() && moves.size() < most; ) {
       Settled shard = each.next();
       if (offer == null || offer.table != shard.table.id()) {
-        offer = new Offer(shard.table.id(), forGaps);
+        offer = new Offer(shard.table.id(), aim);
       }
       Optional<Command.Move> move = offer.moveOf(shard);
       if (move.isPresent()) {
@@ -92,18 +106,17 @@ final class Balance {
   /** The nodes that can take a shard of one table now, lightest first. */
   private final class Offer {
     final int table;
-    private final boolean forGaps;
+    private final Aim aim;
     private final long weight;
     private final int share;
     private final List<Node> ready;
     private final List<Node> belowShare;
 
-    Offer(int table, boolean forGaps) {
-      this.forGaps = forGaps;
+    Offer(int table, Aim aim) {
+      this.aim = aim;
       this.table = table;
       weight = loads.weight(table, engine);
-      int copies = nodes.stream().mapToInt(node -> loads.copies(node, table)).sum();
-      share = Math.ceilDiv(copies, Math.max(1, nodes.size()));
+      share = share(engine, table);
       ready =
           nodes.stream()
               .filter(pace::hasRoom)
@@ -116,22 +129,47 @@ final class Balance {
       List<Node> holders = placement.nodes(shard.holders());
       for (Node from : holders) {
         if (from.role().equals(engine) && placement.isUsable(from)) {
-          Optional<Node> to =
-              receivers(holders, from)
-                  .filter(node -> room.fits(node, shard.id()) && staysAfter(shard, from, node))
-                  .findFirst();
-          if (to.isPresent()) {
-            loads.remove(from, table);
-            loads.add(to.get(), table);
-            room.take(to.get(), shard.id());
-            pace.begin(to.get(), weight);
-            return Optional.of(
-                new Command.Move(
-                    table, shard.shard, shard.holders(), during(shard, from, to.get())));
+          Stream<List<Shift>> options =
+              aim == Aim.CHAINS
+                  ? chains(holders, from)
+                  : receivers(holders, from).map(to -> List.of(new Shift(from, to)));
+          Optional<List<Shift>> chosen = options.filter(it -> isPossible(shard, it)).findFirst();
+          if (chosen.isPresent()) {
+            return chosen.map(it -> begin(shard, it));
           }
         }
       }
       return Optional.empty();
+    }
+
+    private Stream<List<Shift>> chains(List<Node> holders, Node from) {
+      return loads.copies(from, table) <= share
+          ? Stream.empty()
+          : belowShare.stream()
+              .filter(to -> !holders.contains(to))
+              .flatMap(to -> completions(holders, List.of(new Shift(from, to))));
+    }
+
+    /** Each further copy is of another engine, and goes where the last one leaves a hole. */
+    private Stream<List<Shift>> completions(List<Node> holders, List<Shift> chain) {
+      if (isNoCloser(holders, after(holders, chain))) {
+        return Stream.of(chain);
+      }
+      return holders.stream()
+          .filter(_ -> chain.size() < Placement.WANTED_MACHINES)
+          .filter(other -> chain.stream().noneMatch(it -> it.from.role().equals(other.role())))
+          .flatMap(other -> shiftBeside(chain.getLast().from, other, holders).stream())
+          .flatMap(
+              next ->
+                  completions(holders, Stream.concat(chain.stream(), Stream.of(next)).toList()));
+    }
+
+    private Optional<Shift> shiftBeside(Node hole, Node from, List<Node> holders) {
+      return placement.usable(from.role()).stream()
+          .filter(to -> isBeside(to, hole) && !holders.contains(to) && pace.hasRoom(to))
+          .filter(to -> loads.copies(to, table) < share(to.role(), table))
+          .findFirst()
+          .map(to -> new Shift(from, to));
     }
 
     private Stream<Node> receivers(List<Node> holders, Node from) {
@@ -139,10 +177,7 @@ final class Balance {
       int machines = Separation.allMachines(holders);
       Predicate<Node> free = to -> !holders.contains(to);
       Predicate<Node> further = to -> Separation.of(replaced(holders, from, to)).compareTo(now) > 0;
-      Predicate<Node> noCloser =
-          to ->
-              Separation.of(replaced(holders, from, to)).compareTo(now) >= 0
-                  && Separation.allMachines(replaced(holders, from, to)) >= machines;
+      Predicate<Node> noCloser = to -> isNoCloser(holders, replaced(holders, from, to));
       Predicate<Node> ownMachine =
           to -> Separation.allMachines(replaced(holders, from, to)) > machines;
       boolean crowded = machines < holders.size();
@@ -160,7 +195,7 @@ final class Balance {
               .filter(
                   to ->
                       overShare
-                          || (forGaps && narrowsGap(from, to))
+                          || (aim == Aim.GAPS && narrowsGap(from, to))
                           || crowded && ownMachine.test(to))
               .filter(noCloser));
     }
@@ -174,18 +209,65 @@ final class Balance {
     }
   }
 
-  /** Whether placement, given both copies, would let the old one go and no other. */
-  private boolean staysAfter(Settled shard, Node from, Node to) {
-    return Set.copyOf(placement.kept(shard.table.copies(), during(shard, from, to)))
-        .equals(Set.copyOf(replaced(placement.nodes(shard.holders()), from, to)));
+  private int share(String role, int table) {
+    List<Node> all = placement.usable(role);
+    int copies = all.stream().mapToInt(node -> loads.copies(node, table)).sum();
+    return Math.ceilDiv(copies, Math.max(1, all.size()));
   }
 
-  /** The holders while a copy moves: the one that goes comes first, and the one that comes last. */
-  private static List<String> during(Settled shard, Node from, Node to) {
-    return Stream.of(List.of(from.name()), shard.holders(), List.of(to.name()))
+  private static boolean isBeside(Node one, Node other) {
+    return one.machine().equals(other.machine())
+        || (one.zone() != null && one.zone().equals(other.zone()));
+  }
+
+  private static boolean isNoCloser(List<Node> before, List<Node> after) {
+    return Separation.of(after).compareTo(Separation.of(before)) >= 0
+        && Separation.allMachines(after) >= Separation.allMachines(before);
+  }
+
+  /**
+   * Whether there is room, and placement would then let the old copies go. It may also drop a spare
+   * whose zone a new copy now covers.
+   */
+  private boolean isPossible(Settled shard, List<Shift> shifts) {
+    if (!shifts.stream().allMatch(it -> room.fits(it.to, shard.id()))) {
+      return false;
+    }
+    List<Node> planned = after(placement.nodes(shard.holders()), shifts);
+    List<Node> kept = placement.kept(shard.table.copies(), during(shard, shifts));
+    return planned.containsAll(kept)
+        && shifts.stream().allMatch(it -> kept.contains(it.to))
+        && Separation.of(kept).zones() == Separation.of(planned).zones();
+  }
+
+  private Command.Move begin(Settled shard, List<Shift> shifts) {
+    int table = shard.table.id();
+    for (Shift shift : shifts) {
+      loads.remove(shift.from, table);
+      loads.add(shift.to, table);
+      room.take(shift.to, shard.id());
+      pace.begin(shift.to, loads.weight(table, shift.to.role()));
+    }
+    return new Command.Move(table, shard.shard, shard.holders(), during(shard, shifts));
+  }
+
+  /** The holders while copies move: those that go come first, and those that come last. */
+  private static List<String> during(Settled shard, List<Shift> shifts) {
+    return Stream.of(
+            shifts.stream().map(it -> it.from.name()).toList(),
+            shard.holders(),
+            shifts.stream().map(it -> it.to.name()).toList())
         .flatMap(List::stream)
         .distinct()
         .toList();
+  }
+
+  private static List<Node> after(List<Node> holders, List<Shift> shifts) {
+    List<Node> changed = holders;
+    for (Shift shift : shifts) {
+      changed = replaced(changed, shift.from, shift.to);
+    }
+    return changed;
   }
 
   private static List<Node> replaced(List<Node> holders, Node from, Node to) {

@@ -314,6 +314,41 @@ class PlanTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 2", "4, 2", "3, 3", "4, 3"})
+  void zonesThatWereLostGetTheirSharesBack(int engines, int zones) {
+    for (long seed = 0; seed < 10; seed++) {
+      Random random = new Random(seed);
+      play(
+          model -> {
+            for (String engine : ENGINES.subList(0, engines)) {
+              for (int nth = 0; nth < 2; nth++) {
+                String name = engine + "-" + nth;
+                String zone = "z" + model.nodes.size() % zones;
+                model.nodes.put(
+                    name, Node.of(name, engine, name, name).inZone(zone).withRun(1, true));
+              }
+            }
+            model.create(ENGINES.subList(0, engines), MB);
+            for (int losses = 0; losses < 6; losses++) {
+              for (int inARow = random.nextInt(1, 4); inARow > 0; inARow--) {
+                String zone = "z" + random.nextInt(zones);
+                model.lose(node -> zone.equals(node.zone()) && random.nextInt(4) > 0);
+                model.settle(UNLIMITED);
+                model.lost.clear();
+              }
+              model.lose(_ -> false);
+              model.settle(UNLIMITED);
+
+              // A few shards may keep a spare copy, which gave them their second zone.
+              assertThat(model.nodes.keySet().stream().map(model::bytesOn))
+                  .allSatisfy(bytes -> assertThat(bytes).isBetween(32 * MB, 40 * MB));
+              assertThat(model.holders()).allMatch(it -> Separation.of(it).zones() == zones);
+            }
+          });
+    }
+  }
+
   @Test
   void anyClusterSettlesWithEveryCopyThatItsTablesAskFor() {
     for (long seed = 0; seed < 25; seed++) {

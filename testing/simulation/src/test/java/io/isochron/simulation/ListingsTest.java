@@ -237,7 +237,8 @@ class ListingsTest {
           listSevenRanges(clock, sql);
           sql.run("ALTER TABLE t ARCHIVE HISTORY BEFORE DELTA 17");
           cluster.cold.latency = Duration.ofMillis(300);
-          String query = "SET max_wait = '5min'; SELECT through_delta, row_count FROM sys.cold_files";
+          String query =
+              "SET max_wait = '5min'; SELECT through_delta, row_count FROM sys.cold_files";
           var shown = clock.spawn(() -> sql.run(query));
           clock.sleep(Duration.ofMillis(millis));
 
