@@ -46,6 +46,7 @@
     <module>server/node</module>
     <module>tools/cli</module>
     <module>tools/client</module>
+    <module>tools/feeds</module>
     <module>tools/loader</module>
     <module>testing/bench</module>
     <module>testing/simulation</module>
@@ -214,6 +215,11 @@
       <dependency>
         <groupId>io.isochron</groupId>
         <artifactId>isochron-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isochron</groupId>
+        <artifactId>isochron-feeds</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -23,6 +23,10 @@
       <artifactId>isochron-loader</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.isochron</groupId>
+      <artifactId>isochron-feeds</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>

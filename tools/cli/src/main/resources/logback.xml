@@ -9,6 +9,8 @@
   <logger name="io.isochron" level="${isochron.log:-OFF}"/>
   <!-- It warns on a machine with only loopback, of an id that nothing here uses. -->
   <logger name="io.netty.util.internal.MacAddressUtil" level="ERROR"/>
+  <!-- Its clients log each try. What matters reaches follow and ingest as an exception. -->
+  <logger name="org.apache.kafka" level="OFF"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

@@ -52,9 +52,10 @@ class ArchitectureTest {
     "config, core rpc catalog engine cold",
     "client, core pgvalues rpc catalog config",
     "loader, core pgvalues rpc catalog config client pgwire",
+    "feeds, core pgvalues config client",
     "backup, core rpc catalog engine cold nodeapi host coordinator config client",
     "node, core rpc catalog memorycatalog pgwire engine cold nodeapi host executor coordinator supervisor gateway console config client backup",
-    "cli, core rpc catalog config client loader backup node",
+    "cli, core rpc catalog config client loader feeds backup node",
   })
   void dependenciesPointOneWay(String module, String allowed) {
     classes()
@@ -93,6 +94,7 @@ class ArchitectureTest {
   @CsvSource({
     "org.apache.ratis.., catalog.raft",
     "org.apache.calcite.., sql",
+    "org.apache.kafka.., feeds",
     "org.apache.parquet.., cold",
     "redis.clients.., engine.valkey",
     "io.tarantool.., engine.tarantool",

@@ -25,6 +25,8 @@ final class Commands {
           "node",
           LoadCommand.NAME,
           "export",
+          "follow",
+          "ingest",
           "backup",
           "restore",
           "standby",
@@ -72,6 +74,7 @@ final class Commands {
       line.addSubcommand(name, command(name));
     }
     return line.setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
         .setExitCodeExceptionMapper(_ -> Main.FAILED)
         .setExecutionExceptionHandler((failure, _, _) -> report(failure))
         .execute(args);
@@ -82,6 +85,8 @@ final class Commands {
       case "cluster" -> new ClusterCommand();
       case "node" -> new NodeCommand();
       case "export" -> new ExportCommand();
+      case "follow" -> new FollowCommand();
+      case "ingest" -> new IngestCommand();
       case "backup" -> new BackupCommand();
       case "restore" -> new RestoreCommand();
       case "standby" -> new StandbyCommand();

@@ -3,7 +3,10 @@ package io.isochron.gateway.read;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.catalog.state.Rights;
+import io.isochron.catalog.state.Table;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +32,18 @@ final class ConsumerRows {
                     it.maxLag().toString(),
                     it.user(),
                     it.createdAt(),
-                    it.advancedAt()));
+                    it.advancedAt(),
+                    it.tables().stream()
+                        .map(state.tables()::get)
+                        .filter(Objects::nonNull)
+                        .filter(rights::sees)
+                        .map(ConsumerRows::origin)
+                        .collect(Collectors.joining(","))));
+  }
+
+  /** What {@code table_origin()} gives for an original table, and for those rebuilt from it. */
+  static String origin(Table original) {
+    return original.createdAt() + "." + original.id();
   }
 
   private static List<String> seenTables(

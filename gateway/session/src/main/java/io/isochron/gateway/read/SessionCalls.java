@@ -225,8 +225,7 @@ final class SessionCalls {
     if (!snapshot.rights().sees(table)) {
       snapshot.rights().require(Right.SELECT, table);
     }
-    Table original = state.original(table);
-    return original.createdAt() + "." + original.id();
+    return ConsumerRows.origin(state.original(table));
   }
 
   private static long number(Rows in, int column, int row) {

@@ -122,7 +122,7 @@ enum SysView {
       "table_name engine shard node applied_delta state", TEXT, TEXT, INTEGER, TEXT, BIGINT, TEXT),
   TAGS("name delta tables user_name created_at", TEXT, BIGINT, TEXT, TEXT, TIMESTAMPTZ),
   CONSUMERS(
-      "name delta tables state deltas_behind max_lag user_name created_at advanced_at",
+      "name delta tables state deltas_behind max_lag user_name created_at advanced_at table_origins",
       TEXT,
       BIGINT,
       TEXT,
@@ -131,7 +131,8 @@ enum SysView {
       TEXT,
       TEXT,
       TIMESTAMPTZ,
-      TIMESTAMPTZ),
+      TIMESTAMPTZ,
+      TEXT),
   TRAFFIC(
       "gateway ended_at point_reads read_p50_us read_p99_us rows_received",
       TEXT,

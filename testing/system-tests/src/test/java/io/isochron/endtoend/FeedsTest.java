@@ -1,0 +1,310 @@
+package io.isochron.endtoend;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isochron.client.Sql;
+import io.isochron.testkit.postgres.PostgresServer;
+import io.isochron.testkit.tools.DebeziumServer;
+import io.isochron.testkit.tools.KafkaServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands {@code follow} and {@code ingest}, with a real broker. */
+class FeedsTest extends OnCluster {
+  private final List<Process> started = new ArrayList<>();
+  private KafkaServer kafka;
+  private Path folder;
+
+  @BeforeAll
+  void startKafka(@TempDir Path scratch) throws IOException {
+    folder = scratch;
+    kafka = new KafkaServer();
+  }
+
+  @AfterAll
+  void stopKafka() {
+    kafka.close();
+  }
+
+  @AfterEach
+  void stopCommands() {
+    started.forEach(FeedsTest::kill);
+  }
+
+  private static void kill(Process process) {
+    process.destroyForcibly().onExit().join();
+  }
+
+  private String[] words(String line) {
+    return line.replace("kafka:/", kafka.url() + "/")
+        .replace("secured:", kafka.securedUrl())
+        .split(" ", -1);
+  }
+
+  private Run run(String line) throws Exception {
+    return Run.of(folder, cluster.folder().toString(), words(line));
+  }
+
+  private Process start(String line) throws IOException {
+    ProcessBuilder builder = Run.builder(folder, cluster.folder().toString(), words(line));
+    started.add(
+        builder
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(folder.resolve("log").toFile()))
+            .start());
+    return started.getLast();
+  }
+
+  private void requireAlive(Process process) throws IOException {
+    assertThat(process.isAlive()).as(Files.readString(folder.resolve("log"))).isTrue();
+  }
+
+  private void produce(String topic, int partition, List<String> values) {
+    try (var producer =
+        new KafkaProducer<>(
+            Map.of(
+                "bootstrap.servers", kafka.address(), "max.in.flight.requests.per.connection", 1),
+            new StringSerializer(),
+            new StringSerializer())) {
+      List<Future<?>> sent = new ArrayList<>();
+      values.forEach(
+          value -> sent.add(producer.send(new ProducerRecord<>(topic, partition, null, value))));
+      producer.flush();
+      assertThat(sent).allSatisfy(it -> assertThat(it).succeedsWithin(Duration.ofMinutes(1)));
+    }
+  }
+
+  /** A table's rows as {@link FollowedCopy} spells them. */
+  private static List<String> rows(Connection connection, String table, String columns)
+      throws SQLException {
+    String values =
+        Stream.of(columns.split(" "))
+            .map("coalesce(%s::text, 'null')"::formatted)
+            .collect(Collectors.joining(" || '|' || "));
+    return Sql.column(connection, "SELECT " + values + " FROM " + table + " ORDER BY id");
+  }
+
+  @Test
+  void followResumesWhereItStoppedThroughChangesOfColumnsAndALostGateway() throws Exception {
+    first.run("CREATE TABLE parcels (id INT PRIMARY KEY, note TEXT, weight DOUBLE PRECISION)");
+    first.run(
+        "INSERT INTO parcels VALUES (-1, E'\\\\N\\t\"\\013\\001\\nø\\\\v', 'NaN'), (-2, '', 1e300)");
+    for (int i = 0; i < 30; i++) {
+      first.run(
+          "UPSERT INTO parcels VALUES (%d, NULL, %d); DELETE FROM parcels WHERE id = %d"
+              .formatted(i % 4, i, i % 7));
+    }
+    first.run("ALTER TABLE parcels ADD zone INT DEFAULT 3");
+    long middle = first.commit("UPDATE parcels SET zone = 4 WHERE id < 0");
+    first.run("ALTER TABLE parcels ALTER zone TYPE TEXT");
+    first.run(
+        "UPSERT INTO parcels SELECT i, repeat('n', 400), i, 'z' FROM generate_series(1, 60000) i");
+    long last = first.commit("DELETE FROM parcels WHERE id > 10");
+
+    FollowedCopy copy = new FollowedCopy();
+    run("follow parcels --name copy --until-delta " + middle)
+        .succeeded()
+        .lines()
+        .filter(it -> it.startsWith("{"))
+        .forEach(copy::apply);
+    assertThat(copy.ended()).isEqualTo(middle);
+    assertThat(first.number("SELECT delta FROM sys.consumers WHERE name = 'copy'"))
+        .isEqualTo(middle);
+
+    Process rest =
+        Run.builder(
+                folder,
+                cluster.folder().toString(),
+                words("follow parcels --streams 2 --name copy --until-delta " + last))
+            .redirectErrorStream(false)
+            .redirectError(folder.resolve("errors").toFile())
+            .start();
+    started.add(rest);
+    Iterator<String> lines = rest.inputReader(UTF_8).lines().iterator();
+    for (int i = 0; i < 1000; i++) {
+      copy.apply(lines.next());
+    }
+    cluster.kill("gateway-2");
+    lines.forEachRemaining(copy::apply);
+    cluster.up();
+    assertThat(rest.waitFor()).as(Files.readString(folder.resolve("errors"))).isZero();
+    assertThat(copy.rows()).isEqualTo(rows(first.connection(), "parcels", "id note weight zone"));
+
+    first.run("CREATE TABLE other (id INT PRIMARY KEY)");
+    assertThat(run("follow other --name copy").failed()).contains("follows other tables");
+  }
+
+  @Test
+  void aBadRecordStopsIngestAfterThoseBeforeItAndOverTlsWithAPassword() throws Exception {
+    first.run(
+        "CREATE TABLE rates (id INT PRIMARY KEY, rate DECIMAL(6,2) CHECK (rate > 0), note TEXT)");
+    produce(
+        "rates",
+        1,
+        List.of("1,1.5,a\r\n", "2,2.5,\"b\nc\"", "3,-1,", "4,4,\"d", "5,5,e\"", "6,6,f"));
+    Files.writeString(folder.resolve("right"), kafka.securedProperties());
+    Files.writeString(
+        folder.resolve("wrong"), kafka.securedProperties().replace("\"app\"", "\"other\""));
+    String ingest = "ingest rates --from secured:/rates --format csv --once --kafka-config ";
+
+    assertThat(run(ingest + "wrong").failed()).contains("Authentication failed");
+    assertThat(run(ingest + "right").failed())
+        .contains("partition 1, offset 2", "check constraint");
+    assertThat(first.rows("SELECT id FROM rates ORDER BY id")).containsExactly("1", "2");
+    assertThat(run(ingest + "right --skip 1:2").failed())
+        .contains("partition 1, offset 3", "unterminated");
+    run(ingest + "right --skip 1:3-4").succeeded();
+    assertThat(first.rows("SELECT note FROM rates ORDER BY id")).containsExactly("a", "b\nc", "f");
+  }
+
+  /** The table has no key, so a record that was applied twice would show. */
+  @Test
+  void twoInstancesThatAreKilledNeitherRepeatNorSkipARecord() throws Exception {
+    first.run("CREATE TABLE scans (n BIGINT)");
+    for (int partition = 0; partition < 3; partition++) {
+      produce(
+          "scans",
+          partition,
+          IntStream.range(partition * 4000, partition * 4000 + 4000)
+              .mapToObj(n -> "{\"n\":" + n + "}")
+              .toList());
+    }
+    String ingest = "ingest scans --from kafka:/scans --max-records 150";
+    Process steady = start(ingest);
+    for (int rows : List.of(1000, 4000, 7000)) {
+      Process brief = start(ingest);
+      while (first.number("SELECT count(*) FROM scans") < rows) {
+        requireAlive(brief);
+        Thread.sleep(20);
+      }
+      kill(brief);
+    }
+    first.run("SET lock_timeout = '2min'", "ALTER TABLE scans ALTER n TYPE TEXT");
+    requireAlive(steady);
+    kill(steady);
+    run(ingest + " --once").succeeded();
+    assertThat(first.number("SELECT count(*) FROM scans")).isEqualTo(12_000);
+    assertThat(first.number("SELECT count(DISTINCT n) FROM scans")).isEqualTo(12_000);
+  }
+
+  @Test
+  void aTableGoesFromPostgresThroughDebeziumAndOutAgainWhileProcessesAreKilled() throws Exception {
+    String columns = "id n charge exact day moment zoned clock ok code raw doc tags big";
+    String create =
+        """
+        CREATE TABLE orders (id BIGINT PRIMARY KEY, n INT NOT NULL, charge DECIMAL(12,2), exact NUMERIC, day DATE,
+          moment TIMESTAMP, zoned TIMESTAMPTZ, clock TIME, ok BOOLEAN, code UUID, raw BYTEA, doc JSONB, tags TEXT[], big TEXT)
+        """;
+    String ingest =
+        "ingest orders --from kafka:/source.public.orders --format debezium --interval 20ms --max-records 40";
+    String follow = "follow orders --name out --to kafka:/orders-out";
+    first.run(create, "SET max_wait = '3min'");
+    try (PostgresServer postgres =
+            new PostgresServer(0, List.of("fsync=off", "wal_level=logical"));
+        Connection source = postgres.connect()) {
+      Random random = new Random(1);
+      Sql.run(source, create);
+      changeOrders(source, random);
+      try (var _ = new DebeziumServer(postgres, kafka)) {
+        for (String node : List.of("gateway-2", "column-1", "catalog-1")) {
+          List<Process> both = List.of(start(ingest), start(follow));
+          changeOrdersUntilFollowed(source, random, both);
+          cluster.kill(node);
+          changeOrdersUntilFollowed(source, random, both);
+          both.forEach(FeedsTest::kill);
+          cluster.up();
+        }
+        // Some of these rows end each partition.
+        Sql.run(source, "INSERT INTO orders (id, n) SELECT -i, 0 FROM generate_series(1, 30) i");
+        Process last = start(ingest);
+        while (first.number("SELECT count(*) FROM orders WHERE id < 0") < 30) {
+          requireAlive(last);
+          Thread.sleep(200);
+        }
+        List<String> expected = rows(source, "orders", columns);
+        assertThat(rows(first.connection(), "orders", columns)).isEqualTo(expected);
+        long delta = first.number("SELECT last_delta FROM sys.tables WHERE table_name = 'orders'");
+        run(follow + " --until-delta " + delta).succeeded();
+        assertThat(followed("orders-out", delta)).containsExactlyInAnyOrderElementsOf(expected);
+      }
+    }
+  }
+
+  private void changeOrdersUntilFollowed(Connection source, Random random, List<Process> commands)
+      throws Exception {
+    long wanted = first.number("SELECT read_delta()") + 3;
+    while (first.number("SELECT coalesce(max(delta), 0) FROM sys.consumers WHERE name = 'out'")
+        < wanted) {
+      changeOrders(source, random);
+      for (Process command : commands) {
+        requireAlive(command);
+      }
+      Thread.sleep(100);
+    }
+  }
+
+  /** PostgreSQL keeps a big value apart from its row, and does not log it again with an update. */
+  private static void changeOrders(Connection source, Random random) throws SQLException {
+    Sql.run(
+        source,
+        """
+        INSERT INTO orders SELECT i, 0, i * -1.25, trim_scale(i / 8.0), DATE '1960-01-01' + i * 99,
+          TIMESTAMP '1969-12-01' + i * INTERVAL '1 day 0.123457 s', now(), localtime, i %% 2 = 0, md5(i::text)::uuid,
+          decode(md5(i::text), 'hex'), jsonb_build_object('i', i), ARRAY['a"b', NULL, 'ø,' || i],
+          CASE WHEN i %% 10 = 0 THEN (SELECT string_agg(md5(j::text), '') FROM generate_series(i, i + 300) j) END
+        FROM generate_series(%1$d, %1$d + 4) i ON CONFLICT DO NOTHING;
+        UPDATE orders SET n = n + 1, charge = nullif(charge + 0.25, 0) WHERE id %% 20 = %2$d;
+        DELETE FROM orders WHERE id = %3$d
+        """
+            .formatted(random.nextInt(200), random.nextInt(20), random.nextInt(200)));
+  }
+
+  /** The rows that a topic's committed events build, each partition by itself. */
+  private List<String> followed(String topic, long through) {
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers",
+            kafka.address(),
+            "isolation.level",
+            "read_committed",
+            "auto.offset.reset",
+            "earliest");
+    List<String> rows = new ArrayList<>();
+    try (var consumer =
+        new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+      for (int partition = 0; partition < 3; partition++) {
+        consumer.assign(List.of(new TopicPartition(topic, partition)));
+        FollowedCopy copy = new FollowedCopy();
+        while (copy.ended() < through) {
+          consumer.poll(Duration.ofSeconds(1)).forEach(record -> copy.apply(record.value()));
+        }
+        rows.addAll(copy.rows());
+      }
+    }
+    return rows;
+  }
+}
