@@ -53,8 +53,7 @@ public sealed interface SiteCommand {
    *     the numbers have to jump.
    */
   record Promote(Kind kind, long nextDelta) implements SiteCommand {
-    /** The end of a restore. */
-    public static final Promote RESTORED = new Promote(Kind.RESTORE, 0);
+    
 
     /** What is known of the cluster that was followed. */
     public enum Kind {
@@ -62,7 +61,7 @@ public sealed interface SiteCommand {
       SWITCHOVER,
       /** It may have gone on, and may still. */
       FAILOVER,
-      /** It was backed up. A restored cluster numbers its deltas on from the backup's. */
+      /** It was backed up. The numbers jump with the restored cluster's first write. */
       RESTORE
     }
   }

@@ -105,7 +105,10 @@ public final class Backup {
   /** Tells {@code listener} how it is going. */
   public static Contents take(ConfigFile cluster, BackupLocation place, Consumer<String> listener) {
     try (Operator operator = new Operator(cluster, listener)) {
-      RetryingCalls calls = new RetryingCalls(operator);
+return take(operator, place, _ -> {}); } }
+
+private static Contents take(Operator operator, BackupLocation place, Consumer<CatalogState> onBegun) {
+RetryingCalls calls = new RetryingCalls(operator);
       for (int tries = 1; ; tries++) {
         CatalogState state = latest(calls);
         Pin pin;
@@ -121,11 +124,12 @@ public final class Backup {
           place.claim();
           Backup backup = new Backup(calls, place, state, state, "");
           backup.begin();
+onBegun.accept(state);
           return backup.run();
         }
       }
     }
-  }
+  
 
   /** Finishes the backup that was begun in a place, as of its own delta. If none was, takes one. */
   public static Contents resume(ConfigFile cluster, BackupLocation place) {
@@ -134,12 +138,15 @@ public final class Backup {
 
   public static Contents resume(
       ConfigFile cluster, BackupLocation place, Consumer<String> listener) {
+try (Operator operator = new Operator(cluster, listener)) { return resume(operator, place, _ -> {}); } }
+
+/** Tells {@code onBegun} the backup's state before anything is copied, while its delta is pinned. */
+static Contents resume(Operator operator, BackupLocation place, Consumer<CatalogState> onBegun) {
     boolean isSealed = place.isSealed();
     Receipts.Start start = isSealed ? null : place.start().orElse(null);
     if (!isSealed && start == null) {
-      return take(cluster, place, listener);
+      return take(operator, place, onBegun);
     }
-    try (Operator operator = new Operator(cluster, listener)) {
       RetryingCalls calls = new RetryingCalls(operator);
       CatalogState now = latest(calls);
       if (start == null) {
@@ -161,12 +168,13 @@ public final class Backup {
       }
       state.tables().values().forEach(backup::requireRetained);
       try (var _ = new Pin(operator, state)) {
-        return backup.run();
+        onBegun.accept(state);
+return backup.run();
       }
     }
-  }
+  
 
-  private static String randomSuffix(Scheduler scheduler) {
+  static String randomSuffix(Scheduler scheduler) {
     return "_%08x".formatted(scheduler.random().nextInt());
   }
 

@@ -127,6 +127,17 @@ public final class BackupLocation {
     return new BackupLocation(name, store, parts[1], null);
   }
 
+  /** A folder of this place. */
+  BackupLocation within(String name) {
+    String whole = description + (description.endsWith("/") ? "" : "/") + name;
+    return folder != null ? of(whole, Map.of()) : new BackupLocation(whole, store, prefix + name + "/", null);
+  }
+
+  @Override
+  public String toString() {
+    return description;
+  }
+
   /** Refuses a place that holds anything. A new folder is for its owner alone. */
   void claim() {
     if (folder != null && !Files.isDirectory(folder)) {
@@ -143,7 +154,7 @@ public final class BackupLocation {
       throw SqlState.BAD_CONFIGURATION.error(
           description
               + (isSealed() || notes(START).isEmpty()
-                  ? " is not empty; each backup needs a place of its own"
+                  ? " is not empty; each backup needs a place of its own, unless it is --incremental"
                   : " holds an unfinished backup; add --resume to finish it, or name an empty place"));
     }
   }
@@ -158,16 +169,20 @@ public final class BackupLocation {
 
   /** Without the empty name, which is the marker that some tools leave for a bucket's folder. */
   private List<String> names() {
+    return names("");
+  }
+
+  List<String> names(String beginning) {
     return folder != null && !Files.isDirectory(folder)
         ? List.of()
-        : use(() -> store.list(prefix)).stream()
+        : use(() -> store.list(prefix + beginning)).stream()
             .map(it -> it.substring(prefix.length()))
             .filter(it -> !it.isEmpty())
             .toList();
   }
 
   boolean isSealed() {
-    return names().contains(SEAL);
+    return names(SEAL).contains(SEAL);
   }
 
   /**
@@ -190,7 +205,7 @@ public final class BackupLocation {
       throw damaged(starts.getLast().name(), "two backups began here at once");
     }
     return starts.stream()
-        .map(note -> Codec.of(Receipts.Start.class).read(payload(read(note))))
+        .map(note -> value(note, Receipts.Start.class))
         .findFirst();
   }
 
@@ -200,7 +215,7 @@ public final class BackupLocation {
 
   List<Receipts.Page> pages() {
     return notes(RECEIPTS).stream()
-        .map(note -> Codec.of(Receipts.Page.class).read(payload(read(note))))
+        .map(note -> value(note, Receipts.Page.class))
         .toList();
   }
 
@@ -236,7 +251,7 @@ public final class BackupLocation {
     }
   }
 
-  private void delete(String name) {
+  void delete(String name) {
     use(Futures.asSupplier(() -> store.delete(prefix + name)));
   }
 
@@ -328,12 +343,33 @@ public final class BackupLocation {
         .read(payload(read(new Blob(CONTENTS, in.readInt(), in.readLong()))));
   }
 
+  Blob putChanges(String name, Increment.Changes changes) {
+    return putValue(name, "BCHG", Increment.Changes.class, changes);
+  }
+
+  Increment.Changes changes(Blob blob) {
+    return value(blob, Increment.Changes.class);
+  }
+
+  /** Its file's name ends with its size and digest. */
+  Blob putIncrement(String name, Increment increment) {
+    return putNote(name, framed("BINC", Increment.class, increment));
+  }
+
+  Increment increment(Blob blob) {
+    return value(blob, Increment.class);
+  }
+
   List<DeltaRecord> deltas(Blob blob) {
-    return Codec.of(CatalogMethods.Deltas.class).read(payload(read(blob))).deltas();
+    return value(blob, CatalogMethods.Deltas.class).deltas();
   }
 
   List<EventRecord> events(Blob blob) {
-    return Codec.of(CatalogMethods.Events.class).read(payload(read(blob))).events();
+    return value(blob, CatalogMethods.Events.class).events();
+  }
+
+  private <T> T value(Blob blob, Class<T> type) {
+    return Codec.of(type).read(payload(read(blob)));
   }
 
   private ByteSource payload(byte[] bytes) {

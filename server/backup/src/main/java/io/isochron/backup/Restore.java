@@ -1,5 +1,8 @@
 package io.isochron.backup;
 
+import java.security.SecureRandom;
+import java.time.Instant;
+import io.isochron.catalog.state.DeltaGaps;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.backup.BackupMethods.Begin;
@@ -47,10 +50,19 @@ public final class Restore {
 
   /** Works out the new cluster's first state, and changes nothing. */
   public Restore(BackupLocation place, ClusterConfig config) {
-    this(place, config, UnaryOperator.identity());
+    this(place, config, state -> skipping(state, 0));
   }
 
-  /** The same, with a last change to that state. */
+  static CatalogState skipping(CatalogState restored, long highestKnown) {
+    return RestoredState.skipping(restored, firstOwnDelta(restored, highestKnown));
+  }
+
+  /** A number beyond any that the cluster which was backed up has given out since. */
+  static long firstOwnDelta(CatalogState restored, long highestKnown) {
+    return DeltaGaps.nextNumber(Math.max(highestKnown, restored.nextDelta()), restored.stampedAt(), Instant.now(), new SecureRandom());
+  }
+
+  /** The same, with another last change to that state than the skipping of delta numbers. */
   public Restore(BackupLocation place, ClusterConfig config, UnaryOperator<CatalogState> change) {
     this.place = place;
     contents = place.contents();
@@ -130,7 +142,7 @@ public final class Restore {
         calls.awaitCatalog();
         CatalogState formed = Backup.latest(calls);
         if (formation.isOf(formed.clusterId(), contents.state())
-            && formed.lastDelta() == state.lastDelta()) {
+            && !isWrittenTo(formed)) {
           return formed.clusterId();
         }
       }
@@ -160,6 +172,11 @@ public final class Restore {
     formation.begin(state.clusterId(), contents.state());
     admin.restore(state, operator.scheduler().deadline(PATIENCE));
     return state.clusterId();
+  }
+
+  /** A restored cluster's first own delta ends a gap. */
+  private boolean isWrittenTo(CatalogState formed) {
+    return formed.site().takesWrites() && formed.lastDelta() != state.lastDelta() && formed.nextDelta() == formed.lastDelta() + 1;
   }
 
   private void handOverHistory(CatalogAdmin admin, Scheduler scheduler) {
@@ -223,8 +240,18 @@ public final class Restore {
 
   /** The same, giving up on a node that has been silent for so long. */
   public void awaitCopies(Operator operator, Duration patience, Duration silence) {
+    await(operator, patience, silence, state);
+  }
+
+  /** Waits until every engine node has also applied what was replayed since. */
+  public void awaitReplayed(Operator operator, Duration patience) {
+    await(operator, patience, PATIENCE, Backup.latest(new RetryingCalls(operator)));
+  }
+
+  private void await(Operator operator, Duration patience, Duration silence, CatalogState wanted) {
+    var built = new HealthCalls.AwaitApplied(wanted.index(), wanted.lastDelta());
     Deadline deadline = operator.scheduler().deadline(patience);
-    var built = new HealthCalls.AwaitApplied(state.index(), state.lastDelta());
+    
     for (Node node : engines()) {
       Deadline mustAnswer = operator.scheduler().deadline(silence);
       for (boolean done = false; !done; ) {

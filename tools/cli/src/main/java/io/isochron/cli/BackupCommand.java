@@ -1,5 +1,7 @@
 package io.isochron.cli;
 
+import io.isochron.client.Operator;
+import io.isochron.backup.IncrementalBackup;
 import io.isochron.backup.Backup;
 import io.isochron.backup.BackupLocation;
 import io.isochron.backup.Contents;
@@ -22,7 +24,7 @@ final class BackupCommand implements Runnable {
       names = "--to",
       required = true,
       paramLabel = "PLACE",
-      description = "A new or empty folder, or s3://BUCKET/PATH.")
+      description = "A folder, or s3://BUCKET/PATH. It must be new or empty, unless a backup goes on there.")
   String to = "";
 
   @Option(
@@ -31,14 +33,30 @@ final class BackupCommand implements Runnable {
           "Finishes the backup that was cut off in PLACE, as of the delta that it began at.")
   boolean resume;
 
+  @Option(names = "--incremental", description = "Adds what is new since the last backup in PLACE, or makes its first.")
+  boolean incremental;
+
+  @Option(names = "--verify", description = "With --incremental, first reads all that it builds on, and backs up again what is damaged.")
+  boolean verify;
+
   @ArgGroup ClusterCommand.@Nullable Place cluster;
 
   @Override
   public void run() {
+    if (verify && !incremental) {
+      throw SqlState.INVALID_PARAMETER.error("--verify goes with --incremental; a whole backup is always read back");
+    }
     BackupLocation place = BackupLocation.of(to, System.getenv());
     ConfigFile source = cluster != null ? cluster.file() : sourced();
     if (cluster != null) {
       cluster.requireOwnNodes();
+    }
+    if (incremental) {
+      try (Operator operator = new Operator(source, ClusterCommand::tell)) {
+        var result = new IncrementalBackup(operator, place, verify, ClusterCommand::tell).run();
+        report(result.description(), result.delta());
+      }
+      return;
     }
     if (resume) {
       Backup.resume(source, place, ClusterCommand::tell);
@@ -47,8 +65,12 @@ final class BackupCommand implements Runnable {
     }
     ClusterCommand.tell("reading the backup back");
     Contents readBack = Restore.verify(place);
-    System.out.println("backed up " + readBack.describe());
-    System.out.println("delta " + readBack.state().lastDelta());
+    report(readBack.describe(), readBack.state().lastDelta());
+  }
+
+  private static void report(String what, long delta) {
+    System.out.println("backed up " + what);
+    System.out.println("delta " + delta);
   }
 
   private static ConfigFile sourced() {

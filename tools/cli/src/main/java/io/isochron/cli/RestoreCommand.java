@@ -1,5 +1,8 @@
 package io.isochron.cli;
 
+import io.isochron.client.Operator;
+import io.isochron.backup.RestorePoint;
+import org.jspecify.annotations.Nullable;
 import io.isochron.backup.BackupLocation;
 import io.isochron.backup.Formation;
 import io.isochron.backup.Restore;
@@ -20,6 +23,9 @@ final class RestoreCommand implements Runnable {
       description = "The backup's folder, or s3://BUCKET/PATH.")
   String from = "";
 
+  @Option(names = "--delta", paramLabel = "N", description = "The delta to stop at (default: the last that PLACE holds).")
+  @Nullable Long delta;
+
   @Mixin NewCluster cluster = new NewCluster();
 
   @Override
@@ -27,13 +33,17 @@ final class RestoreCommand implements Runnable {
     var _ = cluster.limit();
     BackupLocation place = BackupLocation.of(from, System.getenv());
     ClusterConfig config = cluster.config();
-    long delta = Restore.verify(place).state().lastDelta();
-    Restore restore = new Restore(place, config);
+    RestorePoint point = delta == null ? RestorePoint.latestIn(place) : RestorePoint.in(place, delta);
+    Restore restore = point.restore(config);
     try (var _ = cluster.excludeOtherRestores()) {
       System.out.println("restoring " + restore.describe());
       cluster.build(restore, config);
+      try (Operator operator = new Operator(cluster.target.file(), ClusterCommand::tell)) {
+        point.finish(operator, ClusterCommand::tell);
+        restore.awaitReplayed(operator, cluster.limit());
+      }
       new Formation(cluster.target.file()).end();
     }
-    System.out.println("delta " + delta);
+    System.out.println("delta " + point.delta());
   }
 }

@@ -294,7 +294,7 @@ final class Draft {
 
   /** The number that this entry's delta gets, if it makes one. */
   long nextDelta() {
-    return before.lastDelta() + (isInBranch() ? 0 : 1);
+    return isInBranch() ? before.lastDelta() : lineage.gaps().after(before.lastDelta());
   }
 
   void makeDelta(
@@ -317,6 +317,12 @@ final class Draft {
   void skipTo(long number, long confirmed, String kind) {
     lineage = lineage.plus(new DeltaGaps.Gap(confirmed, before.lastDelta(), number, stamp, null));
     delta = new DeltaRecord(number, stamp, 0, null, User.ADMIN, List.of(), 0, null, kind);
+  }
+
+  /** Gives the next delta a number further on. Until then the last one stays the latest. */
+  void skipAtNextDelta(long number) {
+    long last = before.lastDelta();
+    lineage = lineage.plus(new DeltaGaps.Gap(last, last, number, stamp, stamp));
   }
 
   /** Answers with a refusal, yet keeps what this entry has changed. */

@@ -83,8 +83,7 @@ final class Replays {
       Commit commit = replay.commits().get(nth).commit();
       define(draft, commit, null);
       DeltaGaps.Gap gap = commit.gap();
-      if (gap != null) {
-        Lineage lineage = draft.lineage;
+      if (gap != null && !commit.isFirstWriteAfterGap()) { Lineage lineage = draft.lineage;
         draft.skipTo(gap.next(), gap.confirmed(), DeltaRecord.RECOVER);
         draft.lineage = lineage.plus(gap).runningAt(draft.stamp);
       } else if (commit.delta() != null) {
@@ -161,6 +160,9 @@ final class Replays {
 
   /** Takes over a commit's definitions. Its new tables are placed now, unless they have been. */
   private static void define(Draft draft, Commit commit, @Nullable Map<Integer, Table> placed) {
+    if (commit.isFirstWriteAfterGap()) {
+      draft.lineage = draft.lineage.plus(requireNonNull(commit.gap()));
+    }
     if (commit.definitions().length == 0) {
       return;
     }

@@ -88,6 +88,13 @@ public final class RestoredState {
     return draft.finish().state();
   }
 
+  /** That state, with a number for its next delta that the old cluster has not given out. */
+  public static CatalogState skipping(CatalogState restored, long nextDelta) {
+    Draft draft = new Draft(restored, restored.index(), restored.stampedAt(), true, Labels.NONE);
+    draft.skipAtNextDelta(nextDelta);
+    return draft.state();
+  }
+
   /** The table's copies for which there are nodes; every engine if those are too few to be safe. */
   static List<String> copies(Table table, List<Node> nodes) {
     List<Node> engines = nodes.stream().filter(Node::isEngine).toList();

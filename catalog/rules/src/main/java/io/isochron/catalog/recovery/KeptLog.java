@@ -70,7 +70,7 @@ public record KeptLog(
       long confirmed,
       Instant now,
       RandomGenerator random) {
-    long highest = Math.max(state().lastDelta(), witnesses.highestDelta());
+    long highest = Math.max(state().nextDelta() - 1, witnesses.highestDelta());
     return new Request.Recover(
         members,
         givenUp,

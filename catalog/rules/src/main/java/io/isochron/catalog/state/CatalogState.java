@@ -333,6 +333,11 @@ public record CatalogState(
     return lineage.gaps();
   }
 
+  /** The number that the next delta will get. */
+  public long nextDelta() {
+    return gaps().after(lastDelta);
+  }
+
   /** Refuses a number that does not name one committed state. Every delta from a user must pass. */
   public void requireCommitted(long delta) {
     requireReached(delta);

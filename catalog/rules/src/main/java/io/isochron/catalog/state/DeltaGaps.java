@@ -28,7 +28,7 @@ public record DeltaGaps(List<Gap> gaps) {
    *
    * @param confirmed the last delta that is known to have committed under its number. The changes
    *     of those up to {@code kept} count too, but another leader may have given out their numbers.
-   * @param next the delta that ends the gap, which changes no table
+   * @param next the delta that ends the gap. After a restore that is the first write, which may be yet to come; any other changes no table
    * @param from that delta's stamp, which is about that of the last entry that was kept
    * @param until when the first node started after that delta, once one has
    */
@@ -55,8 +55,8 @@ public record DeltaGaps(List<Gap> gaps) {
         : micros;
   }
 
-  public DeltaGaps plus(Gap gap) {
-    return new DeltaGaps(Stream.concat(gaps.stream(), Stream.of(gap)).toList());
+  /** The new gap replaces one that no delta has ended yet. */
+  public DeltaGaps plus(Gap gap) { return new DeltaGaps(Stream.concat(gaps.stream().filter(it -> it.next <= gap.kept), Stream.of(gap)).toList());
   }
 
   /** These gaps once the catalog runs again, and stamps an entry with this time. */
@@ -91,6 +91,11 @@ public record DeltaGaps(List<Gap> gaps) {
     return number;
   }
 
+  /** The number that follows the last delta. */
+  public long after(long last) {
+    return gaps.isEmpty() || gaps.getLast().kept != last ? last + 1 : gaps.getLast().next;
+  }
+
   /** The delta that lies so many deltas before one, or 0. */
   public long before(long delta, long deltas) {
     return numberOf(countUpTo(delta) - deltas);
@@ -116,7 +121,7 @@ public record DeltaGaps(List<Gap> gaps) {
                           number,
                           number <= gap.kept
                               ? "cannot be read, since a recovery of the catalog kept its changes but could not tell whether another write had its number"
-                              : "was skipped by a recovery of the catalog, and any write that had this number is lost",
+                              : "was skipped by a recovery, a restore or a promotion, and this cluster lacks any write that had this number",
                           gap.confirmed,
                           gap.next));
             });

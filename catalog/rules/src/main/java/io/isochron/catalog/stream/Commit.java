@@ -26,6 +26,11 @@ public record Commit(
     return delta != null && gap == null && events.isEmpty();
   }
 
+  /** Whether it is the write with which the numbers of a restored cluster jump. */
+  public boolean isFirstWriteAfterGap() {
+    return gap != null && delta != null && !DeltaRecord.RECOVER.equals(delta.kind()) && !DeltaRecord.PROMOTE.equals(delta.kind());
+  }
+
   public Instant stamp() {
     return delta != null ? delta.committedAt() : events.getFirst().happenedAt();
   }

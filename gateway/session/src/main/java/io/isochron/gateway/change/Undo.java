@@ -103,7 +103,7 @@ public final class Undo {
     HistoryHolds.Held history = session.cluster().reads().holdHistory(tables.stream());
     try {
       session.transaction().lock(tables.stream().map(Table::id).toList(), session.settings());
-      tables.forEach(table -> undo.stage(table, delta - 1, delta));
+      tables.forEach(table -> undo.stage(table, undo.state.gaps().before(delta, 1), delta));
       undo.finish(
           "revert_delta",
           tables.stream().map(Table::name).collect(Collectors.joining(",")),
@@ -149,7 +149,7 @@ public final class Undo {
             .filter(name -> !wasDroppedBy(name, delta))
             .map(name -> stillLiving(name, delta))
             .toList();
-    tables.forEach(table -> table.requireEveryDeltaFrom(delta - 1));
+    tables.forEach(table -> table.requireEveryDeltaFrom(state.gaps().before(delta, 1)));
     return tables;
   }
 

@@ -1,0 +1,121 @@
+package io.isochron.backup;
+
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.catalog.state.StreamPosition;
+import io.isochron.backup.IncrementFile.Offset;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A whole backup and the increments that follow it. Two runs may have gone on from one offset, at
+ * once or because the first was damaged, so there may be several ways to a later one. They all give
+ * the same deltas. One thread at a time.
+ */
+final class Chain {
+  private static final String FOLDER = "chain-";
+  private static final Pattern IN_FOLDER = Pattern.compile(FOLDER + "([1-9]\\d{0,8})(/.*)?");
+
+  private final BackupLocation place;
+  private final Contents base;
+
+  /** In the order of their ends, and without those that have proved to be damaged. */
+  private final List<IncrementFile> increments;
+
+  /** Throws {@code DAMAGED} unless the whole backup is finished. */
+  Chain(BackupLocation place) {
+    this.place = place;
+    base = place.contents();
+    increments = new ArrayList<>(incrementsIn(place));
+  }
+
+  /** Where a place's chains are, by number. The first is in the place itself. Never empty. */
+  static NavigableMap<Integer, BackupLocation> allIn(BackupLocation root) {
+    NavigableMap<Integer, BackupLocation> chains = new TreeMap<>(Map.of(1, root));
+    root.names(FOLDER).stream()
+        .map(IN_FOLDER::matcher)
+        .filter(Matcher::matches)
+        .forEach(name -> chains.computeIfAbsent(Integer.valueOf(name.group(1)), number -> in(root, number)));
+    return chains;
+  }
+
+  static BackupLocation in(BackupLocation root, int number) {
+    return root.within(FOLDER + number);
+  }
+
+  /** Whether no backup was ever finished there. With increments, a missing seal is damage. */
+  static boolean isUnfinished(BackupLocation place) {
+    return !place.isSealed() && incrementsIn(place).isEmpty();
+  }
+
+  static List<IncrementFile> incrementsIn(BackupLocation place) {
+    return place.names(IncrementFile.PREFIX).stream()
+        .flatMap(name -> IncrementFile.named(name).stream())
+        .sorted(Comparator.comparing(IncrementFile::to))
+        .toList();
+  }
+
+  BackupLocation place() {
+    return place;
+  }
+
+  Contents base() {
+    return base;
+  }
+
+  StreamPosition start() {
+    return StreamPosition.of(base.state());
+  }
+
+  /** The furthest that any increment goes, whether or not a way leads to it. */
+  Offset end() {
+    return increments.isEmpty() ? Offset.of(start()) : increments.getLast().to();
+  }
+
+  /** The increments that lead to the first offset that is wanted, or else as far as any do. */
+  List<IncrementFile> wayTo(Predicate<Offset> isWanted) {
+    Offset start = Offset.of(start());
+    Map<Offset, IncrementFile> reachedBy = new HashMap<>();
+    Offset reached = start;
+    for (IncrementFile file : increments) {
+      boolean follows = file.from().equals(start) || reachedBy.containsKey(file.from());
+      if (follows && !isWanted.test(reached) && file.to().compareTo(reached) > 0) {
+        reachedBy.put(file.to(), file);
+        reached = file.to();
+      }
+    }
+    List<IncrementFile> way = new ArrayList<>();
+    for (IncrementFile file; (file = reachedBy.get(reached)) != null; reached = file.from()) {
+      way.add(file);
+    }
+    return way.reversed();
+  }
+
+  /** Throws {@code DAMAGED} unless the file is whole, and is what its name says. */
+  Increment open(IncrementFile file) {
+    Increment increment = place.increment(file.blob());
+    if (!increment.from().cluster().equals(start().cluster())
+        || !Offset.of(increment.from()).equals(file.from())
+        || !Offset.of(increment.to()).equals(file.to())) {
+      throw SqlState.DAMAGED.error(
+          "the backup in %s is damaged: its file %s was renamed, or is of another cluster".formatted(place, file.blob().name()));
+    }
+    return increment;
+  }
+
+  /** No later way leads through this increment. Rethrows any failure but damage. */
+  void passOver(IncrementFile file, IsochronException failure) {
+    if (failure.state() != SqlState.DAMAGED) {
+      throw failure;
+    }
+    increments.remove(file);
+  }
+}

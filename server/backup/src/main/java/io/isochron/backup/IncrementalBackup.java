@@ -1,0 +1,175 @@
+package io.isochron.backup;
+
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
+import io.isochron.catalog.state.StreamPosition;
+import io.isochron.catalog.stream.StreamRecord;
+import org.jspecify.annotations.Nullable;
+import io.isochron.backup.stream.DeltaReader;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.ConsumerChange;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.NamedConsumer;
+import io.isochron.catalog.state.User;
+import io.isochron.client.Operator;
+import io.isochron.client.OperatorMethods;
+import io.isochron.core.run.Done;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/**
+ * Adds to a place what is new since its last backup. A named consumer keeps the cluster's history
+ * for the next run. If that history is gone all the same, a new {@link Chain} begins.
+ */
+public final class IncrementalBackup {
+  private static final Logger LOG = LoggerFactory.getLogger(IncrementalBackup.class);
+
+  /** What a run wrote, in words, and the last delta that the place now holds. */
+  public record Result(String description, long delta) {}
+
+  private final Operator operator;
+  private final BackupLocation root;
+  private final boolean verifiesAll;
+  private final Consumer<String> listener;
+
+  /** Without {@code verifiesAll} it reads only the last increment again, and what it writes. */
+  public IncrementalBackup(Operator operator, BackupLocation root, boolean verifiesAll, Consumer<String> listener) {
+    this.operator = operator;
+    this.root = root;
+    this.verifiesAll = verifiesAll;
+    this.listener = listener;
+  }
+
+  public Result run() {
+    new RetryingCalls(operator).awaitCatalog();
+    NavigableMap<Integer, BackupLocation> chains = Chain.allIn(root);
+    BackupLocation newest = chains.lastEntry().getValue();
+    if (Chain.isUnfinished(newest)) {
+      return begin(newest);
+    }
+    Chain chain = null;
+    List<IncrementFile> way;
+    try {
+      chain = new Chain(newest);
+      requireSameCluster(chain);
+      way = wholeWay(chain);
+    } catch (IsochronException e) {
+      return beginAgain(SqlState.DAMAGED, e, chain, chains.lastKey() + 1);
+    }
+    try {
+      return extend(chain, way.isEmpty() ? chain.start() : chain.open(way.getLast()).to());
+    } catch (IsochronException e) {
+      return beginAgain(SqlState.HISTORY_GONE, e, chain, chains.lastKey() + 1);
+    }
+  }
+
+  private void requireSameCluster(Chain chain) {
+    UUID cluster = operator.ask(OperatorMethods.SITE, Done.DONE).head().cluster();
+    if (!cluster.equals(chain.start().cluster())) {
+      throw SqlState.BAD_CONFIGURATION.error(
+          "%s holds the backups of cluster %s, and this is cluster %s; give it a place of its own"
+              .formatted(root, chain.start().cluster(), cluster));
+    }
+  }
+
+  /** Starts the next chain if a failure is of the kind that calls for it, and else rethrows that. */
+  private Result beginAgain(SqlState kind, IsochronException failure, @Nullable Chain old, int number) {
+    if (failure.state() != kind) {
+      throw failure;
+    }
+    BackupLocation place = Chain.in(root, number);
+    listener.accept("no increment can follow the last backup: %s%nstarting again from a whole backup, in %s".formatted(failure.getMessage(), place));
+    if (old != null) {
+      changeConsumer(old.base().state(), new ConsumerChange.Drop());
+    }
+    return begin(place);
+  }
+
+  private Result begin(BackupLocation place) {
+    boolean resumes = place.start().isPresent();
+    Backup.resume(operator, place, state -> holdHistory(state, state.lastDelta()));
+    listener.accept("reading the backup back");
+    Contents whole = Restore.verify(place);
+    if (!resumes) {
+      return new Result(whole.describe(), whole.state().lastDelta());
+    }
+    Chain chain = new Chain(place);
+    Result since = extend(chain, chain.start());
+    return new Result(whole.describe() + ", and " + since.description(), since.delta());
+  }
+
+  /** The longest way whose increments are whole, as far as they are read. */
+  private List<IncrementFile> wholeWay(Chain chain) {
+    if (verifiesAll) {
+      var _ = Restore.verify(chain.place());
+    }
+    Set<IncrementFile> whole = new HashSet<>();
+    while (true) {
+      List<IncrementFile> way = chain.wayTo(_ -> false);
+      int first = verifiesAll ? 0 : Math.max(0, way.size() - 1);
+      if (way.stream().skip(first).allMatch(file -> !whole.add(file) || isWhole(chain, file))) {
+        return way;
+      }
+    }
+  }
+
+  private boolean isWhole(Chain chain, IncrementFile file) {
+    try {
+      var _ = chain.open(file).batches(chain.place());
+      return true;
+    } catch (IsochronException e) {
+      chain.passOver(file, e);
+      listener.accept("%s%nbacking up again what followed delta %d".formatted(e.getMessage(), file.from().delta()));
+      return false;
+    }
+  }
+
+  private Result extend(Chain chain, StreamPosition from) {
+    holdHistory(chain.base().state(), from.delta());
+    IncrementWriter writer = new IncrementWriter(chain.place(), operator.scheduler(), from);
+    StreamPosition to = DeltaReader.of(operator).readToLatest(from, writer.andThen(this::tell));
+    if (to.isAt(from)) {
+      changeConsumer(chain.base().state(), new ConsumerChange.Advance(to.delta()));
+      return new Result("nothing new", to.delta());
+    }
+    IncrementFile file = writer.finish(to);
+    Increment readBack = chain.open(file);
+    var _ = readBack.batches(chain.place());
+    changeConsumer(chain.base().state(), new ConsumerChange.Advance(to.delta()));
+    try {
+      writer.deleteLeftovers();
+    } catch (IsochronException e) {
+      LOG.warn("The increment is whole, but files of an interrupted one remain: {}", e.getMessage());
+    }
+    long bytes = file.blob().bytes() + readBack.files().stream().mapToLong(Contents.Blob::bytes).sum();
+    return new Result("what followed delta %d, in %,d bytes".formatted(from.delta(), bytes), to.delta());
+  }
+
+  private void tell(StreamRecord record) {
+    if (record instanceof StreamRecord.Rows rows) {
+      operator.progress().offer(() -> "copying delta " + rows.delta());
+    }
+  }
+
+  private void holdHistory(CatalogState base, long delta) {
+    changeConsumer(base, ConsumerChange.Create.ofCluster(delta, NamedConsumer.USUAL_MAX_LAG));
+  }
+
+  /** The consumer is named after the chain's whole backup, so the place may move. */
+  private void changeConsumer(CatalogState base, ConsumerChange change) {
+    try {
+      operator.ask(OperatorMethods.SUBMIT, new Command.ChangeConsumer("backup_" + base.index(), User.ADMIN, change));
+    } catch (IsochronException e) {
+      // An earlier run has made it, or a user has dropped it and the next run will.
+      if (e.state() != SqlState.DUPLICATE_OBJECT && e.state() != SqlState.UNDEFINED_OBJECT) {
+        throw e;
+      }
+    }
+  }
+}

@@ -1,0 +1,292 @@
+package io.isochron.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.isochron.backup.BackupLocation;
+import io.isochron.backup.IncrementalBackup;
+import io.isochron.backup.RestorePoint;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.cli.cluster.LocalCluster;
+import io.isochron.client.Operator;
+import io.isochron.cold.store.ColdStore;
+import io.isochron.cold.store.FolderStore;
+import io.isochron.config.ClusterConfig;
+import io.isochron.config.ConfigFile;
+import io.isochron.core.error.SqlState;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import io.isochron.testkit.tools.S3Server;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+
+class IncrementalBackupTest extends OnCluster {
+  private static final String SHAPE = "catalog=1,gateway=1,row=1,column=0,memory=0,analytic=1";
+  private static final List<String> RESTORED_ENGINES = List.of("row", "analytic");
+
+  private final List<String> told = new ArrayList<>();
+
+  @Override
+  ClusterConfig configure(ClusterConfig usual, Path folder) {
+    return ClusterConfig.local(
+        usual.node("gateway-1").sqlPort().listen().port(),
+        Map.of("catalog", 1, "row", 1, "column", 1, "memory", 0, "analytic", 0));
+  }
+
+  @BeforeEach
+  void forgetOtherPlaces() throws SQLException {
+    told.clear();
+    for (String consumer : first.rows("SELECT name FROM sys.consumers")) {
+      first.run("DROP CONSUMER " + consumer);
+    }
+  }
+
+  private static BackupLocation place(Path folder) {
+    return BackupLocation.of(folder.toString(), Map.of());
+  }
+
+  private long backUp(BackupLocation place) {
+    return backUp(cluster, place, false);
+  }
+
+  private long backUp(LocalCluster source, BackupLocation place, boolean verifiesAll) {
+    try (Operator operator = new Operator(ConfigFile.in(source.folder()))) {
+      return new IncrementalBackup(operator, place, verifiesAll, told::add).run().delta();
+    }
+  }
+
+  private long fill(String table, int round) throws SQLException {
+    return first.commit(
+        "CREATE TABLE IF NOT EXISTS %s (id INTEGER PRIMARY KEY, note TEXT) WITH (shards = 2)".formatted(table),
+        "UPSERT INTO %s SELECT g, md5(g || ' %d') FROM generate_series(1, 500) g".formatted(table, round));
+  }
+
+  private static List<Path> files(Path folder, String prefix) throws IOException {
+    try (Stream<Path> all = Files.list(folder)) {
+      return all.filter(it -> it.getFileName().toString().startsWith(prefix)).toList();
+    }
+  }
+
+  private static void flipABit(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  private int sparePort() {
+    return cluster.connection().gateways().getFirst().port() + 60;
+  }
+
+  private interface Check {
+    void run(LocalCluster restored, Client copy) throws Exception;
+  }
+
+  private void restore(Path folder, String dir, String options, long delta, Check check) throws Exception {
+    String command = "restore %s --port %d --nodes %s".formatted(options, sparePort(), SHAPE);
+    Run run = Run.of(folder, dir, command.split(" "));
+    assertThat(LocalCluster.existsIn(folder.resolve(dir))).as(run.output()).isTrue();
+    LocalCluster restored = LocalCluster.open(folder.resolve(dir));
+    try {
+      assertThat(run.succeeded()).endsWith("\ndelta " + delta);
+      try (Client copy = new Client(restored.connection().connect(0))) {
+        copy.run("SET max_wait = '2min'");
+        assertThat(copy.number("SELECT max(delta) FROM sys.deltas")).isEqualTo(delta);
+        check.run(restored, copy);
+      }
+    } finally {
+      restored.down();
+    }
+  }
+
+  @Test
+  void aRestoreStopsAtAnyDeltaAndGivesNoNumberASecondMeaning(@TempDir Path folder) throws Exception {
+    BackupLocation place = place(folder.resolve("place"));
+    long base = fill("t", 0);
+    assertThat(Run.of(folder, cluster.folder().toString(), "backup", "--to", "place", "--incremental").succeeded())
+        .endsWith("\ndelta " + base);
+    fill("t", 1);
+    first.run(
+        "ALTER TABLE t ADD COLUMN n INTEGER DEFAULT 7",
+        "CREATE TABLE counted (id SERIAL PRIMARY KEY) WITH (shards = 1)",
+        "CREATE USER clerk PASSWORD 'x'",
+        "GRANT SELECT ON t TO clerk",
+        "CREATE TAG early FOR TABLE t");
+    backUp(place);
+    first.run(
+        "BEGIN",
+        "SET LOCAL label = 'once'",
+        "UPDATE t SET n = id WHERE id < 300",
+        "INSERT INTO counted DEFAULT VALUES",
+        "COMMIT");
+    long wanted = first.commit("DELETE FROM t WHERE id > 450");
+    Map<String, List<String>> expected = new LinkedHashMap<>();
+    for (String query :
+        List.of(
+            "SELECT sys_from, sys_to, * FROM t FOR SYSTEM_TIME ALL ORDER BY id, sys_from",
+            "SELECT * FROM sys.deltas ORDER BY delta",
+            "SELECT * FROM sys.tags",
+            "SELECT * FROM sys.grants")) {
+      expected.put(query, first.rows(query));
+    }
+    long last = first.commit("DELETE FROM t");
+    assertThat(backUp(place)).isEqualTo(last);
+    assertThatThrownBy(() -> RestorePoint.in(place, last + 1))
+        .hasMessageEndingWith("only to deltas %d to %d".formatted(base, last));
+
+    // A first try is cut off once it has formed the cluster.
+    ClusterConfig config = ClusterConfig.local(sparePort(), Map.of("catalog", 1, "gateway", 1, "row", 1, "column", 0, "memory", 0, "analytic", 1));
+    LocalCluster.create(folder.resolve("copy"), config).restore(RestorePoint.in(place, wanted).restore(config)::form);
+    BackupLocation again = place(folder.resolve("again"));
+    restore(folder, "copy", "--from place --delta " + wanted, wanted,
+        (restored, copy) -> {
+          for (var query : expected.entrySet()) {
+            assertThat(copy.rowsOfEach(RESTORED_ENGINES, query.getKey())).isNotEmpty().isEqualTo(query.getValue());
+          }
+          backUp(restored, again, false);
+          long own = copy.commit("UPDATE t SET n = -1");
+          assertThat(own).isGreaterThan(last + 1_000_000_000);
+          copy.refusal("72000", "SELECT * FROM t FOR SYSTEM_TIME AS OF DELTA " + last);
+          assertThat(copy.commit("REVERT DELTA " + own)).isEqualTo(own + 1);
+          assertThat(copy.number("INSERT INTO counted DEFAULT VALUES RETURNING id")).isGreaterThan(1);
+          backUp(restored, again, false);
+        });
+
+    long jumped = RestorePoint.latestIn(again).delta();
+    assertThatThrownBy(() -> RestorePoint.in(again, last)).hasMessageContaining("skipped");
+    restore(folder, "second", "--from again", jumped,
+        (_, copy) -> {
+          String query = "SELECT count(*) FROM t FOR SYSTEM_TIME AS OF DELTA %d WHERE n = -1";
+          assertThat(copy.rowsOfEach(RESTORED_ENGINES, query.formatted(jumped - 2))).containsExactly("450");
+          assertThat(copy.rowsOfEach(RESTORED_ENGINES, query.formatted(jumped))).containsExactly("0");
+          assertThat(copy.commit("CREATE TABLE own AS SELECT * FROM t")).isGreaterThan(jumped + 100_000);
+        });
+  }
+
+  @Test
+  void anInterruptedIncrementSpoilsNothingAndTheNextCostsWhatChanged(@TempDir Path folder) throws Exception {
+    fill("large", 0);
+    long before = backUp(place(folder));
+    byte[] noise = new byte[3000];
+    Random random = new Random(1);
+    StringBuilder csv = new StringBuilder();
+    for (int id = 0; id < 4000; id++) {
+      random.nextBytes(noise);
+      csv.append(id).append(',').append(Base64.getEncoder().encodeToString(noise)).append('\n');
+    }
+    first.copyIn("large", csv.toString());
+    long loaded = first.commit();
+
+    ColdStore store = FolderStore.at(folder, CatalogState.UNFORMED.clusterId());
+    InvocationHandler failing =
+        (_, method, arguments) -> {
+          if (method.getName().equals("put") && arguments[0].toString().startsWith("increment")) {
+            throw SqlState.IO_ERROR.error("the mount is away");
+          }
+          return method.invoke(store, arguments);
+        };
+    var mount = (ColdStore) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ColdStore.class}, failing);
+    assertThatThrownBy(() -> backUp(new BackupLocation("the mount", mount))).hasMessageContaining("is away");
+    List<Path> leftovers = files(folder, "changes");
+    assertThat(leftovers).isNotEmpty();
+    assertThat(RestorePoint.latestIn(place(folder)).delta()).isEqualTo(before);
+    assertThat(backUp(place(folder))).isEqualTo(loaded);
+
+    long oneRow = first.commit("UPDATE large SET note = 'short' WHERE id = 1");
+    assertThat(backUp(place(folder))).isEqualTo(oneRow);
+    assertThat(backUp(place(folder))).isEqualTo(oneRow);
+    assertThat(RestorePoint.latestIn(place(folder)).delta()).isEqualTo(oneRow);
+    assertThat(files(folder, "changes")).doesNotContainAnyElementsOf(leftovers);
+    assertThat(files(folder, "increment")).hasSize(2);
+    assertThat(bytes(folder, "changes") + bytes(folder, "increment")).isLessThan(csv.length() * 11L / 10);
+    assertThat(bytes(folder, "increment-" + loaded + ".")).isBetween(1L, 600L);
+  }
+
+  private static long bytes(Path folder, String prefix) throws IOException {
+    return files(folder, prefix).stream().mapToLong(it -> it.toFile().length()).sum();
+  }
+
+  @Test
+  void damageSpoilsNoEarlierIncrementAndIsBackedUpAgain(@TempDir Path folder) throws Exception {
+    BackupLocation place = place(folder);
+    List<Long> deltas = new ArrayList<>();
+    for (int round = 0; round < 4; round++) {
+      fill("frail", round);
+      deltas.add(backUp(place));
+    }
+    Path middle = files(folder, "increment-" + deltas.get(1) + ".").getFirst();
+    Path aside = Files.move(middle, folder.resolve("aside"));
+    assertThatThrownBy(() -> RestorePoint.latestIn(place))
+        .hasMessageContainingAll("an increment is missing", "whole up to --delta " + deltas.get(1));
+    flipABit(Files.move(aside, middle));
+    assertThatThrownBy(() -> RestorePoint.in(place, deltas.get(3)))
+        .hasMessageContainingAll(middle.getFileName().toString(), "whole up to --delta " + deltas.get(1));
+    assertThat(RestorePoint.in(place, deltas.get(1)).delta()).isEqualTo(deltas.get(1));
+
+    backUp(cluster, place, true);
+    assertThat(RestorePoint.latestIn(place).delta()).isEqualTo(deltas.get(3));
+
+    long last = fill("frail", 4);
+    backUp(place);
+    flipABit(files(folder, "increment-" + deltas.get(3) + ".").getFirst());
+    backUp(place);
+    assertThat(RestorePoint.latestIn(place).delta()).isEqualTo(last);
+
+    flipABit(folder.resolve("contents"));
+    backUp(place);
+    assertThat(folder.resolve("chain-2/seal")).exists();
+    assertThat(RestorePoint.latestIn(place).delta()).isEqualTo(last);
+  }
+
+  @Test
+  void aBucketsPositionHoldsRetentionBackAndOnceItIsPassedAWholeBackupFollows(@TempDir Path folder) throws Exception {
+    try (S3Server server = new S3Server(folder)) {
+      BackupLocation place =
+          BackupLocation.of(
+              "s3://" + S3Server.BUCKET + "/nightly",
+              Map.of(
+                  "AWS_ENDPOINT_URL", server.endpoint().toString(),
+                  "AWS_REGION", S3Server.REGION,
+                  "AWS_ACCESS_KEY_ID", server.accessKey(),
+                  "AWS_SECRET_ACCESS_KEY", server.secretKey()));
+      fill("brief", 0);
+      backUp(place);
+      fill("brief", 1);
+      long position = backUp(place);
+      long held = fill("brief", 2);
+      fill("brief", 3);
+      first.run("ALTER TABLE brief SET (retain_history = '0 deltas')");
+      String oldest = "SELECT oldest_delta FROM sys.tables WHERE table_name = 'brief'";
+      while (first.number(oldest) < position) {
+        Thread.sleep(100);
+      }
+      assertThat(first.number(oldest)).isEqualTo(position);
+      long end = backUp(place);
+      assertThat(told).noneMatch(line -> line.contains("starting again"));
+
+      long missed = fill("brief", 4);
+      long last = fill("brief", 5);
+      first.run("ALTER TABLE brief TRUNCATE HISTORY BEFORE DELTA " + last);
+      assertThat(backUp(place)).isEqualTo(last);
+      assertThat(told).anyMatch(line -> line.contains("starting again from a whole backup"));
+      long later = fill("brief", 6);
+      assertThat(backUp(place)).isEqualTo(later);
+
+      assertThat(first.rows("SELECT delta FROM sys.consumers")).containsExactly("" + later);
+      assertThat(RestorePoint.latestIn(place).delta()).isEqualTo(later);
+      assertThat(RestorePoint.in(place, held).delta()).isEqualTo(held);
+      assertThatThrownBy(() -> RestorePoint.in(place, missed))
+          .hasMessageEndingWith("to %d, or deltas %d to %d".formatted(end, last, later));
+    }
+  }
+}
