@@ -29,10 +29,10 @@ final class Handshake {
   record Hello(String caller, Lane lane, @Nullable UUID cluster, byte[] nonce) {
     private static final Codec<Hello> CODEC = Codec.of(Hello.class).inFormat(LAYOUT);
 
-    Frame toFrame() {
+    Frame toFrame(int written) {
       Frame frame = new Frame(Frame.Kind.HELLO);
       frame.bytes().writeString(PROTOCOL);
-      frame.bytes().writeUnsigned(Format.written());
+      frame.bytes().writeUnsigned(written);
       frame.bytes().writeUnsigned(Format.CURRENT);
       return frame.finish(CODEC, this);
     }

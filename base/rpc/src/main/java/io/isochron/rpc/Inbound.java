@@ -27,7 +27,7 @@ final class Inbound extends Connection {
   private static final int HANDSHAKE_SECONDS = 10;
   private static final int MOST_UNANSWERED = 4 * Link.MOST_CALLS;
   private static final long HEARTBEAT_NANOS = Link.TICK.toNanos() / 2;
-  static final Codec<Failure> FAILURE = Codec.versioned(Failure.class);
+  static final Codec<Failure> FAILURE = Codec.versioned(Failure.class).acrossClusters();
 
   private final Endpoint endpoint;
   private final LookupLoops lookupLoops;

@@ -10,4 +10,8 @@ public record Method<Q, R>(String name, int version, Lane lane, Codec<Q> request
   public static <Q, R> Method<Q, R> of(String name, Lane lane, Class<Q> request, Class<R> reply) {
     return new Method<>(name, 1, lane, Codec.versioned(request), Codec.versioned(reply));
   }
+
+  Method<Q, R> acrossClusters() {
+    return new Method<>(name, version, lane, request.acrossClusters(), reply.acrossClusters());
+  }
 }

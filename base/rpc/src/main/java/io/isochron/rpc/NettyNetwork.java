@@ -159,6 +159,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return loops;
   }
 
+  /** Says, before any call, that the peers' version is not that of this process's own cluster. */
+  public void callAnotherCluster() {
+    endpoint.callsAnotherCluster = true;
+  }
+
   /** The loops that move rows. {@link Transport#server} puts other sockets on them. */
   public EventLoopGroup bulkLoops() {
     return bulkLoops;
@@ -173,7 +178,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private <Q, R> CompletableFuture<R> call(
       long era, String address, Method<Q, R> method, Q request, Duration timeout) {
     try {
-      return link(address, method.lane()).call(era, method, request, timeout);
+      return link(address, method.lane()).call(era, endpoint.callsAnotherCluster ? method.acrossClusters() : method, request, timeout);
     } catch (IsochronException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -1,5 +1,6 @@
 package io.isochron.rpc;
 
+import io.isochron.core.bytes.Format;
 import io.isochron.core.bytes.ByteSource;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -24,7 +25,7 @@ final class Outbound extends Connection {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    send(hello.toFrame());
+    send(hello.toFrame(endpoint.callsAnotherCluster ? Format.OLDEST_WRITTEN : Format.written()));
   }
 
   @Override

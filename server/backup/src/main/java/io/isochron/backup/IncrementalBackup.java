@@ -30,7 +30,9 @@ import java.util.function.Consumer;
 public final class IncrementalBackup {
   private static final Logger LOG = LoggerFactory.getLogger(IncrementalBackup.class);
 
-  /** What a run wrote, in words, and the last delta that the place now holds. */
+  private static final int FIRST_FORMAT_WITH_A_STREAM = 3;
+
+/** What a run wrote, in words, and the last delta that the place now holds. */
   public record Result(String description, long delta) {}
 
   private final Operator operator;
@@ -131,6 +133,9 @@ public final class IncrementalBackup {
   }
 
   private Result extend(Chain chain, StreamPosition from) {
+    if (chain.base().state().formatVersion() < FIRST_FORMAT_WITH_A_STREAM) {
+      throw SqlState.HISTORY_GONE.error("it is of an older format, whose definitions no stream has");
+    }
     holdHistory(chain.base().state(), from.delta());
     IncrementWriter writer = new IncrementWriter(chain.place(), operator.scheduler(), from);
     StreamPosition to = DeltaReader.of(operator).readToLatest(from, writer.andThen(this::tell));

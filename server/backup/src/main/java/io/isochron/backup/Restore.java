@@ -240,15 +240,9 @@ public final class Restore {
 
   /** The same, giving up on a node that has been silent for so long. */
   public void awaitCopies(Operator operator, Duration patience, Duration silence) {
-    await(operator, patience, silence, state);
-  }
-
-  /** Waits until every engine node has also applied what was replayed since. */
-  public void awaitReplayed(Operator operator, Duration patience) {
-    await(operator, patience, PATIENCE, Backup.latest(new RetryingCalls(operator)));
-  }
-
-  private void await(Operator operator, Duration patience, Duration silence, CatalogState wanted) {
+    RetryingCalls calls = new RetryingCalls(operator);
+calls.awaitCatalog();
+CatalogState wanted = Backup.latest(calls);
     var built = new HealthCalls.AwaitApplied(wanted.index(), wanted.lastDelta());
     Deadline deadline = operator.scheduler().deadline(patience);
     

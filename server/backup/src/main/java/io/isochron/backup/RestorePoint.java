@@ -143,8 +143,9 @@ public final class RestorePoint {
     }
     Deadline deadline = operator.scheduler().deadline(PATIENCE);
     for (long reached = 0; ; ) {
-      CatalogState state = Backup.latest(new RetryingCalls(operator));
-      Site.Upstream upstream = state.site().upstream();
+      RetryingCalls calls = new RetryingCalls(operator);
+calls.awaitCatalog();
+CatalogState state = Backup.latest(calls); Site.Upstream upstream = state.site().upstream();
       if (upstream == null ? state.lastDelta() != delta : state.lastDelta() > delta) {
         throw SqlState.BAD_CONFIGURATION.error(
             "an earlier run has restored this cluster to delta %d; restore delta %d into new folders".formatted(state.lastDelta(), delta));

@@ -1,5 +1,6 @@
 package io.isochron.endtoend;
 
+import io.isochron.backup.Backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.isochron.backup.BackupLocation;
@@ -82,6 +83,14 @@ class IncrementalBackupTest extends OnCluster {
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length / 2] ^= 1;
     Files.write(file, bytes);
+  }
+
+  /** Until then the stream can take a delta's rows from its stage, whatever was truncated. */
+  private void awaitEveryRelease(Path scratch) throws Exception {
+    ConfigFile source = ConfigFile.in(cluster.folder());
+    while (!Backup.take(source, place(Files.createTempDirectory(scratch, "probe"))).state().stages().isEmpty()) {
+      Thread.sleep(500);
+    }
   }
 
   private int sparePort() {
@@ -250,7 +259,7 @@ class IncrementalBackupTest extends OnCluster {
 
   @Test
   void aBucketsPositionHoldsRetentionBackAndOnceItIsPassedAWholeBackupFollows(@TempDir Path folder) throws Exception {
-    try (S3Server server = new S3Server(folder)) {
+    try (S3Server server = new S3Server(Files.createDirectory(folder.resolve("s3")))) {
       BackupLocation place =
           BackupLocation.of(
               "s3://" + S3Server.BUCKET + "/nightly",
@@ -277,6 +286,7 @@ class IncrementalBackupTest extends OnCluster {
       long missed = fill("brief", 4);
       long last = fill("brief", 5);
       first.run("ALTER TABLE brief TRUNCATE HISTORY BEFORE DELTA " + last);
+awaitEveryRelease(folder);
       assertThat(backUp(place)).isEqualTo(last);
       assertThat(told).anyMatch(line -> line.contains("starting again from a whole backup"));
       long later = fill("brief", 6);

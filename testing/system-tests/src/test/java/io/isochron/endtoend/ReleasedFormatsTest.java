@@ -1,5 +1,8 @@
 package io.isochron.endtoend;
 
+import io.isochron.config.ConfigFile;
+import io.isochron.client.Operator;
+import io.isochron.backup.IncrementalBackup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -53,6 +56,7 @@ class ReleasedFormatsTest {
             .hasSize(4)
             .allMatch(it -> it.endsWith("t"));
       }
+      checkThatNoIncrementFollowsItsBackup(cluster);
       cluster.down();
       cluster.up();
       // The answers at the last recorded delta are of the present, which has changed.
@@ -74,6 +78,14 @@ class ReleasedFormatsTest {
     } finally {
       cluster.down();
     }
+  }
+
+  private void checkThatNoIncrementFollowsItsBackup(LocalCluster cluster) {
+    BackupLocation backup = BackupLocation.of(folder.resolve("backup").toString(), Map.of());
+    try (Operator operator = new Operator(ConfigFile.in(cluster.folder()))) {
+      new IncrementalBackup(operator, backup, false, _ -> {}).run();
+    }
+    assertThat(folder.resolve("backup/chain-2/seal")).exists();
   }
 
   private static LocalCluster create(Path place) {

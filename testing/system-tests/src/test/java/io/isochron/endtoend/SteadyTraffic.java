@@ -46,7 +46,7 @@ final class SteadyTraffic {
 
   SteadyTraffic(ConnectionSettings connection, Client owner) throws Exception {
     gateways = new Gateways(connection);
-    owner.run("CREATE TABLE steady (id INTEGER PRIMARY KEY, round INTEGER, note TEXT)", "CREATE INDEX ON steady (round)");
+    owner.run("CREATE TABLE steady (id INTEGER PRIMARY KEY, round INTEGER, note TEXT) WITH (shards = 2)", "CREATE INDEX ON steady (round)");
     write(owner);
     start(0, this::write);
     start(0, this::read);

@@ -40,7 +40,7 @@ final class RestoreCommand implements Runnable {
       cluster.build(restore, config);
       try (Operator operator = new Operator(cluster.target.file(), ClusterCommand::tell)) {
         point.finish(operator, ClusterCommand::tell);
-        restore.awaitReplayed(operator, cluster.limit());
+        restore.awaitCopies(operator, cluster.limit());
       }
       new Formation(cluster.target.file()).end();
     }

@@ -58,6 +58,12 @@ public final class Operator implements AutoCloseable {
             file.secrets().credentials("operator", file.read().tls()), 1, 1, Operator::halt);
   }
 
+  /** Returns this, for a command that speaks to two clusters, whose versions may differ. */
+  public Operator ofAnotherCluster() {
+    network.callAnotherCluster();
+    return this;
+  }
+
   private static void halt(Throwable cause) {
     Thread thread = Thread.currentThread();
     thread.getUncaughtExceptionHandler().uncaughtException(thread, cause);

@@ -20,6 +20,11 @@ public interface Codec<T> {
     return read(new ByteSource(bytes));
   }
 
+  /** This versioned codec, for two clusters of which neither may take on the other's version. */
+  default Codec<T> acrossClusters() {
+    return this;
+  }
+
   /** This codec, always in one {@link Format}. */
   default Codec<T> inFormat(int format) {
     return new FormatCodecs.Fixed<>(this, format);

@@ -26,7 +26,24 @@ final class FormatCodecs {
 
     @Override
     public T read(ByteSource in) {
-      return readIn(Format.adopt(in.readByte(), what), codec, in);
+      return readIn(Format.adopt(in.readByte(), what), codec, in); }
+
+    @Override
+    public Codec<T> acrossClusters() {
+      return new AcrossClusters<>(codec);
+    }
+  }
+
+  private record AcrossClusters<T>(Codec<T> codec) implements Codec<T> {
+    @Override
+    public void write(T value, ByteSink out) {
+      out.writeByte(Format.OLDEST_WRITTEN);
+      writeIn(Format.OLDEST_WRITTEN, codec, value, out);
+    }
+
+    @Override
+    public T read(ByteSource in) {
+      return readIn(Format.requireKnown(in.readByte(), "the other cluster"), codec, in);
     }
   }
 
