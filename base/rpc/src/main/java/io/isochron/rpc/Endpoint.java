@@ -25,11 +25,10 @@ final class Endpoint {
       new PendingHandshakes(DescriptorLimit.forStrangers(Inbound.MOST_STRANGERS));
 
   /** Null until the node has learned it. */
-  
   volatile @Nullable UUID cluster;
 
   volatile long era = NO_ERA;
-volatile boolean callsAnotherCluster;
+  volatile boolean callsAnotherCluster;
 
   Endpoint(Credentials credentials, Consumer<Throwable> halt) {
     this.credentials = credentials;

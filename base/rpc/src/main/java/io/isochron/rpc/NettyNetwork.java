@@ -178,7 +178,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private <Q, R> CompletableFuture<R> call(
       long era, String address, Method<Q, R> method, Q request, Duration timeout) {
     try {
-      return link(address, method.lane()).call(era, endpoint.callsAnotherCluster ? method.acrossClusters() : method, request, timeout);
+      return link(address, method.lane())
+          .call(
+              era,
+              endpoint.callsAnotherCluster ? method.acrossClusters() : method,
+              request,
+              timeout);
     } catch (IsochronException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -1,7 +1,7 @@
 package io.isochron.rpc;
 
-import io.isochron.core.bytes.Format;
 import io.isochron.core.bytes.ByteSource;
+import io.isochron.core.bytes.Format;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import java.util.UUID;

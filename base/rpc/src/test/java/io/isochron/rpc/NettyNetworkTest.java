@@ -257,7 +257,10 @@ class NettyNetworkTest {
     assertThat(answerTo(huge)).isEmpty();
 
     byte[] flipped =
-        new Handshake.Hello("a", Lane.CONTROL, null, Handshake.nonce()).toFrame(Format.CURRENT).bytes().toArray();
+        new Handshake.Hello("a", Lane.CONTROL, null, Handshake.nonce())
+            .toFrame(Format.CURRENT)
+            .bytes()
+            .toArray();
     flipped[flipped.length - 1] ^= 1;
     assertThat(answerTo(flipped)).isEmpty();
 
@@ -279,7 +282,8 @@ class NettyNetworkTest {
     Random random = new Random(seed);
     for (int i = 0; i < 1000; i++) {
       Frame frame =
-          new Handshake.Hello("a", Lane.BULK, UUID.randomUUID(), Handshake.nonce()).toFrame(Format.CURRENT);
+          new Handshake.Hello("a", Lane.BULK, UUID.randomUUID(), Handshake.nonce())
+              .toFrame(Format.CURRENT);
       ByteSink bytes = frame.bytes();
       bytes.truncate(
           random.nextBoolean() ? bytes.size() : random.nextInt(Frame.HEADER_BYTES, bytes.size()));

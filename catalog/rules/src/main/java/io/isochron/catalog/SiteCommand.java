@@ -53,7 +53,6 @@ public sealed interface SiteCommand {
    *     the numbers have to jump.
    */
   record Promote(Kind kind, long nextDelta) implements SiteCommand {
-    
 
     /** What is known of the cluster that was followed. */
     public enum Kind {

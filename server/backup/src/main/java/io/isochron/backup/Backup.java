@@ -105,31 +105,33 @@ public final class Backup {
   /** Tells {@code listener} how it is going. */
   public static Contents take(ConfigFile cluster, BackupLocation place, Consumer<String> listener) {
     try (Operator operator = new Operator(cluster, listener)) {
-return take(operator, place, _ -> {}); } }
+      return take(operator, place, _ -> {});
+    }
+  }
 
-private static Contents take(Operator operator, BackupLocation place, Consumer<CatalogState> onBegun) {
-RetryingCalls calls = new RetryingCalls(operator);
-      for (int tries = 1; ; tries++) {
-        CatalogState state = latest(calls);
-        Pin pin;
-        try {
-          pin = new Pin(operator, state);
-        } catch (IsochronException e) {
-          if (tries == TRIES_TO_PIN) {
-            throw e;
-          }
-          continue; // A truncation, a purge or an election came between.
+  private static Contents take(
+      Operator operator, BackupLocation place, Consumer<CatalogState> onBegun) {
+    RetryingCalls calls = new RetryingCalls(operator);
+    for (int tries = 1; ; tries++) {
+      CatalogState state = latest(calls);
+      Pin pin;
+      try {
+        pin = new Pin(operator, state);
+      } catch (IsochronException e) {
+        if (tries == TRIES_TO_PIN) {
+          throw e;
         }
-        try (pin) {
-          place.claim();
-          Backup backup = new Backup(calls, place, state, state, "");
-          backup.begin();
-onBegun.accept(state);
-          return backup.run();
-        }
+        continue; // A truncation, a purge or an election came between.
+      }
+      try (pin) {
+        place.claim();
+        Backup backup = new Backup(calls, place, state, state, "");
+        backup.begin();
+        onBegun.accept(state);
+        return backup.run();
       }
     }
-  
+  }
 
   /** Finishes the backup that was begun in a place, as of its own delta. If none was, takes one. */
   public static Contents resume(ConfigFile cluster, BackupLocation place) {
@@ -138,41 +140,45 @@ onBegun.accept(state);
 
   public static Contents resume(
       ConfigFile cluster, BackupLocation place, Consumer<String> listener) {
-try (Operator operator = new Operator(cluster, listener)) { return resume(operator, place, _ -> {}); } }
+    try (Operator operator = new Operator(cluster, listener)) {
+      return resume(operator, place, _ -> {});
+    }
+  }
 
-/** Tells {@code onBegun} the backup's state before anything is copied, while its delta is pinned. */
-static Contents resume(Operator operator, BackupLocation place, Consumer<CatalogState> onBegun) {
+  /**
+   * Tells {@code onBegun} the backup's state before anything is copied, while its delta is pinned.
+   */
+  static Contents resume(Operator operator, BackupLocation place, Consumer<CatalogState> onBegun) {
     boolean isSealed = place.isSealed();
     Receipts.Start start = isSealed ? null : place.start().orElse(null);
     if (!isSealed && start == null) {
       return take(operator, place, onBegun);
     }
-      RetryingCalls calls = new RetryingCalls(operator);
-      CatalogState now = latest(calls);
-      if (start == null) {
-        Contents finished = place.contents();
-        requireSameCluster(finished.state(), now);
-        place.tidy(finished);
-        return finished;
-      }
-      CatalogState state = start.state();
-      requireSameCluster(state, now);
-      String suffix = randomSuffix(operator.scheduler());
-      Backup backup = new Backup(calls, place, state, now, suffix);
-      // A recovery, or a copy of the cluster, may have given the same number to another delta.
-      if (!now.lineage().recoveries().equals(state.lineage().recoveries())
-          || !now.recoveries().equals(state.recoveries())
-          || now.lastDelta() < state.lastDelta()
-          || !backup.lastDelta().equals(start.lastDelta())) {
-        throw cannotResume("this cluster's history is no longer the one that it began with");
-      }
-      state.tables().values().forEach(backup::requireRetained);
-      try (var _ = new Pin(operator, state)) {
-        onBegun.accept(state);
-return backup.run();
-      }
+    RetryingCalls calls = new RetryingCalls(operator);
+    CatalogState now = latest(calls);
+    if (start == null) {
+      Contents finished = place.contents();
+      requireSameCluster(finished.state(), now);
+      place.tidy(finished);
+      return finished;
     }
-  
+    CatalogState state = start.state();
+    requireSameCluster(state, now);
+    String suffix = randomSuffix(operator.scheduler());
+    Backup backup = new Backup(calls, place, state, now, suffix);
+    // A recovery, or a copy of the cluster, may have given the same number to another delta.
+    if (!now.lineage().recoveries().equals(state.lineage().recoveries())
+        || !now.recoveries().equals(state.recoveries())
+        || now.lastDelta() < state.lastDelta()
+        || !backup.lastDelta().equals(start.lastDelta())) {
+      throw cannotResume("this cluster's history is no longer the one that it began with");
+    }
+    state.tables().values().forEach(backup::requireRetained);
+    try (var _ = new Pin(operator, state)) {
+      onBegun.accept(state);
+      return backup.run();
+    }
+  }
 
   static String randomSuffix(Scheduler scheduler) {
     return "_%08x".formatted(scheduler.random().nextInt());

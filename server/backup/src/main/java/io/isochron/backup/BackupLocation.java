@@ -130,7 +130,9 @@ public final class BackupLocation {
   /** A folder of this place. */
   BackupLocation within(String name) {
     String whole = description + (description.endsWith("/") ? "" : "/") + name;
-    return folder != null ? of(whole, Map.of()) : new BackupLocation(whole, store, prefix + name + "/", null);
+    return folder != null
+        ? of(whole, Map.of())
+        : new BackupLocation(whole, store, prefix + name + "/", null);
   }
 
   @Override
@@ -204,9 +206,7 @@ public final class BackupLocation {
     if (starts.size() > 1) {
       throw damaged(starts.getLast().name(), "two backups began here at once");
     }
-    return starts.stream()
-        .map(note -> value(note, Receipts.Start.class))
-        .findFirst();
+    return starts.stream().map(note -> value(note, Receipts.Start.class)).findFirst();
   }
 
   void putPage(Receipts.Page page) {
@@ -214,9 +214,7 @@ public final class BackupLocation {
   }
 
   List<Receipts.Page> pages() {
-    return notes(RECEIPTS).stream()
-        .map(note -> value(note, Receipts.Page.class))
-        .toList();
+    return notes(RECEIPTS).stream().map(note -> value(note, Receipts.Page.class)).toList();
   }
 
   private Blob putNote(String what, byte[] bytes) {

@@ -1,9 +1,9 @@
 package io.isochron.backup;
 
+import io.isochron.backup.IncrementFile.Offset;
+import io.isochron.catalog.state.StreamPosition;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
-import io.isochron.catalog.state.StreamPosition;
-import io.isochron.backup.IncrementFile.Offset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -43,7 +43,9 @@ final class Chain {
     root.names(FOLDER).stream()
         .map(IN_FOLDER::matcher)
         .filter(Matcher::matches)
-        .forEach(name -> chains.computeIfAbsent(Integer.valueOf(name.group(1)), number -> in(root, number)));
+        .forEach(
+            name ->
+                chains.computeIfAbsent(Integer.valueOf(name.group(1)), number -> in(root, number)));
     return chains;
   }
 
@@ -106,7 +108,8 @@ final class Chain {
         || !Offset.of(increment.from()).equals(file.from())
         || !Offset.of(increment.to()).equals(file.to())) {
       throw SqlState.DAMAGED.error(
-          "the backup in %s is damaged: its file %s was renamed, or is of another cluster".formatted(place, file.blob().name()));
+          "the backup in %s is damaged: its file %s was renamed, or is of another cluster"
+              .formatted(place, file.blob().name()));
     }
     return increment;
   }

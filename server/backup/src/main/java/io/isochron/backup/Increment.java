@@ -1,7 +1,7 @@
 package io.isochron.backup;
 
-import io.isochron.catalog.stream.StreamRecord;
 import io.isochron.catalog.state.StreamPosition;
+import io.isochron.catalog.stream.StreamRecord;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;

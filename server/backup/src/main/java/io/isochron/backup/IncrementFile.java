@@ -16,7 +16,11 @@ record IncrementFile(Offset from, Offset to, String run, Contents.Blob blob) {
   static final String PREFIX = "increment-";
   private static final Pattern NAME =
       Pattern.compile(
-          PREFIX + Offset.FORM + "-" + Offset.FORM + "(_\\p{XDigit}{8})-(\\d{1,9})-(\\p{XDigit}{16})");
+          PREFIX
+              + Offset.FORM
+              + "-"
+              + Offset.FORM
+              + "(_\\p{XDigit}{8})-(\\d{1,9})-(\\p{XDigit}{16})");
 
   /** The last delta and the last event before a place in the stream. */
   record Offset(long delta, long event) implements Comparable<Offset> {
@@ -49,8 +53,11 @@ record IncrementFile(Offset from, Offset to, String run, Contents.Blob blob) {
     if (!name.matches()) {
       return Optional.empty();
     }
-    var blob = new Contents.Blob(file, Integer.parseInt(name.group(6)), Long.parseUnsignedLong(name.group(7), 16));
-    return Optional.of(new IncrementFile(Offset.of(name, 1), Offset.of(name, 3), name.group(5), blob));
+    var blob =
+        new Contents.Blob(
+            file, Integer.parseInt(name.group(6)), Long.parseUnsignedLong(name.group(7), 16));
+    return Optional.of(
+        new IncrementFile(Offset.of(name, 1), Offset.of(name, 3), name.group(5), blob));
   }
 
   static IncrementFile write(BackupLocation place, Increment increment, String run) {

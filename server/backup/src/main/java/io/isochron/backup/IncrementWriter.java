@@ -1,11 +1,11 @@
 package io.isochron.backup;
 
-import io.isochron.catalog.stream.StreamRecord;
-import io.isochron.catalog.state.StreamPosition;
 import io.isochron.backup.IncrementFile.Offset;
-import io.isochron.core.run.Scheduler;
-import io.isochron.core.run.Futures;
+import io.isochron.catalog.state.StreamPosition;
+import io.isochron.catalog.stream.StreamRecord;
 import io.isochron.core.bytes.Format;
+import io.isochron.core.run.Futures;
+import io.isochron.core.run.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -20,7 +20,8 @@ import java.util.stream.Collectors;
  */
 final class IncrementWriter implements Consumer<StreamRecord> {
   private static final String PREFIX = "changes-";
-  private static final Pattern NAME = Pattern.compile(PREFIX + Offset.FORM + "(_\\p{XDigit}{8})-\\d+(\\.part)?");
+  private static final Pattern NAME =
+      Pattern.compile(PREFIX + Offset.FORM + "(_\\p{XDigit}{8})-\\d+(\\.part)?");
   private static final int FILE_BYTES = 8 << 20;
   private static final int FILES_AT_ONCE = 4;
 
@@ -57,7 +58,9 @@ final class IncrementWriter implements Consumer<StreamRecord> {
     return switch (record) {
       case StreamRecord.Rows rows -> RECORD_BYTES + rows.packed().length;
       case StreamRecord.Begin begin ->
-          begin.commits().stream().mapToLong(it -> RECORD_BYTES * (1L + it.events().size()) + it.definitions().length).sum();
+          begin.commits().stream()
+              .mapToLong(it -> RECORD_BYTES * (1L + it.events().size()) + it.definitions().length)
+              .sum();
       case StreamRecord.End _, StreamRecord.Checkpoint _ -> RECORD_BYTES;
     };
   }
@@ -72,7 +75,10 @@ final class IncrementWriter implements Consumer<StreamRecord> {
 
   IncrementFile finish(StreamPosition to) {
     List<Contents.Blob> saved = files.stream().map(Futures::join).toList();
-    return IncrementFile.write(place, new Increment(from, to, Format.written(), saved, new Increment.Changes(unsaved)), run);
+    return IncrementFile.write(
+        place,
+        new Increment(from, to, Format.written(), saved, new Increment.Changes(unsaved)),
+        run);
   }
 
   /**
@@ -81,7 +87,8 @@ final class IncrementWriter implements Consumer<StreamRecord> {
    */
   void deleteLeftovers() {
     List<String> names = place.names(PREFIX);
-    Set<String> finished = Chain.incrementsIn(place).stream().map(IncrementFile::run).collect(Collectors.toSet());
+    Set<String> finished =
+        Chain.incrementsIn(place).stream().map(IncrementFile::run).collect(Collectors.toSet());
     names.stream()
         .map(NAME::matcher)
         .filter(name -> name.matches() && !finished.contains(name.group(3)))

@@ -1,27 +1,27 @@
 package io.isochron.backup;
 
-import io.isochron.core.error.IsochronException;
-import io.isochron.core.error.SqlState;
-import io.isochron.catalog.state.StreamPosition;
-import io.isochron.catalog.stream.StreamRecord;
-import org.jspecify.annotations.Nullable;
 import io.isochron.backup.stream.DeltaReader;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.ConsumerChange;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.NamedConsumer;
+import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.state.User;
+import io.isochron.catalog.stream.StreamRecord;
 import io.isochron.client.Operator;
 import io.isochron.client.OperatorMethods;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Done;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Adds to a place what is new since its last backup. A named consumer keeps the cluster's history
@@ -32,7 +32,7 @@ public final class IncrementalBackup {
 
   private static final int FIRST_FORMAT_WITH_A_STREAM = 3;
 
-/** What a run wrote, in words, and the last delta that the place now holds. */
+  /** What a run wrote, in words, and the last delta that the place now holds. */
   public record Result(String description, long delta) {}
 
   private final Operator operator;
@@ -41,7 +41,8 @@ public final class IncrementalBackup {
   private final Consumer<String> listener;
 
   /** Without {@code verifiesAll} it reads only the last increment again, and what it writes. */
-  public IncrementalBackup(Operator operator, BackupLocation root, boolean verifiesAll, Consumer<String> listener) {
+  public IncrementalBackup(
+      Operator operator, BackupLocation root, boolean verifiesAll, Consumer<String> listener) {
     this.operator = operator;
     this.root = root;
     this.verifiesAll = verifiesAll;
@@ -80,13 +81,18 @@ public final class IncrementalBackup {
     }
   }
 
-  /** Starts the next chain if a failure is of the kind that calls for it, and else rethrows that. */
-  private Result beginAgain(SqlState kind, IsochronException failure, @Nullable Chain old, int number) {
+  /**
+   * Starts the next chain if a failure is of the kind that calls for it, and else rethrows that.
+   */
+  private Result beginAgain(
+      SqlState kind, IsochronException failure, @Nullable Chain old, int number) {
     if (failure.state() != kind) {
       throw failure;
     }
     BackupLocation place = Chain.in(root, number);
-    listener.accept("no increment can follow the last backup: %s%nstarting again from a whole backup, in %s".formatted(failure.getMessage(), place));
+    listener.accept(
+        "no increment can follow the last backup: %s%nstarting again from a whole backup, in %s"
+            .formatted(failure.getMessage(), place));
     if (old != null) {
       changeConsumer(old.base().state(), new ConsumerChange.Drop());
     }
@@ -127,14 +133,17 @@ public final class IncrementalBackup {
       return true;
     } catch (IsochronException e) {
       chain.passOver(file, e);
-      listener.accept("%s%nbacking up again what followed delta %d".formatted(e.getMessage(), file.from().delta()));
+      listener.accept(
+          "%s%nbacking up again what followed delta %d"
+              .formatted(e.getMessage(), file.from().delta()));
       return false;
     }
   }
 
   private Result extend(Chain chain, StreamPosition from) {
     if (chain.base().state().formatVersion() < FIRST_FORMAT_WITH_A_STREAM) {
-      throw SqlState.HISTORY_GONE.error("it is of an older format, whose definitions no stream has");
+      throw SqlState.HISTORY_GONE.error(
+          "it is of an older format, whose definitions no stream has");
     }
     holdHistory(chain.base().state(), from.delta());
     IncrementWriter writer = new IncrementWriter(chain.place(), operator.scheduler(), from);
@@ -150,10 +159,13 @@ public final class IncrementalBackup {
     try {
       writer.deleteLeftovers();
     } catch (IsochronException e) {
-      LOG.warn("The increment is whole, but files of an interrupted one remain: {}", e.getMessage());
+      LOG.warn(
+          "The increment is whole, but files of an interrupted one remain: {}", e.getMessage());
     }
-    long bytes = file.blob().bytes() + readBack.files().stream().mapToLong(Contents.Blob::bytes).sum();
-    return new Result("what followed delta %d, in %,d bytes".formatted(from.delta(), bytes), to.delta());
+    long bytes =
+        file.blob().bytes() + readBack.files().stream().mapToLong(Contents.Blob::bytes).sum();
+    return new Result(
+        "what followed delta %d, in %,d bytes".formatted(from.delta(), bytes), to.delta());
   }
 
   private void tell(StreamRecord record) {
@@ -169,7 +181,9 @@ public final class IncrementalBackup {
   /** The consumer is named after the chain's whole backup, so the place may move. */
   private void changeConsumer(CatalogState base, ConsumerChange change) {
     try {
-      operator.ask(OperatorMethods.SUBMIT, new Command.ChangeConsumer("backup_" + base.index(), User.ADMIN, change));
+      operator.ask(
+          OperatorMethods.SUBMIT,
+          new Command.ChangeConsumer("backup_" + base.index(), User.ADMIN, change));
     } catch (IsochronException e) {
       // An earlier run has made it, or a user has dropped it and the next run will.
       if (e.state() != SqlState.DUPLICATE_OBJECT && e.state() != SqlState.UNDEFINED_OBJECT) {

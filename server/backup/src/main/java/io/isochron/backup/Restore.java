@@ -1,8 +1,5 @@
 package io.isochron.backup;
 
-import java.security.SecureRandom;
-import java.time.Instant;
-import io.isochron.catalog.state.DeltaGaps;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.backup.BackupMethods.Begin;
@@ -13,6 +10,7 @@ import io.isochron.catalog.machine.RestoredState;
 import io.isochron.catalog.raft.CatalogAdmin;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ColdFile;
+import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.Table;
 import io.isochron.client.Operator;
@@ -26,7 +24,9 @@ import io.isochron.engine.CopyId;
 import io.isochron.host.copy.RestoreFiles;
 import io.isochron.nodeapi.HealthCalls;
 import io.isochron.nodeapi.Peers;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -59,7 +59,11 @@ public final class Restore {
 
   /** A number beyond any that the cluster which was backed up has given out since. */
   static long firstOwnDelta(CatalogState restored, long highestKnown) {
-    return DeltaGaps.nextNumber(Math.max(highestKnown, restored.nextDelta()), restored.stampedAt(), Instant.now(), new SecureRandom());
+    return DeltaGaps.nextNumber(
+        Math.max(highestKnown, restored.nextDelta()),
+        restored.stampedAt(),
+        Instant.now(),
+        new SecureRandom());
   }
 
   /** The same, with another last change to that state than the skipping of delta numbers. */
@@ -141,8 +145,7 @@ public final class Restore {
       if (e.state() == SqlState.DUPLICATE_OBJECT && formation.hasBegun()) {
         calls.awaitCatalog();
         CatalogState formed = Backup.latest(calls);
-        if (formation.isOf(formed.clusterId(), contents.state())
-            && !isWrittenTo(formed)) {
+        if (formation.isOf(formed.clusterId(), contents.state()) && !isWrittenTo(formed)) {
           return formed.clusterId();
         }
       }
@@ -176,7 +179,9 @@ public final class Restore {
 
   /** A restored cluster's first own delta ends a gap. */
   private boolean isWrittenTo(CatalogState formed) {
-    return formed.site().takesWrites() && formed.lastDelta() != state.lastDelta() && formed.nextDelta() == formed.lastDelta() + 1;
+    return formed.site().takesWrites()
+        && formed.lastDelta() != state.lastDelta()
+        && formed.nextDelta() == formed.lastDelta() + 1;
   }
 
   private void handOverHistory(CatalogAdmin admin, Scheduler scheduler) {
@@ -241,11 +246,11 @@ public final class Restore {
   /** The same, giving up on a node that has been silent for so long. */
   public void awaitCopies(Operator operator, Duration patience, Duration silence) {
     RetryingCalls calls = new RetryingCalls(operator);
-calls.awaitCatalog();
-CatalogState wanted = Backup.latest(calls);
+    calls.awaitCatalog();
+    CatalogState wanted = Backup.latest(calls);
     var built = new HealthCalls.AwaitApplied(wanted.index(), wanted.lastDelta());
     Deadline deadline = operator.scheduler().deadline(patience);
-    
+
     for (Node node : engines()) {
       Deadline mustAnswer = operator.scheduler().deadline(silence);
       for (boolean done = false; !done; ) {

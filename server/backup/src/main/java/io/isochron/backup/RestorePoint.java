@@ -1,9 +1,5 @@
 package io.isochron.backup;
 
-import io.isochron.core.error.IsochronException;
-import io.isochron.core.error.SqlState;
-import io.isochron.catalog.state.StreamPosition;
-import io.isochron.catalog.stream.StreamRecord;
 import io.isochron.backup.IncrementFile.Offset;
 import io.isochron.backup.stream.RemoteApplier;
 import io.isochron.catalog.Command;
@@ -12,10 +8,14 @@ import io.isochron.catalog.machine.Sites;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.Site;
+import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.stream.Commit;
+import io.isochron.catalog.stream.StreamRecord;
 import io.isochron.client.Operator;
 import io.isochron.client.OperatorMethods;
 import io.isochron.config.ClusterConfig;
+import io.isochron.core.error.IsochronException;
+import io.isochron.core.error.SqlState;
 import io.isochron.core.run.Deadline;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,7 +33,12 @@ public final class RestorePoint {
 
   /** What a replay gets while a node is away, or if its last step was taken unbeknown to it. */
   private static final Set<SqlState> PASSING =
-      Set.of(SqlState.NODE_UNREACHABLE, SqlState.UNAVAILABLE, SqlState.OUTCOME_UNKNOWN, SqlState.ROLLED_BACK, SqlState.WRONG_OBJECT_TYPE);
+      Set.of(
+          SqlState.NODE_UNREACHABLE,
+          SqlState.UNAVAILABLE,
+          SqlState.OUTCOME_UNKNOWN,
+          SqlState.ROLLED_BACK,
+          SqlState.WRONG_OBJECT_TYPE);
 
   private final Chain chain;
   private final long delta;
@@ -68,13 +73,16 @@ public final class RestorePoint {
     throw failure != null
         ? failure
         : SqlState.INVALID_PARAMETER.error(
-            "%s cannot be restored to delta %d, only to %s".formatted(root, delta, String.join(", or ", held)));
+            "%s cannot be restored to delta %d, only to %s"
+                .formatted(root, delta, String.join(", or ", held)));
   }
 
   /** Newest first. If there is none, the place itself, whose chain then says so. */
   private static List<BackupLocation> finishedIn(BackupLocation root) {
     List<BackupLocation> finished =
-        Chain.allIn(root).descendingMap().values().stream().filter(it -> !Chain.isUnfinished(it)).toList();
+        Chain.allIn(root).descendingMap().values().stream()
+            .filter(it -> !Chain.isUnfinished(it))
+            .toList();
     return finished.isEmpty() ? List.of(root) : finished;
   }
 
@@ -91,11 +99,14 @@ public final class RestorePoint {
       throw SqlState.DAMAGED.error(
           "%s; it is whole up to --delta %d"
               .formatted(
-                  damage.isEmpty() ? "an increment is missing from the backup in " + chain.place() : damage.getFirst().getMessage(),
+                  damage.isEmpty()
+                      ? "an increment is missing from the backup in " + chain.place()
+                      : damage.getFirst().getMessage(),
                   reached.delta()));
     }
     if (!isHeld) {
-      throw SqlState.HISTORY_GONE.error("the cluster that was backed up skipped the number " + delta);
+      throw SqlState.HISTORY_GONE.error(
+          "the cluster that was backed up skipped the number " + delta);
     }
   }
 
@@ -133,7 +144,13 @@ public final class RestorePoint {
 
   /** What forms the cluster. {@link #finish} must follow. */
   public Restore restore(ClusterConfig config) {
-    return new Restore(chain.place(), config, state -> way.isEmpty() ? Restore.skipping(state, chain.end().delta()) : Sites.following(state, chain.start()));
+    return new Restore(
+        chain.place(),
+        config,
+        state ->
+            way.isEmpty()
+                ? Restore.skipping(state, chain.end().delta())
+                : Sites.following(state, chain.start()));
   }
 
   /** Replays the increments that the cluster lacks, and lets it take writes. It may be repeated. */
@@ -144,11 +161,13 @@ public final class RestorePoint {
     Deadline deadline = operator.scheduler().deadline(PATIENCE);
     for (long reached = 0; ; ) {
       RetryingCalls calls = new RetryingCalls(operator);
-calls.awaitCatalog();
-CatalogState state = Backup.latest(calls); Site.Upstream upstream = state.site().upstream();
+      calls.awaitCatalog();
+      CatalogState state = Backup.latest(calls);
+      Site.Upstream upstream = state.site().upstream();
       if (upstream == null ? state.lastDelta() != delta : state.lastDelta() > delta) {
         throw SqlState.BAD_CONFIGURATION.error(
-            "an earlier run has restored this cluster to delta %d; restore delta %d into new folders".formatted(state.lastDelta(), delta));
+            "an earlier run has restored this cluster to delta %d; restore delta %d into new folders"
+                .formatted(state.lastDelta(), delta));
       }
       if (upstream == null) {
         return;
@@ -175,16 +194,24 @@ CatalogState state = Backup.latest(calls); Site.Upstream upstream = state.site()
     for (IncrementFile file : way) {
       // One that ends just there may still have its checkpoint to give.
       if (file.to().compareTo(Offset.of(from)) >= 0) {
-        operator.progress().offer(() -> "replaying what followed delta %d, up to delta %d".formatted(file.from().delta(), delta));
+        operator
+            .progress()
+            .offer(
+                () ->
+                    "replaying what followed delta %d, up to delta %d"
+                        .formatted(file.from().delta(), delta));
         chain.open(file).forEach(chain.place(), applier);
       }
     }
     applier.flush();
     CatalogState state = Backup.latest(new RetryingCalls(operator));
     if (state.lastDelta() != delta) {
-      throw SqlState.ROLLED_BACK.error("the cluster has replayed only up to delta " + state.lastDelta());
+      throw SqlState.ROLLED_BACK.error(
+          "the cluster has replayed only up to delta " + state.lastDelta());
     }
-    var promote = new SiteCommand.Promote(SiteCommand.Promote.Kind.RESTORE, Restore.firstOwnDelta(state, chain.end().delta()));
+    var promote =
+        new SiteCommand.Promote(
+            SiteCommand.Promote.Kind.RESTORE, Restore.firstOwnDelta(state, chain.end().delta()));
     operator.ask(OperatorMethods.SUBMIT, new Command.OfSite(promote));
   }
 }

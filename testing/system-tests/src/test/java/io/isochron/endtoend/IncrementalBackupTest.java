@@ -1,8 +1,9 @@
 package io.isochron.endtoend;
 
-import io.isochron.backup.Backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isochron.backup.Backup;
 import io.isochron.backup.BackupLocation;
 import io.isochron.backup.IncrementalBackup;
 import io.isochron.backup.RestorePoint;
@@ -14,9 +15,6 @@ import io.isochron.cold.store.FolderStore;
 import io.isochron.config.ClusterConfig;
 import io.isochron.config.ConfigFile;
 import io.isochron.core.error.SqlState;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.io.TempDir;
 import io.isochron.testkit.tools.S3Server;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -31,6 +29,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class IncrementalBackupTest extends OnCluster {
   private static final String SHAPE = "catalog=1,gateway=1,row=1,column=0,memory=0,analytic=1";
@@ -69,8 +70,10 @@ class IncrementalBackupTest extends OnCluster {
 
   private long fill(String table, int round) throws SQLException {
     return first.commit(
-        "CREATE TABLE IF NOT EXISTS %s (id INTEGER PRIMARY KEY, note TEXT) WITH (shards = 2)".formatted(table),
-        "UPSERT INTO %s SELECT g, md5(g || ' %d') FROM generate_series(1, 500) g".formatted(table, round));
+        "CREATE TABLE IF NOT EXISTS %s (id INTEGER PRIMARY KEY, note TEXT) WITH (shards = 2)"
+            .formatted(table),
+        "UPSERT INTO %s SELECT g, md5(g || ' %d') FROM generate_series(1, 500) g"
+            .formatted(table, round));
   }
 
   private static List<Path> files(Path folder, String prefix) throws IOException {
@@ -88,7 +91,10 @@ class IncrementalBackupTest extends OnCluster {
   /** Until then the stream can take a delta's rows from its stage, whatever was truncated. */
   private void awaitEveryRelease(Path scratch) throws Exception {
     ConfigFile source = ConfigFile.in(cluster.folder());
-    while (!Backup.take(source, place(Files.createTempDirectory(scratch, "probe"))).state().stages().isEmpty()) {
+    while (!Backup.take(source, place(Files.createTempDirectory(scratch, "probe")))
+        .state()
+        .stages()
+        .isEmpty()) {
       Thread.sleep(500);
     }
   }
@@ -101,7 +107,8 @@ class IncrementalBackupTest extends OnCluster {
     void run(LocalCluster restored, Client copy) throws Exception;
   }
 
-  private void restore(Path folder, String dir, String options, long delta, Check check) throws Exception {
+  private void restore(Path folder, String dir, String options, long delta, Check check)
+      throws Exception {
     String command = "restore %s --port %d --nodes %s".formatted(options, sparePort(), SHAPE);
     Run run = Run.of(folder, dir, command.split(" "));
     assertThat(LocalCluster.existsIn(folder.resolve(dir))).as(run.output()).isTrue();
@@ -119,10 +126,13 @@ class IncrementalBackupTest extends OnCluster {
   }
 
   @Test
-  void aRestoreStopsAtAnyDeltaAndGivesNoNumberASecondMeaning(@TempDir Path folder) throws Exception {
+  void aRestoreStopsAtAnyDeltaAndGivesNoNumberASecondMeaning(@TempDir Path folder)
+      throws Exception {
     BackupLocation place = place(folder.resolve("place"));
     long base = fill("t", 0);
-    assertThat(Run.of(folder, cluster.folder().toString(), "backup", "--to", "place", "--incremental").succeeded())
+    assertThat(
+            Run.of(folder, cluster.folder().toString(), "backup", "--to", "place", "--incremental")
+                .succeeded())
         .endsWith("\ndelta " + base);
     fill("t", 1);
     first.run(
@@ -154,36 +164,55 @@ class IncrementalBackupTest extends OnCluster {
         .hasMessageEndingWith("only to deltas %d to %d".formatted(base, last));
 
     // A first try is cut off once it has formed the cluster.
-    ClusterConfig config = ClusterConfig.local(sparePort(), Map.of("catalog", 1, "gateway", 1, "row", 1, "column", 0, "memory", 0, "analytic", 1));
-    LocalCluster.create(folder.resolve("copy"), config).restore(RestorePoint.in(place, wanted).restore(config)::form);
+    ClusterConfig config =
+        ClusterConfig.local(
+            sparePort(),
+            Map.of("catalog", 1, "gateway", 1, "row", 1, "column", 0, "memory", 0, "analytic", 1));
+    LocalCluster.create(folder.resolve("copy"), config)
+        .restore(RestorePoint.in(place, wanted).restore(config)::form);
     BackupLocation again = place(folder.resolve("again"));
-    restore(folder, "copy", "--from place --delta " + wanted, wanted,
+    restore(
+        folder,
+        "copy",
+        "--from place --delta " + wanted,
+        wanted,
         (restored, copy) -> {
           for (var query : expected.entrySet()) {
-            assertThat(copy.rowsOfEach(RESTORED_ENGINES, query.getKey())).isNotEmpty().isEqualTo(query.getValue());
+            assertThat(copy.rowsOfEach(RESTORED_ENGINES, query.getKey()))
+                .isNotEmpty()
+                .isEqualTo(query.getValue());
           }
           backUp(restored, again, false);
           long own = copy.commit("UPDATE t SET n = -1");
           assertThat(own).isGreaterThan(last + 1_000_000_000);
           copy.refusal("72000", "SELECT * FROM t FOR SYSTEM_TIME AS OF DELTA " + last);
           assertThat(copy.commit("REVERT DELTA " + own)).isEqualTo(own + 1);
-          assertThat(copy.number("INSERT INTO counted DEFAULT VALUES RETURNING id")).isGreaterThan(1);
+          assertThat(copy.number("INSERT INTO counted DEFAULT VALUES RETURNING id"))
+              .isGreaterThan(1);
           backUp(restored, again, false);
         });
 
     long jumped = RestorePoint.latestIn(again).delta();
     assertThatThrownBy(() -> RestorePoint.in(again, last)).hasMessageContaining("skipped");
-    restore(folder, "second", "--from again", jumped,
+    restore(
+        folder,
+        "second",
+        "--from again",
+        jumped,
         (_, copy) -> {
           String query = "SELECT count(*) FROM t FOR SYSTEM_TIME AS OF DELTA %d WHERE n = -1";
-          assertThat(copy.rowsOfEach(RESTORED_ENGINES, query.formatted(jumped - 2))).containsExactly("450");
-          assertThat(copy.rowsOfEach(RESTORED_ENGINES, query.formatted(jumped))).containsExactly("0");
-          assertThat(copy.commit("CREATE TABLE own AS SELECT * FROM t")).isGreaterThan(jumped + 100_000);
+          assertThat(copy.rowsOfEach(RESTORED_ENGINES, query.formatted(jumped - 2)))
+              .containsExactly("450");
+          assertThat(copy.rowsOfEach(RESTORED_ENGINES, query.formatted(jumped)))
+              .containsExactly("0");
+          assertThat(copy.commit("CREATE TABLE own AS SELECT * FROM t"))
+              .isGreaterThan(jumped + 100_000);
         });
   }
 
   @Test
-  void anInterruptedIncrementSpoilsNothingAndTheNextCostsWhatChanged(@TempDir Path folder) throws Exception {
+  void anInterruptedIncrementSpoilsNothingAndTheNextCostsWhatChanged(@TempDir Path folder)
+      throws Exception {
     fill("large", 0);
     long before = backUp(place(folder));
     byte[] noise = new byte[3000];
@@ -204,8 +233,12 @@ class IncrementalBackupTest extends OnCluster {
           }
           return method.invoke(store, arguments);
         };
-    var mount = (ColdStore) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ColdStore.class}, failing);
-    assertThatThrownBy(() -> backUp(new BackupLocation("the mount", mount))).hasMessageContaining("is away");
+    var mount =
+        (ColdStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ColdStore.class}, failing);
+    assertThatThrownBy(() -> backUp(new BackupLocation("the mount", mount)))
+        .hasMessageContaining("is away");
     List<Path> leftovers = files(folder, "changes");
     assertThat(leftovers).isNotEmpty();
     assertThat(RestorePoint.latestIn(place(folder)).delta()).isEqualTo(before);
@@ -217,7 +250,8 @@ class IncrementalBackupTest extends OnCluster {
     assertThat(RestorePoint.latestIn(place(folder)).delta()).isEqualTo(oneRow);
     assertThat(files(folder, "changes")).doesNotContainAnyElementsOf(leftovers);
     assertThat(files(folder, "increment")).hasSize(2);
-    assertThat(bytes(folder, "changes") + bytes(folder, "increment")).isLessThan(csv.length() * 11L / 10);
+    assertThat(bytes(folder, "changes") + bytes(folder, "increment"))
+        .isLessThan(csv.length() * 11L / 10);
     assertThat(bytes(folder, "increment-" + loaded + ".")).isBetween(1L, 600L);
   }
 
@@ -239,7 +273,8 @@ class IncrementalBackupTest extends OnCluster {
         .hasMessageContainingAll("an increment is missing", "whole up to --delta " + deltas.get(1));
     flipABit(Files.move(aside, middle));
     assertThatThrownBy(() -> RestorePoint.in(place, deltas.get(3)))
-        .hasMessageContainingAll(middle.getFileName().toString(), "whole up to --delta " + deltas.get(1));
+        .hasMessageContainingAll(
+            middle.getFileName().toString(), "whole up to --delta " + deltas.get(1));
     assertThat(RestorePoint.in(place, deltas.get(1)).delta()).isEqualTo(deltas.get(1));
 
     backUp(cluster, place, true);
@@ -258,7 +293,8 @@ class IncrementalBackupTest extends OnCluster {
   }
 
   @Test
-  void aBucketsPositionHoldsRetentionBackAndOnceItIsPassedAWholeBackupFollows(@TempDir Path folder) throws Exception {
+  void aBucketsPositionHoldsRetentionBackAndOnceItIsPassedAWholeBackupFollows(@TempDir Path folder)
+      throws Exception {
     try (S3Server server = new S3Server(Files.createDirectory(folder.resolve("s3")))) {
       BackupLocation place =
           BackupLocation.of(
@@ -286,7 +322,7 @@ class IncrementalBackupTest extends OnCluster {
       long missed = fill("brief", 4);
       long last = fill("brief", 5);
       first.run("ALTER TABLE brief TRUNCATE HISTORY BEFORE DELTA " + last);
-awaitEveryRelease(folder);
+      awaitEveryRelease(folder);
       assertThat(backUp(place)).isEqualTo(last);
       assertThat(told).anyMatch(line -> line.contains("starting again from a whole backup"));
       long later = fill("brief", 6);

@@ -1,6 +1,7 @@
 package io.isochron.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.isochron.core.bytes.Format;
 import io.isochron.testkit.tools.Tools;
 import java.io.File;
@@ -72,7 +73,8 @@ final class NextRelease {
   NextRelease(Path folder) throws IOException {
     String own = System.getProperty("java.class.path");
     List<String> arguments =
-        new ArrayList<>(List.of("-proc:none", "-parameters", "-nowarn", "-cp", own, "-d", folder.toString()));
+        new ArrayList<>(
+            List.of("-proc:none", "-parameters", "-nowarn", "-cp", own, "-d", folder.toString()));
     for (Path source : mainSources()) {
       String text = Files.readString(source);
       String edited = text;
@@ -86,7 +88,10 @@ final class NextRelease {
     }
     StringWriter errors = new StringWriter();
     PrintWriter out = new PrintWriter(errors, true);
-    int exit = ToolProvider.findFirst("javac").orElseThrow().run(out, out, arguments.toArray(String[]::new));
+    int exit =
+        ToolProvider.findFirst("javac")
+            .orElseThrow()
+            .run(out, out, arguments.toArray(String[]::new));
     assertThat(exit).as("%s", errors).isZero();
     classPath = folder + File.pathSeparator + own;
   }
@@ -95,7 +100,8 @@ final class NextRelease {
   private static List<Path> mainSources() throws IOException {
     List<Path> sources = new ArrayList<>();
     try (Stream<Path> modules = Files.walk(Tools.checkout(), 2)) {
-      for (Path root : modules.map(it -> it.resolve("src/main/java")).filter(Files::isDirectory).toList()) {
+      for (Path root :
+          modules.map(it -> it.resolve("src/main/java")).filter(Files::isDirectory).toList()) {
         try (Stream<Path> files = Files.walk(root)) {
           files.filter(it -> it.toString().endsWith(".java")).forEach(sources::add);
         }

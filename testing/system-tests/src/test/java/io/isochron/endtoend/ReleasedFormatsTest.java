@@ -1,15 +1,15 @@
 package io.isochron.endtoend;
 
-import io.isochron.config.ConfigFile;
-import io.isochron.client.Operator;
-import io.isochron.backup.IncrementalBackup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.backup.BackupLocation;
+import io.isochron.backup.IncrementalBackup;
 import io.isochron.backup.Restore;
 import io.isochron.cli.cluster.LocalCluster;
+import io.isochron.client.Operator;
 import io.isochron.config.ClusterConfig;
+import io.isochron.config.ConfigFile;
 import io.isochron.testkit.tools.Tools;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,10 +2,11 @@ package io.isochron.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.isochron.config.ClusterConfig;
 import io.isochron.core.bytes.Format;
-import java.nio.file.Path;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,8 @@ class RollingUpgradeTest extends OnCluster {
   }
 
   @Test
-  void aRollingUpgradeAndARollingReturnFailNoReadAndLoseNoWrite(@TempDir Path build) throws Exception {
+  void aRollingUpgradeAndARollingReturnFailNoReadAndLoseNoWrite(@TempDir Path build)
+      throws Exception {
     next = new NextRelease(build);
     traffic = new SteadyTraffic(cluster.connection(), first);
     first.run("CREATE TAG mark");
@@ -74,7 +76,14 @@ class RollingUpgradeTest extends OnCluster {
     }
     for (String node : nodes) {
       // A node heals what it takes for damage, which would hide a file that it has misread.
-      assertThat(Files.readString(cluster.logFile(node))).as(node).doesNotContain("another format", "is fenced", "built from its peers", "written again", "dropping a staged");
+      assertThat(Files.readString(cluster.logFile(node)))
+          .as(node)
+          .doesNotContain(
+              "another format",
+              "is fenced",
+              "built from its peers",
+              "written again",
+              "dropping a staged");
     }
   }
 

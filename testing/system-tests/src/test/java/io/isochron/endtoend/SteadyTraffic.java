@@ -1,12 +1,13 @@
 package io.isochron.endtoend;
 
-import java.util.Base64;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.isochron.client.Gateways;
+
 import io.isochron.client.ConnectionSettings;
+import io.isochron.client.Gateways;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -46,7 +47,9 @@ final class SteadyTraffic {
 
   SteadyTraffic(ConnectionSettings connection, Client owner) throws Exception {
     gateways = new Gateways(connection);
-    owner.run("CREATE TABLE steady (id INTEGER PRIMARY KEY, round INTEGER, note TEXT) WITH (shards = 2)", "CREATE INDEX ON steady (round)");
+    owner.run(
+        "CREATE TABLE steady (id INTEGER PRIMARY KEY, round INTEGER, note TEXT) WITH (shards = 2)",
+        "CREATE INDEX ON steady (round)");
     write(owner);
     start(0, this::write);
     start(0, this::read);
@@ -100,7 +103,8 @@ final class SteadyTraffic {
 
   private void read(Client client) throws Exception {
     int acknowledged = deltas.size() - 1;
-    assertThat(client.number("SELECT round FROM steady WHERE id = 0")).isGreaterThanOrEqualTo(acknowledged);
+    assertThat(client.number("SELECT round FROM steady WHERE id = 0"))
+        .isGreaterThanOrEqualTo(acknowledged);
     String totals = client.rows("SELECT max(round), count(*), sum(round) FROM steady").getFirst();
     int round = Integer.parseInt(totals.substring(0, totals.indexOf(',')));
     assertThat(round).isGreaterThanOrEqualTo(acknowledged);
@@ -125,7 +129,8 @@ final class SteadyTraffic {
   /** Waits for some more writes and a read, and throws what has ended any client. */
   void awaitRounds(int count) throws Exception {
     long readsBefore = reads.get();
-    for (int wanted = deltas.size() + count; deltas.size() < wanted || reads.get() == readsBefore; ) {
+    for (int wanted = deltas.size() + count;
+        deltas.size() < wanted || reads.get() == readsBefore; ) {
       for (Future<?> client : clients) {
         if (client.isDone()) {
           client.get();
@@ -135,9 +140,11 @@ final class SteadyTraffic {
     }
   }
 
-  long lastDelta() { return deltas.getLast(); }
+  long lastDelta() {
+    return deltas.getLast();
+  }
 
-void awaitEverySize() throws Exception {
+  void awaitEverySize() throws Exception {
     awaitRounds(SIZES.length);
   }
 
@@ -149,14 +156,26 @@ void awaitEverySize() throws Exception {
     }
   }
 
-  /** Reads every acknowledged write at its delta, from the engines in turn, and the last from all. */
+  /**
+   * Reads every acknowledged write at its delta, from the engines in turn, and the last from all.
+   */
   void assertNothingLost(Client client) throws SQLException {
-    String query = "SELECT max(round), count(*), sum(round) FROM steady FOR SYSTEM_TIME AS OF DELTA ";
+    String query =
+        "SELECT max(round), count(*), sum(round) FROM steady FOR SYSTEM_TIME AS OF DELTA ";
     for (int round = 0; round < deltas.size(); round++) {
-      client.run("SET engine = '%s'".formatted(Client.ENGINES.get(round / SIZES.length % Client.ENGINES.size())));
-      assertThat(client.number("SELECT round FROM steady FOR SYSTEM_TIME AS OF DELTA %d WHERE id = %d".formatted(deltas.get(round), size(round) - 1))).isEqualTo(round);
-if (round % 13 == 0) { assertThat(client.rows(query + deltas.get(round))).containsExactly(totalsAfter(round)); }
+      client.run(
+          "SET engine = '%s'"
+              .formatted(Client.ENGINES.get(round / SIZES.length % Client.ENGINES.size())));
+      assertThat(
+              client.number(
+                  "SELECT round FROM steady FOR SYSTEM_TIME AS OF DELTA %d WHERE id = %d"
+                      .formatted(deltas.get(round), size(round) - 1)))
+          .isEqualTo(round);
+      if (round % 13 == 0) {
+        assertThat(client.rows(query + deltas.get(round))).containsExactly(totalsAfter(round));
+      }
     }
-    assertThat(client.rowsOfEveryEngine(query + deltas.getLast())).containsExactly(totalsAfter(deltas.size() - 1));
+    assertThat(client.rowsOfEveryEngine(query + deltas.getLast()))
+        .containsExactly(totalsAfter(deltas.size() - 1));
   }
 }

@@ -1,13 +1,13 @@
 package io.isochron.cli;
 
-import io.isochron.client.Operator;
-import io.isochron.backup.IncrementalBackup;
 import io.isochron.backup.Backup;
 import io.isochron.backup.BackupLocation;
 import io.isochron.backup.Contents;
+import io.isochron.backup.IncrementalBackup;
 import io.isochron.backup.Restore;
 import io.isochron.cli.cluster.LocalCluster;
 import io.isochron.client.ConnectionSettings;
+import io.isochron.client.Operator;
 import io.isochron.config.ConfigFile;
 import io.isochron.core.error.SqlState;
 import java.nio.file.Path;
@@ -24,7 +24,8 @@ final class BackupCommand implements Runnable {
       names = "--to",
       required = true,
       paramLabel = "PLACE",
-      description = "A folder, or s3://BUCKET/PATH. It must be new or empty, unless a backup goes on there.")
+      description =
+          "A folder, or s3://BUCKET/PATH. It must be new or empty, unless a backup goes on there.")
   String to = "";
 
   @Option(
@@ -33,10 +34,15 @@ final class BackupCommand implements Runnable {
           "Finishes the backup that was cut off in PLACE, as of the delta that it began at.")
   boolean resume;
 
-  @Option(names = "--incremental", description = "Adds what is new since the last backup in PLACE, or makes its first.")
+  @Option(
+      names = "--incremental",
+      description = "Adds what is new since the last backup in PLACE, or makes its first.")
   boolean incremental;
 
-  @Option(names = "--verify", description = "With --incremental, first reads all that it builds on, and backs up again what is damaged.")
+  @Option(
+      names = "--verify",
+      description =
+          "With --incremental, first reads all that it builds on, and backs up again what is damaged.")
   boolean verify;
 
   @ArgGroup ClusterCommand.@Nullable Place cluster;
@@ -44,7 +50,8 @@ final class BackupCommand implements Runnable {
   @Override
   public void run() {
     if (verify && !incremental) {
-      throw SqlState.INVALID_PARAMETER.error("--verify goes with --incremental; a whole backup is always read back");
+      throw SqlState.INVALID_PARAMETER.error(
+          "--verify goes with --incremental; a whole backup is always read back");
     }
     BackupLocation place = BackupLocation.of(to, System.getenv());
     ConfigFile source = cluster != null ? cluster.file() : sourced();

@@ -1,12 +1,12 @@
 package io.isochron.cli;
 
-import io.isochron.client.Operator;
-import io.isochron.backup.RestorePoint;
-import org.jspecify.annotations.Nullable;
 import io.isochron.backup.BackupLocation;
 import io.isochron.backup.Formation;
 import io.isochron.backup.Restore;
+import io.isochron.backup.RestorePoint;
+import io.isochron.client.Operator;
 import io.isochron.config.ClusterConfig;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,7 +23,10 @@ final class RestoreCommand implements Runnable {
       description = "The backup's folder, or s3://BUCKET/PATH.")
   String from = "";
 
-  @Option(names = "--delta", paramLabel = "N", description = "The delta to stop at (default: the last that PLACE holds).")
+  @Option(
+      names = "--delta",
+      paramLabel = "N",
+      description = "The delta to stop at (default: the last that PLACE holds).")
   @Nullable Long delta;
 
   @Mixin NewCluster cluster = new NewCluster();
@@ -33,7 +36,8 @@ final class RestoreCommand implements Runnable {
     var _ = cluster.limit();
     BackupLocation place = BackupLocation.of(from, System.getenv());
     ClusterConfig config = cluster.config();
-    RestorePoint point = delta == null ? RestorePoint.latestIn(place) : RestorePoint.in(place, delta);
+    RestorePoint point =
+        delta == null ? RestorePoint.latestIn(place) : RestorePoint.in(place, delta);
     Restore restore = point.restore(config);
     try (var _ = cluster.excludeOtherRestores()) {
       System.out.println("restoring " + restore.describe());

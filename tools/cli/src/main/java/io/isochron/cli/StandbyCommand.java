@@ -49,7 +49,7 @@ final class StandbyCommand implements Runnable {
     ClusterConfig config = cluster.config();
     config.check();
     requireOwnPorts(source, config);
-    try (Operator primary = new Operator(source, ClusterCommand::tell)) {
+    try (Operator primary = new Operator(source, ClusterCommand::tell).ofAnotherCluster()) {
       Standby standby = new Standby(primary, own);
       try (var _ = cluster.excludeOtherRestores()) {
         if (!isFormed() || !attach(standby, config, limit)) {

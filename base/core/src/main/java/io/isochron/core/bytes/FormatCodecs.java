@@ -26,7 +26,8 @@ final class FormatCodecs {
 
     @Override
     public T read(ByteSource in) {
-      return readIn(Format.adopt(in.readByte(), what), codec, in); }
+      return readIn(Format.adopt(in.readByte(), what), codec, in);
+    }
 
     @Override
     public Codec<T> acrossClusters() {

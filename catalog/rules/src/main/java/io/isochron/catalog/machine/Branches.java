@@ -62,7 +62,7 @@ public final class Branches {
       return state;
     }
     boolean makesDelta = open.definitions().edits().makeDelta();
-    return over(state, open.definitions(), state.lastDelta() + (makesDelta ? 1 : 0));
+    return over(state, open.definitions(), makesDelta ? state.nextDelta() : state.lastDelta());
   }
 
   /**

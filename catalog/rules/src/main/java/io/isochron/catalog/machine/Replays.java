@@ -83,7 +83,8 @@ final class Replays {
       Commit commit = replay.commits().get(nth).commit();
       define(draft, commit, null);
       DeltaGaps.Gap gap = commit.gap();
-      if (gap != null && !commit.isFirstWriteAfterGap()) { Lineage lineage = draft.lineage;
+      if (gap != null && !commit.isFirstWriteAfterGap()) {
+        Lineage lineage = draft.lineage;
         draft.skipTo(gap.next(), gap.confirmed(), DeltaRecord.RECOVER);
         draft.lineage = lineage.plus(gap).runningAt(draft.stamp);
       } else if (commit.delta() != null) {

@@ -176,7 +176,7 @@ public final class Sites {
             .formatted(upstream.position().cluster(), last);
     if (promote.kind() == SiteCommand.Promote.Kind.RESTORE) {
       draft.site = Site.PRIMARY;
-draft.skipAtNextDelta(promote.nextDelta());
+      draft.skipAtNextDelta(promote.nextDelta());
       Counters.skipLost(draft, 0);
     } else if (promote.kind() == SiteCommand.Promote.Kind.SWITCHOVER && !upstream.recovered()) {
       record(draft, DeltaRecord.PROMOTE, taken);

@@ -28,7 +28,8 @@ public record DeltaGaps(List<Gap> gaps) {
    *
    * @param confirmed the last delta that is known to have committed under its number. The changes
    *     of those up to {@code kept} count too, but another leader may have given out their numbers.
-   * @param next the delta that ends the gap. After a restore that is the first write, which may be yet to come; any other changes no table
+   * @param next the delta that ends the gap. After a restore that is the first write, which may be
+   *     yet to come; any other changes no table
    * @param from that delta's stamp, which is about that of the last entry that was kept
    * @param until when the first node started after that delta, once one has
    */
@@ -56,7 +57,9 @@ public record DeltaGaps(List<Gap> gaps) {
   }
 
   /** The new gap replaces one that no delta has ended yet. */
-  public DeltaGaps plus(Gap gap) { return new DeltaGaps(Stream.concat(gaps.stream().filter(it -> it.next <= gap.kept), Stream.of(gap)).toList());
+  public DeltaGaps plus(Gap gap) {
+    return new DeltaGaps(
+        Stream.concat(gaps.stream().filter(it -> it.next <= gap.kept), Stream.of(gap)).toList());
   }
 
   /** These gaps once the catalog runs again, and stamps an entry with this time. */

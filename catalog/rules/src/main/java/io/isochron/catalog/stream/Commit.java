@@ -28,7 +28,10 @@ public record Commit(
 
   /** Whether it is the write with which the numbers of a restored cluster jump. */
   public boolean isFirstWriteAfterGap() {
-    return gap != null && delta != null && !DeltaRecord.RECOVER.equals(delta.kind()) && !DeltaRecord.PROMOTE.equals(delta.kind());
+    return gap != null
+        && delta != null
+        && !DeltaRecord.RECOVER.equals(delta.kind())
+        && !DeltaRecord.PROMOTE.equals(delta.kind());
   }
 
   public Instant stamp() {

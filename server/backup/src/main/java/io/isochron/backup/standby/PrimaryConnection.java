@@ -16,7 +16,7 @@ final class PrimaryConnection implements AutoCloseable {
   PrimaryConnection(PrimaryLink link, Scheduler scheduler) {
     this.link = link;
     network = new NettyNetwork(link.keys().credentials(link.consumer()), 1, 2, scheduler::halt);
-network.callAnotherCluster();
+    network.callAnotherCluster();
   }
 
   NettyNetwork network() {
