@@ -74,7 +74,8 @@ class MaterializedAgreementTest extends GatewayTest {
   void aViewEqualsItsQueryAtEveryDelta(long seed) throws SQLException {
     random = new Random(seed);
     one.run(
-        "CREATE TABLE #_t (part int, id int, g int, t text, big bigint, x numeric, d float8, span interval, PRIMARY KEY (part, id)) WITH (shard_by = 'part')");
+        "CREATE TABLE #_t (part int, id int, g int, t text, big bigint, x numeric, d float8, span interval, PRIMARY KEY (part, id)) WITH (shards = %d)"
+            .formatted(1 << random.nextInt(4)));
     List<Long> deltas = new ArrayList<>(List.of(one.commit(change()), one.commit(change())));
     List<String> queries = Stream.generate(this::query).limit(VIEWS).toList();
     for (int i = 0; i < VIEWS; i++) {

@@ -16,7 +16,7 @@ create view pg_catalog.pg_class as
     kind as relkind, width::int2 as relnatts, checks::int2 as relchecks, kind in ('v', 'm') as relhasrules,
     kind = 'r' as relhastriggers, false as relhassubclass, false as relrowsecurity,
     false as relforcerowsecurity, true as relispopulated,
-    case kind when 'r' then 'd' else 'n' end as relreplident, false as relispartition,
+    case when kind in ('r', 'm') then 'd' else 'n' end as relreplident, false as relispartition,
     0::oid as relrewrite, 0::oid as relfrozenxid, 0::oid as relminmxid, acl::text[] as relacl,
     null::text[] as reloptions, null::text as relpartbound
   from pg_catalog.isochron_relations;

@@ -108,7 +108,7 @@ final class Extreme implements Accumulator.Mergeable {
 
   /** An accumulator of the same function from which rows can be subtracted. */
   TopValues invertible() {
-    return new TopValues(this::lead, candidates instanceof BytesVector);
+    return new TopValues(this::lead, candidates.emptyLike(0));
   }
 
   /** Positive if the one value is the better, and 0 only if the two are stored alike. */
