@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.rpc.Method;
+import io.isochron.torture.clients.Broken;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -37,12 +38,13 @@ public final class Frame {
     return bytes;
   }
 
-  /**
-   * The caller's name in a hello, after its kind, the protocol's name and a version of one byte.
-   */
+  /** The caller's name in a hello, after its kind, the protocol's name and two bytes of formats. */
   String caller() {
-    int name = HEADER + 1 + (1 + bytes[HEADER + 1]) + 1;
-    return new String(bytes, name + 1, bytes[name], UTF_8);
+    int at = HEADER + 1 + (1 + bytes[HEADER + 1]) + 2;
+    String name = new String(bytes, at + 1, bytes[at], UTF_8);
+    // With a misread name no rule would match, and a partition would cut only one way.
+    Broken.unless(name.matches("\\p{Print}+"), "a hello is no longer laid out as Frame reads it");
+    return name;
   }
 
   public boolean isAnswer() {
