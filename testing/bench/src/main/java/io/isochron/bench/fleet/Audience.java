@@ -10,6 +10,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** One client's point reads, of any number of tables. */
 final class Audience implements AutoCloseable {
+  /** A pool logs its connections in one after another. */
+  private static final int POOL_CONNECTIONS = 128;
+
   private final Client client;
   private final String kind;
   private final Timings timings;
@@ -29,11 +32,16 @@ final class Audience implements AutoCloseable {
   }
 
   /** Starts reading a table. */
-  void add(Workload workload, Judge judge, int rate, List<Source> sources) throws SQLException {
-    if (rate > 0) {
-      readers.add(
-          new Readers(client.settings(), workload, judge, rate, sources, client.index(), timings));
-    }
+  void add(Workload workload, Judge judge, int rate, List<Source> sources) {
+    int pools = Math.min(rate, Math.ceilDiv(sources.size(), POOL_CONNECTIONS));
+    Jobs.runAll(
+        pools,
+        pool -> () -> {
+          Lines own = new Lines(0, sources.size()).part(pool, pools);
+          readers.add(
+              new Readers(client.settings(), workload, judge, (rate + pool) / pools,
+                  sources.subList((int) own.from(), (int) own.to()), client.index() * pools + pool, timings));
+        });
   }
 
   Timings timings() {
