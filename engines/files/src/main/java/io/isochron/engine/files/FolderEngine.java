@@ -150,7 +150,7 @@ public abstract class FolderEngine implements Engine {
   }
 
   private record Generation(CopyId id, int number) {
-    private static final Pattern NAME = Pattern.compile("([0-9]{1,9})-([0-9]{1,2})\\.([0-9]{1,9})");
+    private static final Pattern NAME = Pattern.compile("([0-9]{1,9})-([0-9]{1,9})\\.([0-9]{1,9})");
 
     /** Nothing, if it is not a generation's name. */
     static Stream<Generation> parse(String name) {

@@ -33,7 +33,7 @@ final class Claims {
     // After a killed process, a claim may be visible and not yet durable.
     disk.sync();
     for (String name : disk.list()) {
-      if (name.matches("(0|[1-9]\\d{0,8})-[1-6]?\\d")) {
+      if (name.matches("(0|[1-9]\\d{0,8})-(0|[1-9]\\d{0,8})")) {
         String[] parts = name.split("-", -1);
         CopyId id = new CopyId(Integer.parseInt(parts[0]), Integer.parseInt(parts[1]));
         byCopy.put(id, read(id));

@@ -4,7 +4,6 @@ import io.isochron.cli.kestrel.Judge;
 import io.isochron.cli.kestrel.Readers;
 import io.isochron.cli.kestrel.Source;
 import io.isochron.cli.kestrel.Workload;
-import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -36,12 +35,19 @@ final class Audience implements AutoCloseable {
     int pools = Math.min(rate, Math.ceilDiv(sources.size(), POOL_CONNECTIONS));
     Jobs.runAll(
         pools,
-        pool -> () -> {
-          Lines own = new Lines(0, sources.size()).part(pool, pools);
-          readers.add(
-              new Readers(client.settings(), workload, judge, (rate + pool) / pools,
-                  sources.subList((int) own.from(), (int) own.to()), client.index() * pools + pool, timings));
-        });
+        pool ->
+            () -> {
+              Lines own = new Lines(0, sources.size()).part(pool, pools);
+              readers.add(
+                  new Readers(
+                      client.settings(),
+                      workload,
+                      judge,
+                      (rate + pool) / pools,
+                      sources.subList((int) own.from(), (int) own.to()),
+                      client.index() * pools + pool,
+                      timings));
+            });
   }
 
   Timings timings() {
