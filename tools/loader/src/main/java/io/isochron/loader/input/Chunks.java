@@ -44,7 +44,7 @@ final class Chunks implements AutoCloseable {
     try {
       file = FileChannel.open(source.path()).position(start);
       try {
-        content = source.isCompressed() ? new ReadAhead(source.decompress(file)) : file;
+        content = source.content(file);
       } catch (IOException e) {
         file.close();
         throw e;

@@ -18,7 +18,7 @@ public final class Inputs {
   /** With so many pieces for each stream, a failure costs little however large they are. */
   private static final int MOST_ROUNDS = 16;
 
-  private final List<Source> sources;
+  private final List<Source> sources = new ArrayList<>();
   private final long pieceBytes;
   private final boolean whole;
 
@@ -28,9 +28,10 @@ public final class Inputs {
    * @param whole false where the load has further files, for other deltas
    */
   public Inputs(List<Source> sources, boolean whole, int wanted) {
-    this.sources = sources;
+    long all = bytesOf(sources);
+for (Source source : sources) { this.sources.add(source.among(all)); }
     this.whole = whole;
-    long share = Math.max(LEAST_PIECE_BYTES, bytes() / wanted);
+    long share = Math.max(LEAST_PIECE_BYTES, all / wanted);
     pieceBytes = share / Math.clamp(Math.ceilDiv(share, USUAL_PIECE_BYTES), 1, MOST_ROUNDS);
   }
 
@@ -39,7 +40,9 @@ public final class Inputs {
   }
 
   /** As the files are stored. */
-  public long bytes() {
+  public long bytes() { return bytesOf(sources); }
+
+private static long bytesOf(List<Source> sources) {
     long bytes = 0;
     for (Source source : sources) {
       bytes += source.size();

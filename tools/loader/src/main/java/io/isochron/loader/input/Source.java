@@ -1,5 +1,6 @@
 package io.isochron.loader.input;
 
+import java.nio.channels.ReadableByteChannel;
 import io.isochron.config.TextFiles;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -33,9 +34,8 @@ public record Source(String name, Path path, Kind kind, long size) {
   public enum Kind {
     PLAIN,
     GZIP,
-    ZSTD,
-    PARQUET
-  }
+/** A gzip file that is so much of its load that it is worth many cores. */
+MAIN_GZIP, ZSTD, PARQUET }
 
   /**
    * Standard input, named {@code -}, and pipes are copied aside, since a retry reads them again.
@@ -80,14 +80,28 @@ public record Source(String name, Path path, Kind kind, long size) {
     return Arrays.equals(Arrays.copyOf(bytes, magic.length), magic);
   }
 
-  boolean isCompressed() {
-    return kind == Kind.GZIP || kind == Kind.ZSTD;
+  /** This file as one of several that have so many bytes in all. */
+Source among(long bytes) {
+ return kind == Kind.GZIP && size > bytes / 2 && ParallelGzip.pays(size) ? new Source(name, path, Kind.MAIN_GZIP, size) : this;
+}
+
+/** As {@link #decompress}, for one who reads it all. */
+ReadableByteChannel content(FileChannel file) throws IOException {
+ return switch (kind) {
+  case MAIN_GZIP -> new ParallelGzip(file, ParallelGzip.threads(), ParallelGzip.PART_BYTES);
+  case GZIP, ZSTD -> new ReadAhead(decompress(file));
+  case PLAIN, PARQUET -> file;
+ };
+}
+
+boolean isCompressed() {
+    return kind == Kind.GZIP || kind == Kind.MAIN_GZIP || kind == Kind.ZSTD;
   }
 
   /** The content, from where the file stands. */
   InputStream decompress(FileChannel file) throws IOException {
     return switch (kind) {
-      case GZIP -> new WholeGzip(file);
+      case GZIP, MAIN_GZIP -> new WholeGzip(file);
       case ZSTD -> Channels.newInputStream(new WholeZstd(file));
       case PLAIN, PARQUET -> Channels.newInputStream(file);
     };
