@@ -85,7 +85,7 @@ class ParallelGzipTest {
     byte[] noise = new byte[2 << 20];
     random.nextBytes(noise);
     // The first has no block with codes of its own, and the second is too large for a part.
-    for (byte[] odd : new byte[][] {noise, new byte[40 << 20]}) {
+    for (byte[] odd : new byte[][] {noise, new byte[70 << 20]}) {
       byte[] content = joined(joined(rows, odd), rows);
       Outcome outcome = read(gzip(content)); assertThat(Arrays.mismatch(outcome.content, content)).isNegative(); assertThat(outcome.wasInParts).isFalse(); }
 // Its stored blocks hold what look like blocks.
