@@ -1,12 +1,12 @@
 package io.isochron.loader.input;
 
+import io.isochron.core.bytes.ByteSink;
+import io.isochron.core.bytes.Bytes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
-import io.isochron.core.bytes.ByteSink;
-import io.isochron.core.bytes.Bytes;
 
 /**
  * Inflates some blocks from the middle of a deflate stream (RFC 1951), before the window of content
@@ -87,14 +87,15 @@ final class DeflateRange {
    * An inflater that has taken the byte in which a block begins. It takes only whole bytes, so the
    * bits before the block are replaced by the end of some blocks that add nothing to the window.
    */
-  private static Inflater startAt(byte[] stored, int bit, byte[] window) throws DataFormatException {
+  private static Inflater startAt(byte[] stored, int bit, byte[] window)
+      throws DataFormatException {
     int odd = bit % 2;
     long preface = 0;
     int length = 0;
     if (odd == 1) {
       // An empty block has 10 bits. This one holds the window's last byte, whose code has 9.
       int code = 0x100 | (window[WINDOW_BYTES - 1] & 0xFF);
-      preface = FIXED_BLOCK | (Integer.reverse(code) >>> -9) << 3;
+      preface = FIXED_BLOCK | (Integer.reverse(code) >>> (Integer.SIZE - 9)) << 3;
       length = 19;
     }
     for (; length % Byte.SIZE != bit % Byte.SIZE; length += 10) {
@@ -124,7 +125,8 @@ final class DeflateRange {
     out.truncate(0);
     try (Inflater inflater = startAt(stored, fromBit, window)) {
       int from = fromBit / Byte.SIZE + 1;
-      inflater.setInput(stored, from, (toBit == TO_THE_END ? stored.length : toBit / Byte.SIZE) - from);
+      inflater.setInput(
+          stored, from, (toBit == TO_THE_END ? stored.length : toBit / Byte.SIZE) - from);
       drain(inflater, out);
       unread = inflater.getRemaining();
       if (toBit == TO_THE_END ? !inflater.finished() : !endsAt(inflater, stored, toBit, out)) {
@@ -147,7 +149,8 @@ final class DeflateRange {
     int end = out.size();
     out.truncate(Math.max(0, end - MARKER_BYTES));
     return inflater.finished()
-        && Arrays.equals(out.array(), out.size(), end, block, block.length - MARKER_BYTES, block.length);
+        && Arrays.equals(
+            out.array(), out.size(), end, block, block.length - MARKER_BYTES, block.length);
   }
 
   private static void drain(Inflater inflater, ByteSink out) throws DataFormatException {

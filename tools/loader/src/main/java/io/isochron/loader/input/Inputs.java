@@ -29,7 +29,9 @@ public final class Inputs {
    */
   public Inputs(List<Source> sources, boolean whole, int wanted) {
     long all = bytesOf(sources);
-for (Source source : sources) { this.sources.add(source.among(all)); }
+    for (Source source : sources) {
+      this.sources.add(source.among(all));
+    }
     this.whole = whole;
     long share = Math.max(LEAST_PIECE_BYTES, all / wanted);
     pieceBytes = share / Math.clamp(Math.ceilDiv(share, USUAL_PIECE_BYTES), 1, MOST_ROUNDS);
@@ -40,9 +42,11 @@ for (Source source : sources) { this.sources.add(source.among(all)); }
   }
 
   /** As the files are stored. */
-  public long bytes() { return bytesOf(sources); }
+  public long bytes() {
+    return bytesOf(sources);
+  }
 
-private static long bytesOf(List<Source> sources) {
+  private static long bytesOf(List<Source> sources) {
     long bytes = 0;
     for (Source source : sources) {
       bytes += source.size();

@@ -41,7 +41,7 @@ final class ParallelGzip implements ReadableByteChannel {
   private final FileChannel file;
   private final long size;
   private final long headerBytes;
-private final int partBytes;
+  private final int partBytes;
   private final InputStream whole;
   private final ExecutorService workers =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
@@ -51,7 +51,8 @@ private final int partBytes;
   // What the next part to be started follows.
   private long nextOffset;
   private CompletableFuture<Integer> nextBit = completedFuture(0);
-  private CompletableFuture<byte[]> nextWindow = completedFuture(new byte[DeflateRange.WINDOW_BYTES]);
+  private CompletableFuture<byte[]> nextWindow =
+      completedFuture(new byte[DeflateRange.WINDOW_BYTES]);
 
   private DeflateRange inUse = new DeflateRange();
   private ByteBuffer current = ByteBuffer.allocate(0);
@@ -65,7 +66,7 @@ private final int partBytes;
     size = file.size();
     whole = new WholeGzip(file);
     headerBytes = file.position(); // It has read no more than that.
-nextOffset = headerBytes;
+    nextOffset = headerBytes;
     for (int i = 0; i < threads; i++) {
       startPart(new DeflateRange());
     }
@@ -74,7 +75,10 @@ nextOffset = headerBytes;
 
   static int threads() {
     Runtime runtime = Runtime.getRuntime();
-    return (int) Math.min(Math.min(MOST_THREADS, runtime.availableProcessors()), runtime.maxMemory() / HEAP_A_THREAD);
+    return (int)
+        Math.min(
+            Math.min(MOST_THREADS, runtime.availableProcessors()),
+            runtime.maxMemory() / HEAP_A_THREAD);
   }
 
   /** Whether a file of this size is read sooner in parts, if it has the cores to itself. */
@@ -129,17 +133,18 @@ nextOffset = headerBytes;
       return;
     }
     file.position(part.end); // It tells the progress.
-checksum.update(current.duplicate());
+    checksum.update(current.duplicate());
     taken += current.remaining();
     if (part.isLast
-        && Bytes.getLong(read(size - TRAILER_BYTES, size), 0) != (taken << Integer.SIZE | checksum.getValue())) {
+        && Bytes.getLong(read(size - TRAILER_BYTES, size), 0)
+            != (taken << Integer.SIZE | checksum.getValue())) {
       throw new ZipException("its content does not match its checksum");
     }
   }
 
   private void goOnWhole() throws IOException {
     file.position(headerBytes);
-CRC32 again = new CRC32();
+    CRC32 again = new CRC32();
     new CheckedInputStream(whole, again).skipNBytes(taken);
     if (again.getValue() != checksum.getValue()) {
       throw new IOException("it changed while it was read");
@@ -174,7 +179,7 @@ CRC32 again = new CRC32();
   /** From the first block that is found after an offset, up to the first of the next part. */
   private final class Part {
     final boolean isLast;
-final long end;
+    final long end;
     final DeflateRange blocks;
     final CompletableFuture<Integer> followingBit = new CompletableFuture<>();
     final CompletableFuture<byte[]> windowAfter = new CompletableFuture<>();
@@ -184,7 +189,7 @@ final long end;
       this.blocks = blocks;
       isLast = size - offset < 2L * partBytes;
       end = isLast ? size : offset + partBytes;
-content = workers.submit(() -> inflate(offset, firstBit, window));
+      content = workers.submit(() -> inflate(offset, firstBit, window));
     }
 
     private ByteBuffer inflate(long offset, Future<Integer> firstBit, Future<byte[]> window)

@@ -1,6 +1,5 @@
 package io.isochron.loader.input;
 
-import java.nio.channels.ReadableByteChannel;
 import io.isochron.config.TextFiles;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -34,8 +34,11 @@ public record Source(String name, Path path, Kind kind, long size) {
   public enum Kind {
     PLAIN,
     GZIP,
-/** A gzip file that is so much of its load that it is worth many cores. */
-MAIN_GZIP, ZSTD, PARQUET }
+    /** A gzip file that is so much of its load that it is worth many cores. */
+    MAIN_GZIP,
+    ZSTD,
+    PARQUET
+  }
 
   /**
    * Standard input, named {@code -}, and pipes are copied aside, since a retry reads them again.
@@ -81,20 +84,22 @@ MAIN_GZIP, ZSTD, PARQUET }
   }
 
   /** This file as one of several that have so many bytes in all. */
-Source among(long bytes) {
- return kind == Kind.GZIP && size > bytes / 2 && ParallelGzip.pays(size) ? new Source(name, path, Kind.MAIN_GZIP, size) : this;
-}
+  Source among(long bytes) {
+    return kind == Kind.GZIP && size > bytes / 2 && ParallelGzip.pays(size)
+        ? new Source(name, path, Kind.MAIN_GZIP, size)
+        : this;
+  }
 
-/** As {@link #decompress}, for one who reads it all. */
-ReadableByteChannel content(FileChannel file) throws IOException {
- return switch (kind) {
-  case MAIN_GZIP -> new ParallelGzip(file, ParallelGzip.threads(), ParallelGzip.PART_BYTES);
-  case GZIP, ZSTD -> new ReadAhead(decompress(file));
-  case PLAIN, PARQUET -> file;
- };
-}
+  /** As {@link #decompress}, for one who reads it all. */
+  ReadableByteChannel content(FileChannel file) throws IOException {
+    return switch (kind) {
+      case MAIN_GZIP -> new ParallelGzip(file, ParallelGzip.threads(), ParallelGzip.PART_BYTES);
+      case GZIP, ZSTD -> new ReadAhead(decompress(file));
+      case PLAIN, PARQUET -> file;
+    };
+  }
 
-boolean isCompressed() {
+  boolean isCompressed() {
     return kind == Kind.GZIP || kind == Kind.MAIN_GZIP || kind == Kind.ZSTD;
   }
 

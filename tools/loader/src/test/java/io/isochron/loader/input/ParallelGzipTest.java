@@ -87,12 +87,16 @@ class ParallelGzipTest {
     // The first has no block with codes of its own, and the second is too large for a part.
     for (byte[] odd : new byte[][] {noise, new byte[70 << 20]}) {
       byte[] content = joined(joined(rows, odd), rows);
-      Outcome outcome = read(gzip(content)); assertThat(Arrays.mismatch(outcome.content, content)).isNegative(); assertThat(outcome.wasInParts).isFalse(); }
-// Its stored blocks hold what look like blocks.
-byte[] nested = gzip(rows);
-assertThat(Arrays.mismatch(read(gzip(nested, 0, nested.length)).content, nested)).isNegative();
+      Outcome outcome = read(gzip(content));
+      assertThat(Arrays.mismatch(outcome.content, content)).isNegative();
+      assertThat(outcome.wasInParts).isFalse();
+    }
+    // Its stored blocks hold what look like blocks.
+    byte[] nested = gzip(rows);
+    assertThat(Arrays.mismatch(read(gzip(nested, 0, nested.length)).content, nested)).isNegative();
     for (byte[] more : new byte[][] {rows, {'x'}}) {
-      assertThat(Arrays.mismatch(read(joined(gzip(rows), gzip(more))).content, joined(rows, more))).isNegative();
+      assertThat(Arrays.mismatch(read(joined(gzip(rows), gzip(more))).content, joined(rows, more)))
+          .isNegative();
     }
   }
 
@@ -107,6 +111,7 @@ assertThat(Arrays.mismatch(read(gzip(nested, 0, nested.length)).content, nested)
       assertThatThrownBy(() -> read(damaged)).isInstanceOf(IOException.class);
       assertThatThrownBy(() -> read(Arrays.copyOf(stored, at))).isInstanceOf(IOException.class);
     }
-    assertThatThrownBy(() -> read(joined(stored, new byte[] {1, 2, 3}))).hasMessageContaining("last 3 bytes");
+    assertThatThrownBy(() -> read(joined(stored, new byte[] {1, 2, 3})))
+        .hasMessageContaining("last 3 bytes");
   }
 }
