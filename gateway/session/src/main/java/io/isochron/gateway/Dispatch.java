@@ -15,6 +15,7 @@ import io.isochron.gateway.change.SchemaDefinitions;
 import io.isochron.gateway.change.SequenceDefinitions;
 import io.isochron.gateway.change.TablesFromQueries;
 import io.isochron.gateway.change.Tags;
+import io.isochron.gateway.change.TemporaryTables;
 import io.isochron.gateway.change.Truncation;
 import io.isochron.gateway.change.TypeDefinitions;
 import io.isochron.gateway.change.Undo;
@@ -203,6 +204,10 @@ final class Dispatch {
       case Statement.Reset reset -> done(control.reset(reset));
       case Statement.Show show -> done(control.show(show));
       case Statement.Discard discard -> blocking(() -> control.discard(discard, named));
+      case Statement.DiscardTemporary _ ->
+          session.temporary().name() == null
+              ? done(new Result.Completed("DISCARD TEMP"))
+              : define(last, () -> TemporaryTables.discard(session));
       case Statement.Deallocate(String name) -> done(named.deallocate(name));
       case Statement.Prepare prepare -> blocking(() -> named.prepare(prepare, snapshot));
       case Statement.Execute execute -> {

@@ -15,6 +15,7 @@ import io.isochron.executor.exchange.ReportPool;
 import io.isochron.gateway.activity.Connections;
 import io.isochron.gateway.change.ChangeLayout;
 import io.isochron.gateway.change.ReferentialActions;
+import io.isochron.gateway.change.TemporarySweeper;
 import io.isochron.gateway.read.PlanCache;
 import io.isochron.gateway.read.SliceRun;
 import io.isochron.gateway.session.Cluster;
@@ -85,6 +86,7 @@ public final class Gateway implements AutoCloseable {
     ReplayServer.serve(network, cluster.writes());
     cluster.traffic().start();
     cluster.connections().start();
+    TemporarySweeper.start(cluster);
     scheduler.start(Planner::warmUp);
     PgServer.Settings listening =
         new PgServer.Settings(

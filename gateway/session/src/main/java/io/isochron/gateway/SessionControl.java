@@ -209,6 +209,7 @@ record SessionControl(SessionState session) {
     session.heldCursors().closeAll();
     named.clear();
     session.sequences().discard();
+    session.temporary().abandon();
     return new Result.Ended(new Result.Deallocate(null, "DISCARD ALL"));
   }
 }

@@ -48,6 +48,9 @@ public enum SessionFunction {
   PG_TERMINATE_BACKEND(BOOLEAN, INTEGER),
   PG_BLOCKING_PIDS(DataType.arrayOf(INTEGER), INTEGER),
   PG_IS_IN_RECOVERY(BOOLEAN),
+  PG_MY_TEMP_SCHEMA(INTEGER),
+  /** Always false, as no session sees the temporary schema of another. */
+  PG_IS_OTHER_TEMP_SCHEMA(BOOLEAN, BIGINT),
   PG_SLEEP(TEXT, DataType.DOUBLE),
   PG_ADVISORY_UNLOCK_ALL(TEXT);
 

@@ -87,7 +87,9 @@ final class StatementsTest {
                         new DefaultDefinition.Expression(new Source("'x'::varchar", 45)))),
                 new ConstraintDefinition.PrimaryKey(null, List.of("a")),
                 List.of(),
-                Map.of("engines", "row")));
+                Map.of("engines", "row"),
+                List.of(),
+                Statement.OnCommit.PRESERVE_ROWS));
   }
 
   @Test

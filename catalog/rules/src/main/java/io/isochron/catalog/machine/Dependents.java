@@ -3,6 +3,7 @@ package io.isochron.catalog.machine;
 import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.ConstraintChange;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Reference;
 import io.isochron.catalog.state.Sequence;
 import io.isochron.catalog.state.Table;
@@ -12,6 +13,7 @@ import io.isochron.core.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps foreign keys and sequences from naming what is gone. It looks at what a definition has
@@ -28,6 +30,7 @@ final class Dependents {
     boolean cascade = cascades(command);
     for (Table table : draft.tables.values()) {
       for (Constraint.ForeignKey key : table.schema().constraints(Constraint.ForeignKey.class)) {
+        requireSameLife(table, draft.tables.get(key.parent()));
         if (table.droppedAt() == 0 && !hasParent(draft, key)) {
           if (!cascade) {
             throw SqlState.DEPENDED_ON.error(
@@ -47,6 +50,14 @@ final class Dependents {
       }
     }
     requireNoSequenceNamed(draft, command);
+  }
+
+  private static void requireSameLife(Table child, @Nullable Table parent) {
+    if (parent != null
+        && Namespace.isTemporary(child.name()) != Namespace.isTemporary(parent.name())) {
+      throw SqlState.INVALID_TABLE_DEFINITION.error(
+          "a foreign key cannot join a temporary table and a permanent one");
+    }
   }
 
   private static void requireNoSequenceNamed(Draft draft, Command.Definition command) {

@@ -2,6 +2,7 @@ package io.isochron.catalog.machine;
 
 import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.Tag;
 import io.isochron.core.error.SqlState;
@@ -25,9 +26,14 @@ final class Tags {
     draft.before.requireCommitted(delta);
     List<Table> tables =
         create.tables().isEmpty()
-            ? draft.tables.values().stream().filter(table -> table.existsAt(delta)).toList()
+            ? draft.tables.values().stream()
+                .filter(table -> table.existsAt(delta) && !Namespace.isTemporary(table.name()))
+                .toList()
             : create.tables().stream().distinct().map(draft::table).toList();
     tables.forEach(table -> table.requireRetained(delta));
+    if (tables.stream().map(Table::name).anyMatch(Namespace::isTemporary)) {
+      throw SqlState.NOT_SUPPORTED.error("a temporary table cannot be tagged");
+    }
     List<Integer> ids = tables.stream().map(Table::id).toList();
     draft.tags =
         draft.tags.plus(

@@ -50,7 +50,9 @@ public record Access(
   /** The schema of a stored name. It may have been dropped. */
   public String schemaOf(String storedName) {
     int dot = storedName.indexOf('.');
-    return dot > 0 && schemas.containsKey(storedName.substring(0, dot))
+    return dot > 0
+            && (schemas.containsKey(storedName.substring(0, dot))
+                || Namespace.isTemporary(storedName))
         ? storedName.substring(0, dot)
         : Namespace.PUBLIC;
   }

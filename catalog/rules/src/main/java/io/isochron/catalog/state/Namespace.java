@@ -10,6 +10,17 @@ package io.isochron.catalog.state;
 public record Namespace(int id, boolean dropped) {
   public static final String PUBLIC = "public";
 
+  /**
+   * Begins the name of a session's schema for temporary things. No such schema is recorded, since
+   * no other stored name can begin so.
+   */
+  public static final String TEMPORARY = "pg_temp_";
+
+  /** Whether a schema's name, or a stored name, is a temporary one. */
+  public static boolean isTemporary(String name) {
+    return name.startsWith(TEMPORARY);
+  }
+
   public static String storedName(String schema, String name) {
     return schema.equals(PUBLIC) ? name : schema + "." + name;
   }

@@ -58,9 +58,18 @@ public final class Rights {
     require(right, Securable.table(table.id()));
   }
 
-  /** Refuses unless the schema of a stored name exists, and the user may create things there. */
+  /**
+   * Refuses unless the schema of a stored name exists, and the user may create things there.
+   * Temporary things take deltas and room, so they are for those who may store rows anyway.
+   */
   public void requireCreatable(String storedName) {
-    require(Right.CREATE, state.access().schema(state.access().schemaOf(storedName)));
+    if (!Namespace.isTemporary(storedName)) {
+      require(Right.CREATE, state.access().schema(state.access().schemaOf(storedName)));
+    } else if (!writesAnything() && creatableSchemas().isEmpty()) {
+      throw SqlState.NOT_PERMITTED.error(
+          "permission denied to create temporary tables; user \"%s\" needs the right CREATE on some schema, or a right to change some table"
+              .formatted(name));
+    }
   }
 
   /** The names of the schemas in which the user may create things. */

@@ -23,11 +23,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** This gateway's sessions, and the way to those of the other gateways. Thread-safe. */
@@ -94,6 +97,13 @@ public final class Connections {
   public void add(SessionState session, Client client) {
     byPid.put(client.processId(), new Connected(session, client));
     client.onClose(() -> byPid.remove(client.processId()));
+  }
+
+  /** The temporary schemas of this gateway's sessions. */
+  public Set<String> temporarySchemas() {
+    return byPid.values().stream()
+        .flatMap(it -> Stream.ofNullable(it.session.temporary().name()))
+        .collect(Collectors.toSet());
   }
 
   private Reports reports() {

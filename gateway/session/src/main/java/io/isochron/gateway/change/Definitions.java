@@ -51,9 +51,11 @@ public final class Definitions {
 
   private Definitions() {}
 
-  public static Result create(SessionState session, Statement.CreateTable statement) {
+  public static Result create(SessionState session, Statement.CreateTable asWritten) {
     String tag = "CREATE TABLE";
     CatalogState state = session.fresh();
+    TableModels models = new TableModels(session, state, asWritten);
+    Statement.CreateTable statement = models.writtenOut();
     String name = session.searchPath().place(state, statement.table());
     Map<String, Column> columns = new LinkedHashMap<>();
     Map<ColumnDefinition, ConstraintChange.SetDefault> computed = new LinkedHashMap<>();
@@ -93,6 +95,8 @@ public final class Definitions {
         (given, defined) ->
             ColumnDefaults.complete(held, given.name(), given.byDefault(), defined));
     new ConstraintDefinitions(held).addAll(statement.constraints());
+    models.copyRestTo(name);
+    TemporaryTables.noteCreated(session, name, statement.onCommit());
     return new Result.Completed(tag);
   }
 
@@ -152,7 +156,12 @@ public final class Definitions {
         id ->
             commands.add(
                 new Command.DropTable(
-                    id, statement.purge(), statement.cascade(), session.user(), null)));
+                    id,
+                    statement.purge()
+                        || Namespace.isTemporary(requireNonNull(state.tables().get(id)).name()),
+                    statement.cascade(),
+                    session.user(),
+                    null)));
     session.definitions().lockToDrop(living, view);
     session.definitions().submit(commands, absent);
     return new Result.Completed(tag);

@@ -61,7 +61,7 @@ public final class LoneChange {
   public Result run() {
     Settings settings = session.settings();
     Transaction.requireWritable(settings);
-    if (!session.transaction().isBlank(settings)) {
+    if (!session.transaction().isBlank(settings) || session.temporary().actsOnCommit()) {
       return Changes.run(session, statement, parameters, planner);
     }
     session.sequences().beginRepeatable();

@@ -1,6 +1,7 @@
 package io.isochron.gateway.change;
 
 import io.isochron.catalog.Command;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.View;
@@ -44,6 +45,9 @@ public final class MaterializedViewDefinitions {
       throw SqlState.DUPLICATE_TABLE.error("relation \"%s\" already exists".formatted(view.name()));
     }
     session.rights(snapshot.state()).requireCreatable(view.name());
+    if (Namespace.isTemporary(view.name())) {
+      throw MaterializedViews.unsupported("that is temporary, or is of a temporary table,");
+    }
     if (!view.views().isEmpty()) {
       throw MaterializedViews.unsupported("over another view");
     }

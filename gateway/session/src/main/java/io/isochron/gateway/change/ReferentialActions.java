@@ -56,6 +56,7 @@ public final class ReferentialActions {
       again = actions.hasWritten;
     }
     Checks.runAll(session);
+    TemporaryTables.beforeCommit(session);
   }
 
   private void actOn(Consumer<Consumer<Departures>> source) {

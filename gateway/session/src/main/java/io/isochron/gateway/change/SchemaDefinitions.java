@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.TypeChange;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Sequence;
@@ -66,21 +67,32 @@ public final class SchemaDefinitions {
     return new Result.Completed("DROP SCHEMA");
   }
 
-  private static List<Command.Definition> emptying(
+  static List<Command.Definition> emptying(
       SessionState session, CatalogView view, Predicate<String> isInside) {
-    CatalogState state = view.state();
+    List<Table> tables = living(view.state(), isInside);
+    tables.forEach(table -> session.rights(view.state()).require(Right.OWNER, table));
+    session.definitions().lockToDrop(tables, view);
+    return dropsOf(view.state(), isInside, session.user());
+  }
+
+  private static List<Table> living(CatalogState state, Predicate<String> isInside) {
+    return state.tables().values().stream()
+        .filter(table -> table.droppedAt() == 0 && isInside.test(table.name()))
+        .toList();
+  }
+
+  /** What drops all the things of some stored names. */
+  static List<Command.Definition> dropsOf(
+      CatalogState state, Predicate<String> isInside, String user) {
     List<Command.Definition> commands = new ArrayList<>();
     List<String> views = state.views().keySet().stream().filter(isInside).toList();
     if (!views.isEmpty()) {
       commands.add(new Command.DropViews(views, true));
     }
-    List<Table> tables =
-        state.tables().values().stream()
-            .filter(it -> it.droppedAt() == 0 && isInside.test(it.name()))
-            .toList();
+    List<Table> tables = living(state, isInside);
     for (Table table : tables) {
-      session.rights(state).require(Right.OWNER, table);
-      commands.add(new Command.DropTable(table.id(), false, true, session.user(), null));
+      commands.add(
+          new Command.DropTable(table.id(), Namespace.isTemporary(table.name()), true, user, null));
     }
     List<String> sequences =
         state.sequences().byName().values().stream()
@@ -94,7 +106,6 @@ public final class SchemaDefinitions {
     state.types().keySet().stream()
         .filter(isInside)
         .forEach(it -> commands.add(new Command.ChangeType(it, new TypeChange.Drop())));
-    session.definitions().lockToDrop(tables, view);
     return commands;
   }
 }

@@ -45,7 +45,9 @@ public final class TablesFromQueries {
             TableStatements.keyed(columns, List.of()),
             null,
             List.of(),
-            statement.options());
+            statement.options(),
+            List.of(),
+            statement.onCommit());
     session.definitions().run(() -> Definitions.create(session, create), false);
     if (!statement.withData()) {
       return empty;

@@ -88,7 +88,8 @@ public final class Truncation {
                 .toList());
   }
 
-  private static CatalogState known(SessionState session) {
+  /** The state as the transaction sees it, without waiting for a fresh one. */
+  static CatalogState known(SessionState session) {
     return session.definitions().over(session.cluster().catalog().state()).state();
   }
 }

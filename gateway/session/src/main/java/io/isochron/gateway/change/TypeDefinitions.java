@@ -6,6 +6,7 @@ import io.isochron.catalog.ColumnChange;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.TypeChange;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.View;
 import io.isochron.core.error.SqlState;
@@ -50,7 +51,7 @@ public final class TypeDefinitions {
       case TypeStatement.Create(TableName name, List<String> labels) ->
           List.of(
               new Command.ChangeType(
-                  session.searchPath().place(state, name),
+                  permanent(session.searchPath().place(state, name)),
                   new TypeChange.Create(labels, session.user())));
       case TypeStatement.AddValue add -> {
         String name = find(add.name());
@@ -156,5 +157,12 @@ public final class TypeDefinitions {
                     .anyMatch(named -> named instanceof Tables.Type && named.name().equals(type)))
         .map(View::name)
         .toList();
+  }
+
+  private static String permanent(String stored) {
+    if (Namespace.isTemporary(stored)) {
+      throw SqlState.NOT_SUPPORTED.error("a temporary type is not supported");
+    }
+    return stored;
   }
 }

@@ -3,6 +3,7 @@ package io.isochron.gateway.change;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Deed;
 import io.isochron.catalog.state.DeltaRecord;
+import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.batch.Batch;
@@ -146,7 +147,7 @@ public final class Undo {
     // A delta that also defined tables may have dropped some, and created those that it filled.
     List<Table> tables =
         write.tables().stream()
-            .filter(name -> !wasDroppedBy(name, delta))
+            .filter(name -> !Namespace.isTemporary(name) && !wasDroppedBy(name, delta))
             .map(name -> stillLiving(name, delta))
             .toList();
     tables.forEach(table -> table.requireEveryDeltaFrom(state.gaps().before(delta, 1)));

@@ -52,7 +52,7 @@ public final class ViewDefinitions {
       throw SqlState.LIMIT_EXCEEDED.error(
           "a view's query can have at most " + MAX_CHARACTERS + " characters; split it up");
     }
-    String stored = session.searchPath().place(snapshot.state(), statement.view());
+
     ZoneId zone = session.settings().zone();
     Planned.Select query;
     try (Expansions views =
@@ -95,7 +95,7 @@ public final class ViewDefinitions {
     View view =
         new View(
             0,
-            stored,
+            place(session, snapshot.state(), statement.view(), query),
             statement.query().source().text().strip(),
             columns(statement.columns(), query),
             snapshot.committed().lastDelta(),
@@ -115,6 +115,28 @@ public final class ViewDefinitions {
             name ->
                 planned.put(name, requireNonNull(snapshot.state().views().get(name)).columns()));
     return new Command.CreateView(view, statement.replace(), planned);
+  }
+
+  /** A view that reads anything temporary is temporary itself. */
+  private static String place(
+      SessionState session, CatalogState state, TableName name, Planned.Select query) {
+    boolean temporary =
+        query.resolved().values().stream()
+            .map(Tables.Relation::name)
+            .anyMatch(Namespace::isTemporary);
+    String stored =
+        session
+            .searchPath()
+            .place(
+                state,
+                temporary && name.schema() == null
+                    ? new TableName(TableName.TEMPORARY, name.name())
+                    : name);
+    if (temporary && !Namespace.isTemporary(stored)) {
+      throw SqlState.INVALID_TABLE_DEFINITION.error(
+          "cannot create temporary relation in non-temporary schema");
+    }
+    return stored;
   }
 
   static List<Column> columns(List<String> given, Planned.Select query) {

@@ -40,6 +40,9 @@ public final class CatalogObjects {
   /** Owns {@code public} unless that was given away, so that a dump leaves the schema alone. */
   static final String DATABASE_OWNER = "pg_database_owner";
 
+  /** That of the session's own temporary schema, the only one that it sees. */
+  static final long TEMPORARY = 2203;
+
   private static final long ADMIN = 10;
   private static final long DATABASE_OWNER_OID = 6171;
   private static final long PUBLIC = 2200;
@@ -76,7 +79,8 @@ public final class CatalogObjects {
     this.state = state;
     this.rights = rights;
     access = state.access();
-    path = searchPath.schemas(state);
+    path = searchPath.searched(state);
+    path.stream().filter(Namespace::isTemporary).forEach(own -> schemas.put(own, TEMPORARY));
     for (String name : access.schemaNames().toList()) {
       int id = access.schema(name).id();
       schemas.put(name, id == 0 ? PUBLIC : FIRST_SCHEMA + id);
@@ -84,14 +88,17 @@ public final class CatalogObjects {
     access.users().keySet().forEach(user -> roles.computeIfAbsent(user, this::oidFor));
     BuiltIns.relations().forEach(this::add);
     state.tables().values().stream()
-        .filter(it -> it.droppedAt() == 0 && rights.sees(it))
+        .filter(it -> it.droppedAt() == 0 && rights.sees(it) && !searchPath.isForeign(it.name()))
         .forEach(this::add);
     for (View view : state.views().values()) {
-      if (rights.sees(Securable.view(view.id()))) {
+      if (rights.sees(Securable.view(view.id())) && !searchPath.isForeign(view.name())) {
         add(viewOid(view.id()), view.name(), view.columns(), new CatalogRelation.OfView(view));
       }
     }
     for (Sequence sequence : state.sequences().byName().values()) {
+      if (searchPath.isForeign(sequence.name())) {
+        continue;
+      }
       if (rights.sees(sequence.securable())
           || sequence.ownedBy() != null
               && rights.sees(Securable.table(sequence.ownedBy().table()))) {
@@ -244,9 +251,11 @@ public final class CatalogObjects {
 
   public Optional<CatalogRelation> find(TableName name) {
     List<String> searched =
-        name.schema() != null
-            ? List.of(name.schema())
-            : name.name().startsWith("pg_") ? List.of("pg_catalog") : path;
+        TableName.TEMPORARY.equals(name.schema())
+            ? path.stream().filter(Namespace::isTemporary).toList()
+            : name.schema() != null
+                ? List.of(name.schema())
+                : name.name().startsWith("pg_") ? List.of("pg_catalog") : path;
     return searched.stream()
         .flatMap(schema -> Stream.ofNullable(byName.get(new TableName(schema, name.name()))))
         .findFirst();

@@ -17,9 +17,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Writes definitions as SQL that means the same on the session's search path. */
-record DefinitionTexts(CatalogObjects objects) {
+public record DefinitionTexts(CatalogObjects objects) {
   /** In the form in which PostgreSQL shows one. An identity column has none. */
-  @Nullable String defaultOf(Table table, Column column) {
+  public @Nullable String defaultOf(Table table, Column column) {
     ComputedDefault computed = table.schema().defaults().get(column.id());
     if (computed != null) {
       return computed.isIdentity() ? null : expression(computed.expression(), table);
@@ -42,7 +42,7 @@ record DefinitionTexts(CatalogObjects objects) {
   }
 
   /** With today's names of its columns and sequences. */
-  String expression(StoredExpression stored, Table table) {
+  public String expression(StoredExpression stored, Table table) {
     return Renaming.inExpression(
         Renaming.ofTypes(
             stored.text(),

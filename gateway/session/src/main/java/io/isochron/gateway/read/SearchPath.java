@@ -1,11 +1,14 @@
 package io.isochron.gateway.read;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.isochron.catalog.state.Access;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
 import io.isochron.core.error.SqlState;
+import io.isochron.gateway.session.TemporarySchema;
 import io.isochron.sql.Tables;
 import io.isochron.sql.lex.UserTypes;
 import io.isochron.sql.statement.TableName;
@@ -18,7 +21,8 @@ import java.util.function.Predicate;
  *
  * @param listed the items of {@code search_path}
  */
-public record SearchPath(List<String> listed, String user, String database) {
+public record SearchPath(
+    List<String> listed, String user, String database, TemporarySchema temporary) {
   /** A name that means a stored one on any path. */
   public static TableName qualified(CatalogState state, String stored) {
     return new TableName(state.access().schemaOf(stored), state.access().bareName(stored));
@@ -34,6 +38,32 @@ public record SearchPath(List<String> listed, String user, String database) {
       }
     }
     return schemas;
+  }
+
+  /** The same with the session's temporary schema, which comes first unless it is listed. */
+  List<String> searched(CatalogState state) {
+    List<String> schemas = schemas(state);
+    String own = temporary.name();
+    if (own != null) {
+      List<String> before = listed.subList(0, Math.max(0, listed.indexOf(TableName.TEMPORARY)));
+      schemas.add(new SearchPath(before, user, database, temporary).schemas(state).size(), own);
+    }
+    return schemas;
+  }
+
+  /** The schema that a written name of one means. */
+  String schemaNamed(String written) {
+    if (Namespace.isTemporary(written) && !written.equals(temporary.name())) {
+      throw SqlState.NOT_SUPPORTED.error("cannot access temporary tables of other sessions");
+    }
+    return written.equals(TableName.TEMPORARY)
+        ? requireNonNullElse(temporary.name(), written)
+        : written;
+  }
+
+  /** Whether a stored name is that of a temporary thing of another session. */
+  boolean isForeign(String stored) {
+    return Namespace.isTemporary(stored) && !temporary.holds(stored);
   }
 
   private boolean mayUse(CatalogState state, String schema) {
@@ -56,7 +86,7 @@ public record SearchPath(List<String> listed, String user, String database) {
   /** The same for things of another kind. */
   public String find(CatalogState state, TableName name, Predicate<String> exists) {
     requireOwnDatabase(name);
-    String schema = name.schema();
+    String schema = name.schema() == null ? null : schemaNamed(name.schema());
     if (schema == null) {
       return inSchema(state, schemaOfBare(state, name.name(), exists), name.name());
     } else if (BuiltIns.find(name) != null) {
@@ -80,18 +110,19 @@ public record SearchPath(List<String> listed, String user, String database) {
 
   /** With an empty path, a schema that holds nothing of a user's. */
   private String schemaOfBare(CatalogState state, String name, Predicate<String> exists) {
-    List<String> schemas = schemas(state);
+    List<String> schemas = searched(state);
     if (schemas.size() < 2) {
       return schemas.isEmpty() ? "pg_catalog" : schemas.getFirst();
     }
-    for (Predicate<String> known : List.of(exists, state.tableIds()::containsKey)) {
+    for (Predicate<String> known :
+        List.of(exists, it -> !Namespace.isTemporary(it) && state.tableIds().containsKey(it))) {
       for (String schema : schemas) {
         if (known.test(Namespace.storedName(schema, name))) {
           return schema;
         }
       }
     }
-    return schemas.getFirst();
+    return schemas.get(Namespace.isTemporary(schemas.getFirst()) ? 1 : 0);
   }
 
   /** Refuses a name that only looks like that of a thing in another schema. */
@@ -109,7 +140,9 @@ public record SearchPath(List<String> listed, String user, String database) {
     Access access = state.access();
     if (name.schema() != null) {
       return isOwnDatabase(name) && mayUse(state, name.schema());
-    } else if (access.schemas().isEmpty()) {
+    } else if (access.schemas().isEmpty()
+        && temporary.name() == null
+        && !Namespace.isTemporary(stored)) {
       return listed.contains(Namespace.PUBLIC);
     }
     return schemaOfBare(state, name.name(), state::hasRelation).equals(access.schemaOf(stored));
@@ -124,7 +157,9 @@ public record SearchPath(List<String> listed, String user, String database) {
           "no schema has been selected to create in; name one, or SET search_path");
     }
     String schema = schemas.getFirst();
-    if (CatalogObjects.BUILT_IN_SCHEMAS.containsKey(schema)) {
+    if (schema.equals(TableName.TEMPORARY) || schemaNamed(schema).equals(temporary.name())) {
+      return Namespace.storedName(temporary.open(), name.name());
+    } else if (CatalogObjects.BUILT_IN_SCHEMAS.containsKey(schema)) {
       throw SqlState.NOT_SUPPORTED.error("nothing can be created in the schema " + schema);
     }
     var _ = state.access().schema(schema);

@@ -133,6 +133,8 @@ final class SessionCalls {
       case PG_CANCEL_BACKEND -> interrupt((int) number(in, 0, row), false);
       case PG_TERMINATE_BACKEND -> interrupt((int) number(in, 0, row), true);
       case PG_BLOCKING_PIDS -> Cells.array(activity().blockers((int) number(in, 0, row)).stream());
+      case PG_MY_TEMP_SCHEMA -> session.temporary().name() == null ? 0L : CatalogObjects.TEMPORARY;
+      case PG_IS_OTHER_TEMP_SCHEMA -> false;
       case PG_IS_IN_RECOVERY -> session.settings().isInHotStandby();
       case PG_SLEEP -> sleep(Double.longBitsToDouble(number(in, 0, row)));
       case PG_ADVISORY_UNLOCK_ALL -> {
@@ -146,7 +148,8 @@ final class SessionCalls {
     SearchPath path = session.searchPath();
     boolean withCatalog = withImplicit || path.listed().indexOf("pg_catalog") == 0;
     return Stream.concat(
-        Stream.of("pg_catalog").filter(_ -> withCatalog), path.schemas(snapshot.state()).stream());
+        Stream.of("pg_catalog").filter(_ -> withCatalog),
+        (withImplicit ? path.searched(snapshot.state()) : path.schemas(snapshot.state())).stream());
   }
 
   private boolean interrupt(int pid, boolean terminates) {

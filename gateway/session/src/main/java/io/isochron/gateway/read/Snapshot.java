@@ -330,7 +330,10 @@ public final class Snapshot implements Tables {
     }
     String home = holder.homes().getOrDefault(name.name(), Namespace.PUBLIC);
     String written =
-        SearchPath.inSchema(state(), requireNonNullElse(name.schema(), home), name.name());
+        SearchPath.inSchema(
+            state(),
+            session.searchPath().schemaNamed(requireNonNullElse(name.schema(), home)),
+            name.name());
     Integer id = holder.tables().get(written);
     return id != null && (reference.isLatest() || holder.materialized())
         ? nameOf(id, namedDelta(reference))
@@ -420,11 +423,14 @@ public final class Snapshot implements Tables {
             session, plan.planned(), id -> requireNonNull(state().tables().get(id)));
   }
 
-  /** As {@link #requireUnchanged}, unless the session asks to see those changes, and can. */
+  /**
+   * As {@link #requireUnchanged}, unless the session asks to see those changes or the table is
+   * temporary, and they can be seen.
+   */
   void requireVisible(Reference reference, Relation relation) {
-    if (!(settings.seesOwnChanges()
-        && reference.period() == TableRef.Period.CURRENT
+    if (!(reference.period() == TableRef.Period.CURRENT
         && relation instanceof Stored table
+        && (settings.seesOwnChanges() || Namespace.isTemporary(table.name()))
         && session.transaction().hasOwnChanges(table.id()))) {
       requireUnchanged(reference, relation);
     }

@@ -58,6 +58,7 @@ public final class SessionState {
   private final Consumer<SessionState> lastChecks;
 
   private final Repeats repeats = new Repeats(this);
+  private final TemporarySchema temporary;
 
   public SessionState(
       Cluster cluster,
@@ -74,6 +75,7 @@ public final class SessionState {
     activity = new Activity(cluster.scheduler());
     heldCursors = new Cursors(client.memory());
     this.cluster = cluster;
+    temporary = new TemporarySchema(cluster);
     this.startup = startup;
     this.client = client;
     settings =
@@ -179,7 +181,11 @@ public final class SessionState {
   }
 
   public SearchPath searchPath() {
-    return new SearchPath(settings().searchPath(), user(), database());
+    return new SearchPath(settings().searchPath(), user(), database(), temporary);
+  }
+
+  public TemporarySchema temporary() {
+    return temporary;
   }
 
   public String database() {
@@ -406,7 +412,7 @@ public final class SessionState {
   }
 
   private void commitWrite(Transaction ending) {
-    if (ending.mayHaveUnchecked()) {
+    if (ending.mayHaveUnchecked() || ending.ownsWrite() && temporary.actsOnCommit()) {
       runLastChecks(ending);
     }
     if (advisoryLocks.holdsAny()) {

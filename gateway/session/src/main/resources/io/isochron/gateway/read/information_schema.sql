@@ -7,7 +7,8 @@ create view information_schema.schemata as
 
 create view information_schema.tables as
   select current_database() as table_catalog, schema_name as table_schema, name as table_name,
-    case kind when 'r' then 'BASE TABLE' else 'VIEW' end as table_type,
+    case when left(schema_name, 8) = 'pg_temp_' then 'LOCAL TEMPORARY' when kind = 'r' then 'BASE TABLE'
+      else 'VIEW' end as table_type,
     case kind when 'r' then 'YES' else 'NO' end as is_insertable_into
   from pg_catalog.isochron_relations where kind in ('r', 'v');
 

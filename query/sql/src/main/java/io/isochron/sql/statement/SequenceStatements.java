@@ -35,11 +35,12 @@ final class SequenceStatements {
 
   /** Returns null, having taken nothing, if the statement is of another kind. */
   static @Nullable Statement read(Tokens tokens) {
-    if (tokens.accept("create", "sequence")) {
+    boolean temporary = TableStatements.acceptTemporary(tokens, "sequence", "create");
+    if (temporary || tokens.accept("create", "sequence")) {
       boolean ifNotExists = tokens.accept("if", "not", "exists");
       return new Statement.OfSequences(
           new SequenceStatement.CreateSequence(
-              TableStatements.newName(tokens), ifNotExists, options(tokens, false)));
+              TableStatements.newName(tokens, temporary), ifNotExists, options(tokens, false)));
     }
     if (tokens.accept("alter", "sequence")) {
       return alter(tokens);

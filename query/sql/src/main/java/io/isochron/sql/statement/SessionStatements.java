@@ -56,8 +56,11 @@ final class SessionStatements {
       return new Statement.Unlisten();
     }
     if (tokens.accept("discard")) {
+      if (tokens.acceptAny("temp", "temporary")) {
+        return new Statement.DiscardTemporary();
+      }
       boolean all = tokens.accept("all");
-      if (!all && !tokens.acceptAny("plans", "sequences", "temp", "temporary")) {
+      if (!all && !tokens.acceptAny("plans", "sequences")) {
         throw tokens.syntaxError();
       }
       return new Statement.Discard(all);

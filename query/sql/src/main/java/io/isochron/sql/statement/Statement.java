@@ -74,8 +74,17 @@ public sealed interface Statement {
       List<ColumnDefinition> columns,
       ConstraintDefinition.@Nullable PrimaryKey key,
       List<ConstraintDefinition> constraints,
-      Map<String, String> options)
+      Map<String, String> options,
+      List<LikeClause> likes,
+      OnCommit onCommit)
       implements Statement {}
+
+  /** What becomes of a temporary table at each commit. */
+  enum OnCommit {
+    PRESERVE_ROWS,
+    DELETE_ROWS,
+    DROP
+  }
 
   /** CREATE TABLE AS. The columns name the query's first few. */
   record CreateTableAs(
@@ -84,7 +93,8 @@ public sealed interface Statement {
       List<String> columns,
       Map<String, String> options,
       Query query,
-      boolean withData)
+      boolean withData,
+      OnCommit onCommit)
       implements Statement {}
 
   record DropTable(List<TableName> tables, boolean ifExists, boolean cascade, boolean purge)
@@ -326,6 +336,8 @@ public sealed interface Statement {
 
   /** DISCARD. Unless it is of ALL, there is nothing to discard. */
   record Discard(boolean all) implements Statement {}
+
+  record DiscardTemporary() implements Statement {}
 
   /** UNLISTEN, which pools send to reset a connection. Nothing can be listened to. */
   record Unlisten() implements Statement {}

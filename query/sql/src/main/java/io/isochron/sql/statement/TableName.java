@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A table's name as it was written, with unquoted parts folded to lower case. */
 public record TableName(@Nullable String database, @Nullable String schema, String name) {
+  /** What every session calls its own schema of temporary things. */
+  public static final String TEMPORARY = "pg_temp";
+
   public TableName(@Nullable String schema, String name) {
     this(null, schema, name);
   }

@@ -1,5 +1,6 @@
 package io.isochron.sql.statement;
 
+import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.schema.ComputedDefault;
 import io.isochron.core.schema.DataType;
@@ -12,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -44,13 +46,21 @@ public final class TableStatements {
     }
   }
 
+  public static IsochronException multipleKeys(TableName table) {
+    return SqlState.INVALID_TABLE_DEFINITION.error(
+        "multiple primary keys for table \"" + table.name() + "\" are not allowed");
+  }
+
   static boolean cascade(Tokens tokens) {
     return !tokens.accept("restrict") && tokens.accept("cascade");
   }
 
   private @Nullable Statement statement() {
-    if (tokens.accept("create", "table")) {
-      return create();
+    if (acceptTemporary(tokens, "table", "create")) {
+      return create(true);
+    }
+    if (tokens.accept("create", "table") || tokens.accept("create", "unlogged", "table")) {
+      return create(false);
     }
     if (tokens.accept("alter", "table")) {
       return alter();
@@ -90,6 +100,30 @@ public final class TableStatements {
       return new Statement.Restore(table, deltaOrTag());
     }
     return tokens.accept("revert") ? new Statement.Revert(delta("delta")) : null;
+  }
+
+  /** Takes a verb, any spelling of TEMPORARY, and a noun; or else nothing. */
+  static boolean acceptTemporary(Tokens tokens, String noun, String... verb) {
+    if (!tokens.at(verb)) {
+      return false;
+    }
+    int at = verb.length + (tokens.peek(verb.length).isAny(Set.of("local", "global")) ? 1 : 0);
+    boolean found =
+        tokens.peek(at).isAny(Set.of("temp", "temporary")) && tokens.peek(at + 1).is(noun);
+    for (int taken = 0; found && taken < at + 2; taken++) {
+      tokens.next();
+    }
+    return found;
+  }
+
+  /** Reads the name of something that is being made, and puts a temporary one in its schema. */
+  static TableName newName(Tokens tokens, boolean temporary) {
+    TableName name = newName(tokens);
+    if (temporary && name.schema() != null && !name.schema().equals(TableName.TEMPORARY)) {
+      throw SqlState.INVALID_TABLE_DEFINITION.error(
+          "cannot create temporary relation in non-temporary schema");
+    }
+    return temporary ? new TableName(name.database(), TableName.TEMPORARY, name.name()) : name;
   }
 
   /** Reads the name of a table or a view that is being made. */
@@ -151,17 +185,20 @@ public final class TableStatements {
     return new Statement.LockTables(tables, tokens.accept("nowait"));
   }
 
-  private Statement create() {
+  private Statement create(boolean temporary) {
     boolean ifNotExists = tokens.accept("if", "not", "exists");
-    TableName table = newName(tokens);
+    TableName table = newName(tokens, temporary);
     if (!tokens.at("(") || tokens.peek(1).isName() && tokens.peek(2).isAny(Set.of(",", ")"))) {
       return createAs(table, ifNotExists);
     }
     List<ColumnDefinition> columns = new ArrayList<>();
     List<ConstraintDefinition> constraints = new ArrayList<>();
+    List<LikeClause> likes = new ArrayList<>();
     tokens.expect("(");
     do {
-      if (constraintClauses.comesNext()) {
+      if (tokens.accept("like")) {
+        likes.add(LikeClause.read(tokens, columns.size()));
+      } else if (constraintClauses.comesNext()) {
         constraints.add(constraintClauses.ofTable(constraintClauses.name()));
       } else {
         columns.add(column(constraints));
@@ -172,15 +209,14 @@ public final class TableStatements {
     if (tokens.at("partition") || tokens.at("inherits")) {
       throw tokens.unsupported("this clause of CREATE TABLE");
     }
-    if (columns.isEmpty()) {
+    if (columns.isEmpty() && likes.isEmpty()) {
       throw tokens.unsupported("a table without columns");
     }
     ConstraintDefinition.PrimaryKey key = null;
     for (ConstraintDefinition constraint : constraints) {
       if (constraint instanceof ConstraintDefinition.PrimaryKey another) {
         if (key != null) {
-          throw SqlState.INVALID_TABLE_DEFINITION.error(
-              "multiple primary keys for table \"" + table.name() + "\" are not allowed");
+          throw multipleKeys(table);
         }
         key = another;
       }
@@ -189,19 +225,39 @@ public final class TableStatements {
     return new Statement.CreateTable(
         table,
         ifNotExists,
-        keyed(columns, key == null ? List.of() : key.columns()),
+        likes.isEmpty() ? keyed(columns, key == null ? List.of() : key.columns()) : columns,
         key,
         constraints,
-        options);
+        options,
+        likes,
+        onCommit(table));
+  }
+
+  private Statement.OnCommit onCommit(TableName table) {
+    if (!tokens.accept("on", "commit")) {
+      return Statement.OnCommit.PRESERVE_ROWS;
+    }
+    if (!TableName.TEMPORARY.equals(table.schema())) {
+      throw SqlState.INVALID_TABLE_DEFINITION.error(
+          "ON COMMIT can only be used on temporary tables");
+    }
+    for (Statement.OnCommit action : Statement.OnCommit.values()) {
+      if (tokens.accept(action.name().toLowerCase(Locale.ROOT).split("_", -1))) {
+        return action;
+      }
+    }
+    throw tokens.syntaxError();
   }
 
   private Statement createAs(TableName table, boolean ifNotExists) {
     List<String> columns = tokens.at("(") ? tokens.enclosedList(tokens::name) : List.of();
     Map<String, String> options = tokens.accept("with") ? options() : Map.of();
+    Statement.OnCommit onCommit = onCommit(table);
     tokens.expect("as");
     Statement.Query rows = query.get();
     boolean withData = ViewStatements.withData(tokens);
-    return new Statement.CreateTableAs(table, ifNotExists, columns, options, rows, withData);
+    return new Statement.CreateTableAs(
+        table, ifNotExists, columns, options, rows, withData, onCommit);
   }
 
   public static List<ColumnDefinition> keyed(List<ColumnDefinition> columns, List<String> key) {

@@ -22,11 +22,18 @@ final class ViewStatements {
     }
     if (tokens.accept("create", "materialized", "view")) {
       boolean ifNotExists = tokens.accept("if", "not", "exists");
-      Statement.CreateView definition = definition(tokens, false, query);
+      Statement.CreateView definition = definition(tokens, false, false, query);
       return new Statement.CreateMaterializedView(definition, ifNotExists, withData(tokens));
     }
-    boolean replace = tokens.accept("create", "or", "replace", "view");
-    return replace || tokens.accept("create", "view") ? definition(tokens, replace, query) : null;
+    boolean replace = tokens.at("create", "or", "replace");
+    boolean temporary =
+        TableStatements.acceptTemporary(tokens, "view", "create")
+            || TableStatements.acceptTemporary(tokens, "view", "create", "or", "replace");
+    return temporary
+            || tokens.accept("create", "view")
+            || tokens.accept("create", "or", "replace", "view")
+        ? definition(tokens, replace, temporary, query)
+        : null;
   }
 
   private static Statement refresh(Tokens tokens) {
@@ -43,8 +50,8 @@ final class ViewStatements {
   }
 
   private static Statement.CreateView definition(
-      Tokens tokens, boolean replace, Supplier<Statement.Query> query) {
-    TableName view = TableStatements.newName(tokens);
+      Tokens tokens, boolean replace, boolean temporary, Supplier<Statement.Query> query) {
+    TableName view = TableStatements.newName(tokens, temporary);
     List<String> columns = tokens.at("(") ? tokens.enclosedList(tokens::name) : List.of();
     if (tokens.at("with")) {
       throw tokens.unsupported("an option of a view");
