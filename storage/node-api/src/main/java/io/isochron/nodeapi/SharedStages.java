@@ -29,7 +29,7 @@ public final class SharedStages {
   private static final int BITS_A_KEY_OF_CHUNK = 20;
 
   /** A reader copies a whole chunk, so larger or more are left to the node. */
-  private static final int MOST_CHUNK_BYTES = 512 << 10;
+  private static final int MOST_CHUNK_BYTES = 1 << 20;
 
   private static final int MOST_CHUNKS = 512;
   private static final ThreadLocal<byte[]> CHUNK = ThreadLocal.withInitial(() -> Bytes.EMPTY);
