@@ -89,5 +89,9 @@ By itself this took the report from 1.4-2.4 s to 1.0-1.2 s in ClickHouse 18.16, 
 
 ## What is still slow
 
-A delta takes ClickHouse 2.1 to 3.4 times a bare insert, against a goal of 1.5. That was not profiled. Our time includes the encoding and the lease, and each row carries its encoded key, five system
-columns and a NULL flag for each value. PostgreSQL's apply was not changed. It deletes and re-inserts each replaced row; a table of changes that are only added, as here, would spare that, but needs a migration.
+A delta takes ClickHouse 2 to 3 times a bare insert, against a goal of 1.5. The server's counters showed that it sorted nearly every insert, because the two heads came last and belong first. Putting them first took
+its time for two shards' 312,000 rows from 185 ms to 145, where a bare insert takes 120. On a crowded machine the wall clock did not show it. The node then spends about 100 ms on encoding and sending, which the bare
+insert does not count, and each row carries its encoded key, five system columns and a NULL flag for each value.
+
+PostgreSQL 15 takes about 14 µs of a core for each change, of which the node has 1. Its profile is flat, with no function over 5%. It deletes and re-inserts each replaced row;
+a table of changes that are only added, as here, would spare that, but needs a migration.

@@ -63,21 +63,31 @@ final class Block {
     return columns.stream().map(Column::name).collect(Collectors.joining(", "));
   }
 
-  BodyPublisher body() {
-    List<BodyPublisher> pieces = new ArrayList<>();
-    for (int i = 0; i < values.length; i++) {
+  /** Some blocks with the same columns, as one. */
+  static BodyPublisher body(List<Block> blocks) {
+    List<Column> columns = blocks.getFirst().columns;
+    List<ByteSink> pieces = new ArrayList<>();
+    for (int i = 0; i < columns.size(); i++) {
       ByteSink head = new ByteSink();
       if (i == 0) {
-        head.writeUnsigned(values.length);
-        head.writeUnsigned(rows);
+        head.writeUnsigned(columns.size());
+        head.writeUnsigned(blocks.stream().mapToInt(Block::rows).sum());
       }
       head.writeString(columns.get(i).name());
       head.writeString(columns.get(i).type().name());
-      Stream.of(head, nulls[i], values[i])
-          .filter(piece -> piece.size() > 0)
-          .forEach(piece -> pieces.add(BodyPublishers.ofByteArray(piece.array(), 0, piece.size())));
+      pieces.add(head);
+      for (Block block : blocks) {
+        pieces.add(block.nulls[i]);
+      }
+      for (Block block : blocks) {
+        pieces.add(block.values[i]);
+      }
     }
-    return BodyPublishers.concat(pieces.toArray(BodyPublisher[]::new));
+    return BodyPublishers.concat(
+        pieces.stream()
+            .filter(piece -> piece.size() > 0)
+            .map(piece -> BodyPublishers.ofByteArray(piece.array(), 0, piece.size()))
+            .toArray(BodyPublisher[]::new));
   }
 
   /** The columns of all the blocks in a reply. */

@@ -161,9 +161,7 @@ final class ClickHouseStore implements Store {
         chain,
         () -> {
           Head next = step.apply(head).next(rows.bytes());
-          rows.add(head, -1);
-          rows.add(next, 1);
-          table.insert(rows);
+          table.insert(rows.link(head, next), rows);
           head = next;
         });
   }

@@ -141,11 +141,11 @@ final class Http implements AutoCloseable {
     send(writes, settings() + limits, text(sql), LONG);
   }
 
-  /** The server takes a block whole or not at all, as one part. */
-  void insert(String table, Block block) {
-    String sql = "INSERT INTO %s (%s) FORMAT Native".formatted(table, block.names());
+  /** The server takes the rows whole or not at all, as one part. */
+  void insert(String table, Block... blocks) {
+    String sql = "INSERT INTO %s (%s) FORMAT Native".formatted(table, blocks[0].names());
     String query = "&query=" + URLEncoder.encode(sql, UTF_8).replace("+", "%20");
-    send(writes, settings() + query, block.body(), LONG);
+    send(writes, settings() + query, Block.body(List.of(blocks)), LONG);
   }
 
   private String settings() {

@@ -138,10 +138,11 @@ final class Namespace implements Server {
     try {
       return writers.read();
     } catch (IsochronException e) {
-      if (e.state() == SqlState.DAMAGED && !suffixes().contains(WRITER)) {
-        return Optional.empty();
+      if (e.state() != SqlState.DAMAGED) {
+        throw e;
       }
-      throw e;
+      // Another thread may have made the table since.
+      return suffixes().contains(WRITER) ? writers.read() : Optional.empty();
     }
   }
 

@@ -9,7 +9,9 @@ import io.isochron.core.batch.Vector;
 import io.isochron.core.bytes.ByteSink;
 import io.isochron.engine.server.Layout;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Rows for one insert into a copy's {@link Table}. */
 final class Rows {
@@ -36,6 +38,19 @@ final class Rows {
   /** Adds changes with a {@link Table#TRY}, or with the sign -1 takes them back. */
   void add(Batch changes, int sign) {
     add(changes, sign, packRest(changes), layout.keyCodec().decode(changes.keys()));
+  }
+
+  /**
+   * The rows that replace one head with the next, to go before these. They are in the table's
+   * order, since a server sorts all of an insert that has any row out of place.
+   */
+  Rows link(Head last, Head next) {
+    Rows heads = new Rows(layout);
+    Stream.of(last, next)
+        .sorted(
+            Comparator.<Head>comparingLong(it -> it.mark().applied()).thenComparingInt(Head::id))
+        .forEach(head -> heads.add(head, head.equals(last) ? -1 : 1));
+    return heads;
   }
 
   void add(Head head, int sign) {

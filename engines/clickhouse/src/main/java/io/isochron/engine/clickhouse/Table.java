@@ -133,8 +133,8 @@ record Table(Http http, String name, Writers writers, Consumer<@Nullable String>
     http.executeUnlessAborted("OPTIMIZE TABLE " + name + " FINAL");
   }
 
-  void insert(Rows rows) {
-    http.insert(name, rows.block());
+  void insert(Rows... rows) {
+    http.insert(name, Stream.of(rows).map(Rows::block).toArray(Block[]::new));
   }
 
   Head head() {
