@@ -7,16 +7,35 @@ import static io.isochron.core.error.SqlState.NOT_SUPPORTED;
 import static io.isochron.core.error.SqlState.UNDEFINED_TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isochron.catalog.Catalog;
+import io.isochron.catalog.Command;
+import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Table;
 import io.isochron.core.error.SqlState;
+import io.isochron.core.run.Deadline;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A temporary table is one session's own, and ends with it. */
 class TemporaryTablesTest extends WithUsers {
-  private static final String LEFT =
-      "SELECT * FROM sys.tables WHERE table_name LIKE 'pg_temp_%.#\\_w%'";
+  /** The test's temporary tables that have not been purged. */
+  private List<Integer> left() {
+    return SmallCluster.CATALOGS.stream()
+        .flatMap(it -> it.state().tables().values().stream())
+        .filter(it -> it.name().contains("." + table + "_w"))
+        .map(Table::id)
+        .distinct()
+        .toList();
+  }
+
+  private void awaitPurged() throws InterruptedException {
+    while (!left().isEmpty()) {
+      Thread.sleep(20);
+    }
+  }
 
   @Test
   void eachSessionHasItsOwnUnderOneName() throws SQLException {
@@ -80,7 +99,7 @@ class TemporaryTablesTest extends WithUsers {
       one.connection().close();
       two.run("DISCARD ALL");
       two.refuses(UNDEFINED_TABLE, "TABLE #_wv");
-      awaitNone(LEFT);
+      awaitPurged();
     } finally {
       stays.run("DROP TAG #_all");
     }
@@ -96,7 +115,7 @@ class TemporaryTablesTest extends WithUsers {
     assertThat(two.run("SELECT sum(n), count(*) FROM #_w")).isEqualTo("3,49999");
     two.run("UPSERT INTO # SELECT * FROM #_w WHERE n > 0");
     long posted = two.commit("COMMIT");
-    assertThat(two.run(LEFT)).isEmpty();
+    assertThat(left()).isEmpty();
     assertThat(one.rows()).isEqualTo("1,a,10;2,x,1;3,y,2");
     one.run("REVERT DELTA " + posted);
     assertThat(one.rows()).isEqualTo("1,a,10;2,b,20");
@@ -107,6 +126,20 @@ class TemporaryTablesTest extends WithUsers {
       sql.run("CREATE TEMP TABLE #_w AS SELECT 2 AS a; COMMIT");
       assertThat(sql.run("TABLE #_w")).isEqualTo("2");
     }
+  }
+
+  @Test
+  void aBackupCanHoldItAndItsSessionCanStillDropIt() throws Exception {
+    one.run("CREATE TEMP TABLE #_w AS TABLE #");
+    Catalog catalog = SmallCluster.CATALOGS.getFirst();
+    CatalogState state = catalog.state();
+
+    Deadline deadline = SmallCluster.SCHEDULER.deadline(Duration.ofMinutes(1));
+    catalog.submit(new Command.CreateTag(table, state.lastDelta(), left(), ""), deadline);
+    one.run("DROP TABLE #_w");
+    assertThat(left()).isNotEmpty();
+    catalog.submit(new Command.DropTag(table), deadline);
+    awaitPurged();
   }
 
   @Test

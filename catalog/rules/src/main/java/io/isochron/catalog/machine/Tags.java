@@ -31,7 +31,9 @@ final class Tags {
                 .toList()
             : create.tables().stream().distinct().map(draft::table).toList();
     tables.forEach(table -> table.requireRetained(delta));
-    if (tables.stream().map(Table::name).anyMatch(Namespace::isTemporary)) {
+    // A backup, whose tags have no user, holds every table.
+    if (!create.user().isEmpty()
+        && tables.stream().map(Table::name).anyMatch(Namespace::isTemporary)) {
       throw SqlState.NOT_SUPPORTED.error("a temporary table cannot be tagged");
     }
     List<Integer> ids = tables.stream().map(Table::id).toList();

@@ -156,12 +156,7 @@ public final class Definitions {
         id ->
             commands.add(
                 new Command.DropTable(
-                    id,
-                    statement.purge()
-                        || Namespace.isTemporary(requireNonNull(state.tables().get(id)).name()),
-                    statement.cascade(),
-                    session.user(),
-                    null)));
+                    id, statement.purge(), statement.cascade(), session.user(), null)));
     session.definitions().lockToDrop(living, view);
     session.definitions().submit(commands, absent);
     return new Result.Completed(tag);

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.TypeChange;
 import io.isochron.catalog.state.CatalogState;
-import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Right;
 import io.isochron.catalog.state.Securable;
 import io.isochron.catalog.state.Sequence;
@@ -91,8 +90,7 @@ public final class SchemaDefinitions {
     }
     List<Table> tables = living(state, isInside);
     for (Table table : tables) {
-      commands.add(
-          new Command.DropTable(table.id(), Namespace.isTemporary(table.name()), true, user, null));
+      commands.add(new Command.DropTable(table.id(), false, true, user, null));
     }
     List<String> sequences =
         state.sequences().byName().values().stream()

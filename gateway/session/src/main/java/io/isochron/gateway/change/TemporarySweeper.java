@@ -4,22 +4,27 @@ import io.isochron.catalog.Command;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.Namespace;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.User;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.run.RetryingTask;
 import io.isochron.gateway.session.Cluster;
 import io.isochron.gateway.session.TemporarySchema;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Drops the temporary things of sessions that have ended: this gateway's own, and those of any run
  * of a gateway that is over. A gateway that is only silent keeps its own, since a session that lost
- * a temporary table would find a permanent one under its name.
+ * a temporary table would find a permanent one under its name. It also purges dropped temporary
+ * tables.
  */
 public final class TemporarySweeper {
   private static final Logger LOG = LoggerFactory.getLogger(TemporarySweeper.class);
@@ -36,7 +41,9 @@ public final class TemporarySweeper {
   private static void sweep(Cluster cluster) {
     // A session opens its schema before the catalog hears of it, so the state must be read first.
     CatalogState state = cluster.catalog().state();
-    if (!state.site().takesWrites() || state.namesInSchemas().noneMatch(Namespace::isTemporary)) {
+    if (!state.site().takesWrites()
+        || Stream.concat(state.namesInSchemas(), state.tables().values().stream().map(Table::name))
+            .noneMatch(Namespace::isTemporary)) {
       return;
     }
     Set<String> open = cluster.connections().temporarySchemas();
@@ -47,17 +54,31 @@ public final class TemporarySweeper {
             .filter(boot -> !boot.equals(cluster.catalog().boot()))
             .map(TemporarySchema::prefixOf)
             .toList();
-    Predicate<String> isLeft =
-        name ->
-            Namespace.isTemporary(name)
-                && !open.contains(state.access().schemaOf(name))
-                && others.stream().noneMatch(name::startsWith);
-    for (Command.Definition drop : SchemaDefinitions.dropsOf(state, isLeft, User.ADMIN)) {
+    Predicate<String> isOurs =
+        name -> Namespace.isTemporary(name) && others.stream().noneMatch(name::startsWith);
+    Predicate<String> isLeft = isOurs.and(name -> !open.contains(state.access().schemaOf(name)));
+    List<Command.Definition> drops =
+        new ArrayList<>(SchemaDefinitions.dropsOf(state, isLeft, User.ADMIN));
+    drops.addAll(purgesOf(state, isOurs));
+    for (Command.Definition drop : drops) {
       try {
         cluster.writes().run(new Command.As(User.ADMIN, drop, state.stampedAt()), WAIT);
       } catch (IsochronException e) {
         LOG.debug("something temporary stays until the next sweep: {}", e.getMessage());
       }
     }
+  }
+
+  /** A purge waits for any backup that holds the table, and takes its predecessors along. */
+  private static List<Command.DropTable> purgesOf(CatalogState state, Predicate<String> isOurs) {
+    Set<Integer> succeeded =
+        state.tables().values().stream()
+            .map(it -> it.origin().predecessor())
+            .collect(Collectors.toSet());
+    return state.tables().values().stream()
+        .filter(it -> it.droppedAt() != 0 && isOurs.test(it.name()))
+        .filter(it -> !succeeded.contains(it.id()) && state.oldestTag(it.id()).isEmpty())
+        .map(it -> new Command.DropTable(it.id(), true, true, User.ADMIN, null))
+        .toList();
   }
 }
