@@ -51,6 +51,6 @@ public record StagedChunk(
   /** This chunk's share of its shard's manifest. Reads every byte. */
   public Manifest manifest() {
     return new Manifest(
-        1, changes, packed.length, Hash.of(place.stream, place.sequence, Hash.of(packed)));
+        1, changes, packed.length, Hash.of(place.stream, place.sequence, Hash.ofBulk(packed)));
   }
 }
