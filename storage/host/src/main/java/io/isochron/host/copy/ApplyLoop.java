@@ -307,9 +307,8 @@ final class ApplyLoop {
     context.throttle().pass(change.manifest().rows());
     ShardStage stage = context.fetcher().complete(id, change);
     upkeep.owe(change.manifest().bytes());
-    context
-        .merge()
-        .whenThereIsRoom(change.manifest(), () -> applyStage(table, change, stage, noted));
+    Runnable apply = () -> applyStage(table, change, stage, noted);
+context.pacer().writes().whileApplying(change.manifest().bytes(), () -> context.merge().whenThereIsRoom(change.manifest(), apply));
     stage.uncache();
     upkeep.soon();
   }

@@ -70,10 +70,22 @@ public final class UpkeepPacer {
         () -> YieldPoint.with(giveWay, Futures.asSupplier(work)));
   }
 
-  /** Runs a merge in its turn. */
+  /**
+   * Runs a merge in its turn. It begins between two writes if it can, when cores are idle. It does
+   * not pause for the next one, whose apply may need what it holds.
+   */
   void merge(Runnable work) {
     Deadline overdue = scheduler.deadline(PATIENCE);
-    merges.run(() -> overdue.hasPassed() ? OVERDUE_AT_ONCE : 1, work);
+    Deadline forAGap = scheduler.deadline(PATIENCE.dividedBy(3));
+merges.run(() -> {
+ if (overdue.hasPassed()) { return OVERDUE_AT_ONCE; }
+ return writes.hasOneInHand() && !forAGap.hasPassed()  ? 0 : 1;
+}, work);
+  }
+
+  /** Whether the checkpoint of so many staged bytes has time to wait for a merge, and gains by it. */
+  boolean mayMergeFirst(long bytes) {
+    return bytes >= BulkWrites.LARGE_BYTES && !writes.areFlowing() && hasRoom.getAsBoolean() ;
   }
 
   /** A queue of one kind of work. */

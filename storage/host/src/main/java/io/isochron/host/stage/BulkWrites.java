@@ -1,5 +1,6 @@
 package io.isochron.host.stage;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Scheduler;
 import java.time.Duration;
@@ -14,7 +15,7 @@ public final class BulkWrites {
   public static final double STEADY_BACKLOG = 0.6;
 
   /** A message, or a change to one shard, of this size is part of a large write. */
-  private static final long LARGE_BYTES = 256 << 10;
+  public static final long LARGE_BYTES = 256 << 10;
 
   /** After its last chunk, a write has been sealed or has stalled within this time. */
   private static final Duration SEALING = Duration.ofMillis(300);
@@ -32,7 +33,8 @@ public final class BulkWrites {
   /** How many more of those bytes checkpoints may take up while large writes flow. */
   private final AtomicLong allowance = new AtomicLong();
 
-  private volatile Deadline sealed;
+  private final AtomicInteger applies = new AtomicInteger();
+ private volatile Deadline sealed;
   private volatile Deadline lull;
 
   public BulkWrites(Scheduler scheduler, long mostBacklogBytes) {
@@ -58,11 +60,28 @@ public final class BulkWrites {
   /** Notes that a copy begins to apply a staged change, whose commit is therefore over. */
   public void applying(long bytes) {
     backlogBytes.addAndGet(bytes);
-    allowance.addAndGet((long) (bytes * Math.min(1, backlog() / STEADY_BACKLOG)));
+    double fullness = Math.min(1, backlog() / STEADY_BACKLOG);
+allowance.addAndGet((long) (bytes * fullness * fullness * fullness));
     if (bytes >= LARGE_BYTES) {
       sealed = scheduler.deadline(Duration.ZERO);
       lull = scheduler.deadline(LULL);
     }
+  }
+
+  /** Runs the apply of a staged change of this size. */
+  public void whileApplying(long bytes, Runnable apply) {
+    int large = bytes >= LARGE_BYTES ? 1 : 0;
+    applies.addAndGet(large);
+    try {
+      apply.run();
+    } finally {
+      applies.addAndGet(-large);
+    }
+  }
+
+  /** Whether a large write is arriving, being sealed or being applied. */
+  public boolean hasOneInHand() {
+    return awaitsDisk() || applies.get() > 0;
   }
 
   /** Notes that changes of this size no longer wait for a checkpoint. */
@@ -75,6 +94,7 @@ public final class BulkWrites {
   /**
    * Whether checkpoints are behind their pace. That rises with the backlog, from nothing to the
    * writes' own at {@link #STEADY_BACKLOG}, so no write meets a sudden change in the disk's load.
+   * It rises slowly at first: a file that is merged before its checkpoint is never written at all.
    */
   public boolean allowsCheckpoint() {
     return allowance.get() > 0;

@@ -140,4 +140,18 @@ class UpkeepPacerTest {
           assertThat(node.writes.arrived(MESSAGE)).isZero();
         });
   }
+
+  @Test
+  void aMergeBeginsBetweenTwoWrites() {
+    play(
+        node -> {
+          node.ask(node.pacer::merge);
+          node.receiveFor(Duration.ofSeconds(1));
+          node.writes.applying(MESSAGE);
+          node.writes.whileApplying(MESSAGE, () -> node.clock.sleep(Duration.ofSeconds(1)));
+          assertThat(node.begun).hasValue(0);
+          node.clock.sleep(STEP);
+          assertThat(node.begun).hasValue(1);
+        });
+  }
 }
