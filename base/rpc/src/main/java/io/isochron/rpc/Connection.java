@@ -1,6 +1,5 @@
 package io.isochron.rpc;
 
-import io.isochron.core.bytes.ByteSink;
 import io.isochron.core.bytes.ByteSource;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.IsochronException;
@@ -48,6 +47,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   private final Runnable flush = this::flush;
   private @Nullable ByteBuf outgoing;
   private boolean flushDue;
+  private final Frame.Parts copy = this::copy;
+
+  /** Of the frame that is being sent. */
+  private long uncopied;
 
   Connection(Channel channel, Consumer<Throwable> halt) {
     this.channel = channel;
@@ -75,24 +78,28 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   /** Sends a frame, in one write with all the others of this turn of the event loop. */
   final void send(Frame frame) {
-    ByteSink bytes = frame.bytes();
-    for (int at = 0; at < bytes.size() && !ended; ) {
-      int left = bytes.size() - at;
-      if (outgoing == null) {
-        int capacity = Math.clamp(left, SMALL_BUFFER_BYTES, LARGE_BUFFER_BYTES);
-        outgoing = channel.alloc().directBuffer(capacity, capacity);
-      }
-      int count = Math.min(left, outgoing.writableBytes());
-      outgoing.writeBytes(bytes.array(), at, count);
-      at += count;
-      if (!outgoing.isWritable()) {
-        handOver();
-      }
-    }
+    uncopied = frame.size();
+    frame.forEachPart(0, copy);
     frame.recycle();
     if (!flushDue && !ended) {
       flushDue = true;
       channel.eventLoop().execute(flush);
+    }
+  }
+
+  private void copy(byte[] bytes, int from, int length) {
+    for (int done = 0; done < length && !ended; ) {
+      if (outgoing == null) {
+        int capacity = Math.clamp(uncopied, SMALL_BUFFER_BYTES, LARGE_BUFFER_BYTES);
+        outgoing = channel.alloc().directBuffer(capacity, capacity);
+      }
+      int count = Math.min(length - done, outgoing.writableBytes());
+      outgoing.writeBytes(bytes, from + done, count);
+      done += count;
+      uncopied -= count;
+      if (!outgoing.isWritable()) {
+        handOver();
+      }
     }
   }
 

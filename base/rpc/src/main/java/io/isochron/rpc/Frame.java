@@ -7,6 +7,7 @@ import io.isochron.core.bytes.Codec;
 import io.isochron.core.error.IsochronException;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.BufferPool;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -44,6 +45,15 @@ final class Frame {
   static final int MOST_BYTES = Method.MAX_MESSAGE_BYTES + 1024;
 
   private static final int LARGEST_SPARE_BYTES = 4 << 20;
+  private static final int LEAST_BORROWED_BYTES = 8 << 10;
+
+  /** An array that belongs at a place among the frame's own bytes. */
+  private record Borrowed(int at, byte[] array) {}
+
+  /** Takes a range of an array. */
+  interface Parts {
+    void accept(byte[] array, int from, int length);
+  }
 
   /** Buffers that have already grown, so that rows are not copied again while one grows. */
   private static final BufferPool<ByteSink> SPARE =
@@ -51,6 +61,8 @@ final class Frame {
 
   private final ByteSink bytes;
   private final boolean bulk;
+  private List<Borrowed> borrowed = List.of();
+  private long borrowedBytes;
 
   Frame(Kind kind) {
     this(kind, Lane.CONTROL);
@@ -73,19 +85,48 @@ final class Frame {
   /** Ends the frame with a value. Throws {@code LIMIT_EXCEEDED} if the value is too large. */
   <T> Frame finish(Codec<T> codec, T value) {
     int from = bytes.size();
+    if (value instanceof LendsArrays) {
+      borrowed = new ArrayList<>();
+      bytes.lendTo(this::borrow);
+    }
     codec.write(value, bytes);
-    if (bytes.size() - from > Method.MAX_MESSAGE_BYTES) {
+    bytes.lendTo(null);
+    if (size() - from > Method.MAX_MESSAGE_BYTES) {
       throw SqlState.LIMIT_EXCEEDED.error(
           "a message of %d bytes is over the limit of %d between nodes"
-              .formatted(bytes.size() - from, Method.MAX_MESSAGE_BYTES));
+              .formatted(size() - from, Method.MAX_MESSAGE_BYTES));
     }
     return finish();
   }
 
+  private boolean borrow(int at, byte[] array) {
+    if (array.length < LEAST_BORROWED_BYTES) {
+      return false;
+    }
+    borrowedBytes += array.length;
+    return borrowed.add(new Borrowed(at, array));
+  }
+
+  long size() {
+    return bytes.size() + borrowedBytes;
+  }
+
+  /** Gives its bytes in order, from a place in or just after the header. */
+  void forEachPart(int from, Parts out) {
+    int at = from;
+    for (Borrowed next : borrowed) {
+      out.accept(bytes.array(), at, next.at - at);
+      out.accept(next.array, 0, next.array.length);
+      at = next.at;
+    }
+    out.accept(bytes.array(), at, bytes.size() - at);
+  }
+
   Frame finish() {
-    int length = bytes.size() - HEADER_BYTES;
-    Bytes.setInt(bytes.array(), 0, length);
-    Bytes.setInt(bytes.array(), Integer.BYTES, checksum(bytes.array(), HEADER_BYTES, length));
+    CRC32C crc = new CRC32C();
+    forEachPart(HEADER_BYTES, crc::update);
+    Bytes.setInt(bytes.array(), 0, (int) size() - HEADER_BYTES);
+    Bytes.setInt(bytes.array(), Integer.BYTES, (int) crc.getValue());
     return this;
   }
 

@@ -103,7 +103,7 @@ final class Link {
     }
     calls.put(call.id, call);
     waiting.add(new Unsent(call, frame));
-    waitingBytes += frame.bytes().size();
+    waitingBytes += frame.size();
     owedAnswer = true;
     expireBy(call.deadlineNanos);
     if (ticker == null) {
@@ -126,7 +126,7 @@ final class Link {
     Outbound to = connection;
     while (to != null && to.isTrusted() && to.channel.isWritable() && !waiting.isEmpty()) {
       Frame frame = waiting.remove().frame();
-      waitingBytes -= frame.bytes().size();
+      waitingBytes -= frame.size();
       to.send(frame);
     }
   }
@@ -269,7 +269,7 @@ final class Link {
       if (calls.containsKey(unsent.call().id)) {
         waiting.add(unsent);
       } else {
-        waitingBytes -= unsent.frame().bytes().size();
+        waitingBytes -= unsent.frame().size();
         unsent.frame().recycle();
       }
     }

@@ -109,6 +109,26 @@ class NettyNetworkTest {
         .isEqualTo(SqlState.LIMIT_EXCEEDED);
   }
 
+  record Lent(List<byte[]> arrays, String last) implements LendsArrays {}
+
+  @Test
+  void arraysThatAreLentArriveInTheirPlacesAndCountTowardTheLimit() {
+    Method<Lent, Lent> echo = Method.of("lent", Lane.BULK, Lent.class, Lent.class);
+    server.serve(echo, CompletableFuture::completedFuture);
+    Random random = new Random(1);
+    for (int count = 0; count < 30; count++) {
+      List<byte[]> arrays =
+          random.ints(count, 0, 21).mapToObj(bits -> new byte[random.nextInt(1 << bits)]).toList();
+      arrays.forEach(random::nextBytes);
+      Lent back = client.call(address, echo, new Lent(arrays, "end"), LONG).join();
+      assertThat(Arrays.deepEquals(back.arrays.toArray(), arrays.toArray())).isTrue();
+      assertThat(back.last).isEqualTo("end");
+    }
+    Lent large = new Lent(List.of(new byte[Method.MAX_MESSAGE_BYTES]), "");
+    assertThat(failure(client.call(address, echo, large, LONG)).state())
+        .isEqualTo(SqlState.LIMIT_EXCEEDED);
+  }
+
   @Test
   void rowsAreServedOnTheirOwnThreads() {
     assertThat(client.call(address, THREAD, "", LONG).join()).startsWith("bulk");

@@ -6,6 +6,7 @@ import io.isochron.catalog.state.Staged;
 import io.isochron.core.batch.KeyRange;
 import io.isochron.engine.CopyId;
 import io.isochron.rpc.Lane;
+import io.isochron.rpc.LendsArrays;
 import io.isochron.rpc.Method;
 import java.time.Duration;
 import java.util.List;
@@ -68,7 +69,7 @@ public final class StageCalls {
   /** The changes in one chunk, as a {@code PackedBatch}; no bytes if there are none. */
   public record Finding(StagedChunk.Place place, Manifest manifest, byte[] rows) {}
 
-  public record Chunks(long write, List<StagedChunk> chunks) {}
+  public record Chunks(long write, List<StagedChunk> chunks) implements LendsArrays {}
 
   /** The gateway is to count the chunks as still on their way for a pause, which slows it. */
   public record Stored(int pauseMillis) {}

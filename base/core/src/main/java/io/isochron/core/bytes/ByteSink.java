@@ -3,12 +3,19 @@ package io.isochron.core.bytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A growing buffer to write to. One thread at a time. */
 public final class ByteSink {
   private byte[] bytes;
   private int size;
+  private @Nullable Borrower borrower;
   private int format = Format.CURRENT;
+
+  /** Takes over an array that would otherwise be copied to a place in a sink, or declines to. */
+  public interface Borrower {
+    boolean takes(int at, byte[] array);
+  }
 
   public ByteSink() {
     this(64);
@@ -102,7 +109,14 @@ public final class ByteSink {
   /** The length, then the bytes. */
   public void writeSized(byte[] source) {
     writeUnsigned(source.length);
-    write(source);
+    if (borrower == null || !borrower.takes(size, source)) {
+      write(source);
+    }
+  }
+
+  /** From now on offers it each array of {@link #writeSized}. */
+  public void lendTo(@Nullable Borrower next) {
+    borrower = next;
   }
 
   public void writeString(String text) {

@@ -9,15 +9,16 @@ public final class Hash {
 
   private static final int BULK_BYTES = 4096;
 
- private Hash() {}
+  private Hash() {}
 
   public static long of(byte[] bytes) {
     return XXH3.hashBytesToLong(bytes);
   }
 
   /**
-   * As {@link #of(byte[])}, by code of its own. The compiler throws that of the other away when keys
-   * of a new length first come, and a write's megabytes would then be hashed many times slower.
+   * As {@link #of(byte[])}, by code of its own. The compiler throws that of the other away when
+   * keys of a new length first come, and a write's megabytes would then be hashed many times
+   * slower.
    */
   public static long ofBulk(byte[] bytes) {
     return bytes.length < BULK_BYTES ? of(bytes) : XXH3.hashStream().putBytes(bytes).getAsLong();

@@ -308,7 +308,12 @@ final class ApplyLoop {
     ShardStage stage = context.fetcher().complete(id, change);
     upkeep.owe(change.manifest().bytes());
     Runnable apply = () -> applyStage(table, change, stage, noted);
-context.pacer().writes().whileApplying(change.manifest().bytes(), () -> context.merge().whenThereIsRoom(change.manifest(), apply));
+    context
+        .pacer()
+        .writes()
+        .whileApplying(
+            change.manifest().bytes(),
+            () -> context.merge().whenThereIsRoom(change.manifest(), apply));
     stage.uncache();
     upkeep.soon();
   }

@@ -102,17 +102,19 @@ final class Upkeep {
   }
 
   /** Waiting out a long merge would keep the turn from the other copies. */
-private void tidyUnlessBusy() {
-if (turn.isLocked()) {
-soon();
-return;
-}
-try {
-if (context.pacer().mayMergeFirst(owedBytes.get())) {
-withCopy(Copy::maintain); // Its inputs then never reach the disk.
-}
-} finally { tidy(); }
-}
+  private void tidyUnlessBusy() {
+    if (turn.isLocked()) {
+      soon();
+      return;
+    }
+    try {
+      if (context.pacer().mayMergeFirst(owedBytes.get())) {
+        withCopy(Copy::maintain); // Its inputs then never reach the disk.
+      }
+    } finally {
+      tidy();
+    }
+  }
 
   /** Checkpoints now, which frees stages, and then has the merges done that are due. */
   void tidy() {

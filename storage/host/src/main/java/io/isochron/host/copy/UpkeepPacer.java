@@ -77,15 +77,21 @@ public final class UpkeepPacer {
   void merge(Runnable work) {
     Deadline overdue = scheduler.deadline(PATIENCE);
     Deadline forAGap = scheduler.deadline(PATIENCE.dividedBy(3));
-merges.run(() -> {
- if (overdue.hasPassed()) { return OVERDUE_AT_ONCE; }
- return writes.hasOneInHand() && !forAGap.hasPassed()  ? 0 : 1;
-}, work);
+    merges.run(
+        () -> {
+          if (overdue.hasPassed()) {
+            return OVERDUE_AT_ONCE;
+          }
+          return writes.hasOneInHand() && !forAGap.hasPassed() ? 0 : 1;
+        },
+        work);
   }
 
-  /** Whether the checkpoint of so many staged bytes has time to wait for a merge, and gains by it. */
+  /**
+   * Whether the checkpoint of so many staged bytes has time to wait for a merge, and gains by it.
+   */
   boolean mayMergeFirst(long bytes) {
-    return bytes >= BulkWrites.LARGE_BYTES && !writes.areFlowing() && hasRoom.getAsBoolean() ;
+    return bytes >= BulkWrites.LARGE_BYTES && !writes.areFlowing() && hasRoom.getAsBoolean();
   }
 
   /** A queue of one kind of work. */

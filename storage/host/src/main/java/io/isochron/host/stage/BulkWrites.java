@@ -1,9 +1,9 @@
 package io.isochron.host.stage;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.isochron.core.run.Deadline;
 import io.isochron.core.run.Scheduler;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -34,7 +34,7 @@ public final class BulkWrites {
   private final AtomicLong allowance = new AtomicLong();
 
   private final AtomicInteger applies = new AtomicInteger();
- private volatile Deadline sealed;
+  private volatile Deadline sealed;
   private volatile Deadline lull;
 
   public BulkWrites(Scheduler scheduler, long mostBacklogBytes) {
@@ -61,7 +61,7 @@ public final class BulkWrites {
   public void applying(long bytes) {
     backlogBytes.addAndGet(bytes);
     double fullness = Math.min(1, backlog() / STEADY_BACKLOG);
-allowance.addAndGet((long) (bytes * fullness * fullness * fullness));
+    allowance.addAndGet((long) (bytes * fullness * fullness * fullness));
     if (bytes >= LARGE_BYTES) {
       sealed = scheduler.deadline(Duration.ZERO);
       lull = scheduler.deadline(LULL);
