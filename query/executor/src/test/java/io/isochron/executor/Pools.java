@@ -14,7 +14,8 @@ import java.util.UUID;
 final class Pools {
   static final Scheduler SCHEDULER =
       new SystemScheduler(4, Throwable::printStackTrace).forRequests();
-  static final Disk DISK = new LocalDisk(Path.of("target", "scratch"), UUID.randomUUID());
+  static final Disk DISK =
+      new LocalDisk(Path.of("target", "scratch-" + UUID.randomUUID()), UUID.randomUUID());
   private static final Scratch SCRATCH = new Scratch(DISK);
 
   private Pools() {}

@@ -63,7 +63,8 @@ final class MemoryDatabase implements Tables, QueryContext {
 
   private static final Scheduler SCHEDULER =
       new SystemScheduler(4, Throwable::printStackTrace).forRequests();
-  private static final Disk DISK = new LocalDisk(Path.of("target", "scratch"), UUID.randomUUID());
+  private static final Disk DISK =
+      new LocalDisk(Path.of("target", "scratch-" + UUID.randomUUID()), UUID.randomUUID());
   private static final Scratch SCRATCH = new Scratch(DISK);
 
   /** How queries are run. */
