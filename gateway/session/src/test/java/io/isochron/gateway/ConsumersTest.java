@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ConsumersTest extends GatewayTest {
@@ -61,6 +62,20 @@ class ConsumersTest extends GatewayTest {
       assertThat(two.run(query.formatted("each_change", loaded, deltas.getLast())))
           .isEqualTo(String.join(";", expected));
     }
+  }
+
+  @Test
+  void theWidestTableGivesAllItsOldValuesBesideTheNew() throws SQLException {
+    List<String> names = IntStream.range(0, 1500).mapToObj(i -> "c" + i).toList();
+    one.run("CREATE TABLE #_wide (id INT PRIMARY KEY, " + String.join(" INT, ", names) + " INT)");
+    long first = one.commit("INSERT INTO #_wide (id, c1499) VALUES (1, 5)");
+    long last = one.commit("DELETE FROM #_wide");
+    assertThat(
+            one.run(
+                "SELECT *, sys_old_%s FROM changes('#_wide', %d, %d)"
+                    .formatted(String.join(", sys_old_", names), first, last)))
+        .endsWith(",null,5");
+    one.run("DROP TABLE #_wide PURGE");
   }
 
   @Test

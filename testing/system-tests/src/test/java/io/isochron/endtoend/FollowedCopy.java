@@ -43,6 +43,7 @@ final class FollowedCopy {
       case "delete" -> assertThat(rows.remove(id(before))).as(line).isEqualTo(before);
       case "columns" -> rows.replaceAll((_, row) -> under(field(event, "columns"), row));
       case "end" -> ended = delta;
+      case "recovery" -> {}
       default -> throw new AssertionError(line);
     }
   }

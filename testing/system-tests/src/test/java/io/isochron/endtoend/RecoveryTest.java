@@ -168,6 +168,21 @@ class RecoveryTest extends OnRecoveredCluster {
                 "SELECT count(*), sum(n) FROM changes('t', %d, %d)".formatted(kept, next)))
         .containsExactly("500,1500");
 
+    FollowedCopy copy = new FollowedCopy();
+    String events =
+        Run.of(cluster.folder(), ".", "follow", "t", "--name", "c", "--until-delta", "" + next)
+            .succeeded();
+    events.lines().filter(it -> it.startsWith("{")).forEach(copy::apply);
+    assertThat(events).contains("\"previous_delta\":" + kept + "}");
+    assertThat(copy.rows())
+        .isEqualTo(
+            first.rows(
+                "SELECT id || '|' || n FROM t FOR SYSTEM_TIME AS OF DELTA "
+                    + next
+                    + " ORDER BY id"));
+    second.refusal("72000", "PEEK CONSUMER c AFTER DELTA " + lost);
+    first.run("DROP CONSUMER c");
+
     first.run("ALTER TABLE t SET (retain_history = '3 deltas')");
     awaitNoRow("SELECT 1 FROM sys.tables WHERE table_name = 't' AND oldest_delta <> " + kept);
   }

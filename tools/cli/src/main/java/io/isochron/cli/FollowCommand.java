@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isochron.core.error.SqlState;
 import io.isochron.feeds.follow.Follow;
-import io.isochron.feeds.follow.Follower;
 import io.isochron.feeds.follow.KafkaOutlet;
 import io.isochron.feeds.follow.LineOutlet;
 import io.isochron.feeds.follow.Outlet;
+import io.isochron.feeds.follow.TableFollower;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.sql.SQLException;
@@ -89,8 +89,8 @@ final class FollowCommand implements Callable<Integer> {
         url == null
             ? new LineOutlet(new FileOutputStream(FileDescriptor.out))
             : new KafkaOutlet(kafka.topic(url), after != null);
-    Follower follower =
-        new Follower(
+    TableFollower follower =
+        new TableFollower(
             new Follow(tables, name, after, until, maxLag, streams),
             outlet,
             target.settings(),

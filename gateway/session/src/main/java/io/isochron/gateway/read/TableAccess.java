@@ -55,6 +55,16 @@ public record TableAccess(
     ScanTurns.Reader turn)
     implements OpenTable {
   private static final Fragments FRAGMENTS = new ShardFragments();
+  private static final PageCursor NO_PAGES =
+      new PageCursor() {
+        @Override
+        public @Nullable Page next() {
+          return null;
+        }
+
+        @Override
+        public void close() {}
+      };
 
   public TableAccess(
       SessionState session, Table table, long first, long last, ReadOptions options) {
@@ -173,6 +183,11 @@ public record TableAccess(
       return run(program, BatchCursor.of(List.of()));
     }
     noteScan(shard);
+    if (scan.changedOnly()
+        && scan.ordered()
+        && table.shards().get(shard).neededFor(scan.last()) <= scan.first()) {
+      return NO_PAGES; // Small deltas change few shards, and the catalog knows which.
+    }
     return cancellable(
         () ->
             session.cluster().reads().scan(table, shard, scan, program, options, session.memory()));

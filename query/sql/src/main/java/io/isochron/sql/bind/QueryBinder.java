@@ -70,9 +70,13 @@ final class QueryBinder {
 
   Relation bind(SqlNode query, Scope outer) {
     Relation relation = bind(query, Ending.NONE, outer);
-    if (relation.values().size() > MAX_OUTPUT_COLUMNS) {
-      throw SqlState.TOO_MANY_COLUMNS.error(
-          "target lists can have at most " + MAX_OUTPUT_COLUMNS + " entries");
+    // Changes have an old value beside each new one.
+    boolean readsChanges =
+        relation.values().size() > MAX_OUTPUT_COLUMNS
+            && binding.resolved().keySet().stream().anyMatch(it -> it.period().isChanges());
+    int most = readsChanges ? 2 * MAX_OUTPUT_COLUMNS : MAX_OUTPUT_COLUMNS;
+    if (relation.values().size() > most) {
+      throw SqlState.TOO_MANY_COLUMNS.error("target lists can have at most " + most + " entries");
     }
     return relation;
   }

@@ -92,10 +92,10 @@ final class RowEvents {
     out.write(table);
     out.write(op == 'i' ? INSERT : op == 'u' ? UPDATE : DELETE);
     if (op != 'i') {
-      writeObject(members, true);
+      writeObject(members, op != 'x');
     }
     out.write(AFTER);
-    if (op == 'd') {
+    if (op == 'd' || op == 'x') {
       out.write(NULL);
     } else {
       writeObject(members, false);

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 /**
  * A table's name and columns at some delta, and the queries for its rows. Each gives a row's delta,
  * a letter for what happened to it, its values, and then the old values of those outside the key.
+ * The letters are i, u and d, and x for a delete whose old values stand in the place of new ones.
  *
  * @param name as events give it
  * @param columnsJson as events give it
@@ -75,12 +76,11 @@ record TableShape(String name, String sqlName, List<Column> columns, String colu
 
   /** The rows that it had at a delta, as inserts or deletes of that or a later one. */
   String everyRow(long at, long delta, boolean deleted) {
-    Stream<Column> olds = columns.stream().filter(it -> deleted && !it.isKey);
     return "SELECT %d, '%s', %s FROM %s FOR SYSTEM_TIME AS OF DELTA %d"
         .formatted(
             delta,
-            deleted ? "d" : "i",
-            Sql.identifiers(Stream.concat(columns.stream(), olds).map(Column::name).toList()),
+            deleted ? "x" : "i",
+            Sql.identifiers(columns.stream().map(Column::name).toList()),
             sqlName,
             at);
   }

@@ -22,6 +22,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads all partitions of a topic from given offsets. It joins no group, and commits nothing. */
 final class TopicReader implements AutoCloseable {
@@ -37,6 +38,8 @@ final class TopicReader implements AutoCloseable {
 
   /** For each partition, the offset after the last that has been given out. */
   private long[] given = {};
+
+  private @Nullable Layout sought;
 
   TopicReader(KafkaTopic topic, List<Ingest.Skip> skips) {
     this.topic = topic;
@@ -112,6 +115,7 @@ final class TopicReader implements AutoCloseable {
 
   void seek(Layout layout, List<Long> offsets) {
     given = offsets.stream().mapToLong(Long::longValue).toArray();
+    sought = layout;
     consumer.assign(partitions(layout));
     List<Long> earliest = earliest(layout);
     for (int number = 0; number < given.length; number++) {
@@ -135,7 +139,10 @@ final class TopicReader implements AutoCloseable {
       }
       return records;
     } catch (OffsetOutOfRangeException e) {
-      throw gone(e);
+      if (layout().equals(Optional.ofNullable(sought))) {
+        throw gone(e);
+      }
+      throw new UnknownTopicOrPartitionException("the topic has changed", e);
     }
   }
 

@@ -5,6 +5,7 @@ import io.isochron.client.Gateways;
 import io.isochron.client.Sql;
 import io.isochron.client.wire.Connections;
 import io.isochron.client.wire.Login;
+import io.isochron.core.error.SqlState;
 import io.isochron.feeds.GatewayLink;
 import io.isochron.feeds.follow.Peeked.Delta;
 import java.sql.SQLException;
@@ -14,12 +15,15 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** Sends a consumer's deltas to an outlet as they commit, and moves its position behind them. */
-public final class Follower {
+public final class TableFollower {
   /** A round's cost to the cluster hardly depends on how many small deltas it takes. */
   private static final Duration SHORTEST_ROUND = Duration.ofMillis(100);
 
   /** How often the position is stored while only other tables change. */
   private static final Duration IDLE_ADVANCE = Duration.ofSeconds(1);
+
+  /** How often the outlet is told the position in any case, since Kafka forgets an idle one. */
+  private static final Duration REFRESH = Duration.ofMinutes(10);
 
   private final Follow follow;
   private final Outlet outlet;
@@ -30,8 +34,9 @@ public final class Follower {
   private long position;
   private long stored;
   private long storedAt = System.nanoTime();
+  private long refreshedAt = System.nanoTime();
 
-  public Follower(
+  public TableFollower(
       Follow follow, Outlet outlet, ConnectionSettings settings, Consumer<String> notes) {
     this.follow = follow;
     this.outlet = outlet;
@@ -93,7 +98,12 @@ public final class Follower {
         left = left.subList(sent, left.size());
       }
       if (!beyond.isEmpty()) {
-        // The last wanted number may lie in a gap, or before a snapshot.
+        if (position == 0 && follow.until() > 0 && beyond.getFirst().previous() == 0) {
+          throw SqlState.HISTORY_GONE.error(
+              "delta %d is older than the retained history; the oldest that can be followed is %d"
+                  .formatted(follow.until(), beyond.getFirst().number()));
+        }
+        // The last wanted number may lie in a gap.
         position = Math.max(position, Math.min(follow.until(), beyond.getFirst().previous()));
         return;
       }
@@ -104,6 +114,10 @@ public final class Follower {
       }
       if (System.nanoTime() - storedAt > IDLE_ADVANCE.toNanos()) {
         advance();
+      }
+      if (System.nanoTime() - refreshedAt > REFRESH.toNanos()) {
+        outlet.commit(position);
+        refreshedAt = System.nanoTime();
       }
       if (peeked.isLatest() && position < follow.until()) {
         LockSupport.parkNanos(began + SHORTEST_ROUND.toNanos() - System.nanoTime());
