@@ -155,9 +155,11 @@ public final class BackupLocation {
     if (!holdsOnly("")) {
       throw SqlState.BAD_CONFIGURATION.error(
           description
-              + (isSealed() || notes(START).isEmpty()
+              + (isSealed()
                   ? " is not empty; each backup needs a place of its own, unless it is --incremental"
-                  : " holds an unfinished backup; add --resume to finish it, or name an empty place"));
+                  : notes(START).isEmpty()
+                      ? " is not empty; each backup needs a place of its own"
+                      : " holds an unfinished backup; add --resume to finish it, or name an empty place"));
     }
   }
 

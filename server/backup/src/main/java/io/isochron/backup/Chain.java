@@ -82,6 +82,14 @@ final class Chain {
     return increments.isEmpty() ? Offset.of(start()) : increments.getLast().to();
   }
 
+  /** In words. */
+  String deltas() {
+    long first = start().delta();
+    return first == end().delta()
+        ? "delta " + first
+        : "deltas %d to %d".formatted(first, end().delta());
+  }
+
   /** The increments that lead to the first offset that is wanted, or else as far as any do. */
   List<IncrementFile> wayTo(Predicate<Offset> isWanted) {
     Offset start = Offset.of(start());

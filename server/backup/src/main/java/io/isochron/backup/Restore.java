@@ -68,8 +68,16 @@ public final class Restore {
 
   /** The same, with another last change to that state than the skipping of delta numbers. */
   public Restore(BackupLocation place, ClusterConfig config, UnaryOperator<CatalogState> change) {
+    this(place, place.contents(), config, change);
+  }
+
+  Restore(
+      BackupLocation place,
+      Contents contents,
+      ClusterConfig config,
+      UnaryOperator<CatalogState> change) {
     this.place = place;
-    contents = place.contents();
+    this.contents = contents;
     if (config.cold() == null
         && contents.tables().values().stream().anyMatch(it -> !it.history().cold().isEmpty())) {
       throw SqlState.BAD_CONFIGURATION.error(
@@ -186,10 +194,16 @@ public final class Restore {
 
   private void handOverHistory(CatalogAdmin admin, Scheduler scheduler) {
     for (Contents.Blob blob : contents.deltas()) {
-      admin.inherit(state, place.deltas(blob), List.of(), scheduler.deadline(PATIENCE));
+      var deltas =
+          place.deltas(blob).stream().filter(it -> it.delta() <= state.lastDelta()).toList();
+      admin.inherit(state, deltas, List.of(), scheduler.deadline(PATIENCE));
     }
     for (Contents.Blob blob : contents.events()) {
-      admin.inherit(state, List.of(), place.events(blob), scheduler.deadline(PATIENCE));
+      var events =
+          place.events(blob).stream()
+              .filter(it -> it.number() <= state.audit().lastEvent())
+              .toList();
+      admin.inherit(state, List.of(), events, scheduler.deadline(PATIENCE));
     }
   }
 

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * A whole backup and the increments that lead from it to one delta, all of which have been read and
@@ -41,6 +42,7 @@ public final class RestorePoint {
           SqlState.WRONG_OBJECT_TYPE);
 
   private final Chain chain;
+  private final Contents whole;
   private final long delta;
   private List<IncrementFile> way = List.of();
   private int version;
@@ -55,26 +57,38 @@ public final class RestorePoint {
 
   /** A delta as the first backup to reach it has it, so damage to a later one does not matter. */
   public static RestorePoint in(BackupLocation root, long delta) {
-    List<String> held = new ArrayList<>();
+    List<Chain> chains = new ArrayList<>();
     IsochronException failure = null;
     for (BackupLocation place : finishedIn(root)) {
       try {
         Chain chain = new Chain(place);
-        long first = chain.start().delta();
-        long last = chain.end().delta();
-        if (first <= delta && delta <= last) {
+        if (chain.start().delta() <= delta && delta <= chain.end().delta()) {
           return new RestorePoint(chain, delta, offset -> offset.delta() >= delta);
         }
-        held.addFirst(first == last ? "delta " + first : "deltas %d to %d".formatted(first, last));
+        chains.addFirst(chain);
       } catch (IsochronException e) {
         failure = failure == null ? e : failure; // An older chain may have it.
+      }
+    }
+    String reason = "";
+    for (Chain chain : chains) {
+      try {
+        if (delta < chain.start().delta()) {
+          return new RestorePoint(chain, delta, _ -> true);
+        }
+      } catch (IsochronException e) {
+        reason = reason.isEmpty() ? ", since " + e.getMessage() : reason;
       }
     }
     throw failure != null
         ? failure
         : SqlState.INVALID_PARAMETER.error(
-            "%s cannot be restored to delta %d, only to %s"
-                .formatted(root, delta, String.join(", or ", held)));
+            "%s cannot be restored to delta %d%s; it holds %s"
+                .formatted(
+                    root,
+                    delta,
+                    reason,
+                    chains.stream().map(Chain::deltas).collect(Collectors.joining(", and "))));
   }
 
   /** Newest first. If there is none, the place itself, whose chain then says so. */
@@ -89,6 +103,10 @@ public final class RestorePoint {
   private RestorePoint(Chain chain, long delta, Predicate<Offset> isWanted) {
     this.chain = chain;
     this.delta = delta;
+    whole =
+        delta < chain.start().delta()
+            ? EarlierContents.of(chain.place(), chain.base(), delta)
+            : chain.base();
     List<IsochronException> damage = new ArrayList<>();
     do {
       way = chain.wayTo(isWanted);
@@ -112,7 +130,7 @@ public final class RestorePoint {
 
   /** Reads the increments of the way, up to the first that is damaged. */
   private boolean isWhole(List<IsochronException> damage) {
-    isHeld = delta == chain.start().delta();
+    isHeld = delta <= chain.start().delta();
     lacksPurgedTable = false;
     for (IncrementFile file : way) {
       try {
@@ -138,6 +156,10 @@ public final class RestorePoint {
     }
   }
 
+  public int increments() {
+    return way.size();
+  }
+
   public long delta() {
     return delta;
   }
@@ -146,6 +168,7 @@ public final class RestorePoint {
   public Restore restore(ClusterConfig config) {
     return new Restore(
         chain.place(),
+        whole,
         config,
         state ->
             way.isEmpty()

@@ -118,6 +118,8 @@ class IncrementalBackupTest extends OnCluster {
       try (Client copy = new Client(restored.connection().connect(0))) {
         copy.run("SET max_wait = '2min'");
         assertThat(copy.number("SELECT max(delta) FROM sys.deltas")).isEqualTo(delta);
+        assertThat(copy.number("SELECT max(latest_delta) FROM sys.events WHERE kind = 'restore'"))
+            .isEqualTo(delta);
         check.run(restored, copy);
       }
     } finally {
@@ -161,7 +163,7 @@ class IncrementalBackupTest extends OnCluster {
     long last = first.commit("DELETE FROM t");
     assertThat(backUp(place)).isEqualTo(last);
     assertThatThrownBy(() -> RestorePoint.in(place, last + 1))
-        .hasMessageEndingWith("only to deltas %d to %d".formatted(base, last));
+        .hasMessageEndingWith("it holds deltas %d to %d".formatted(base, last));
 
     // A first try is cut off once it has formed the cluster.
     ClusterConfig config =
@@ -255,6 +257,46 @@ class IncrementalBackupTest extends OnCluster {
     assertThat(bytes(folder, "increment-" + loaded + ".")).isBetween(1L, 600L);
   }
 
+  @Test
+  void aWholeBackupGoesBackAsFarAsItsDefinitionsHold(@TempDir Path folder) throws Exception {
+    long beforeUser = fill("back", 0);
+    long oldest = fill("back", 1);
+    first.run("CREATE USER late");
+    long wanted = first.commit("DELETE FROM back WHERE id = 1");
+    first.run("CREATE TAG stays FOR TABLE back");
+    String versions =
+        "SELECT sys_from, sys_to, * FROM back FOR SYSTEM_TIME ALL ORDER BY id, sys_from";
+    List<String> expected = first.rows(versions);
+    first.run(
+        "BEGIN", "SET LOCAL label = 'undone'", "INSERT INTO back VALUES (9000, 'new')", "COMMIT");
+    fill("back", 2);
+    first.run("CREATE TAG goes FOR TABLE back");
+    BackupLocation place = place(folder.resolve("place"));
+    Backup.take(ConfigFile.in(cluster.folder()), place);
+
+    assertThatThrownBy(() -> RestorePoint.in(place, beforeUser))
+        .hasMessageContaining("cannot undo the create_user at delta " + oldest);
+    restore(
+        folder,
+        "copy",
+        "--from place --delta " + wanted,
+        wanted,
+        (_, copy) -> {
+          assertThat(copy.rowsOfEach(RESTORED_ENGINES, versions)).isEqualTo(expected);
+          assertThat(copy.rows("SELECT * FROM sys.tags"))
+              .anyMatch(it -> it.startsWith("stays"))
+              .noneMatch(it -> it.startsWith("goes"));
+          copy.run(
+              "BEGIN",
+              "SET LOCAL label = 'undone'",
+              "INSERT INTO back VALUES (9000, 'own')",
+              "COMMIT");
+          assertThat(copy.rowsOfEach(RESTORED_ENGINES, versions))
+              .hasSize(expected.size() + 1)
+              .containsAll(expected);
+        });
+  }
+
   private static long bytes(Path folder, String prefix) throws IOException {
     return files(folder, prefix).stream().mapToLong(it -> it.toFile().length()).sum();
   }
@@ -332,7 +374,7 @@ class IncrementalBackupTest extends OnCluster {
       assertThat(RestorePoint.latestIn(place).delta()).isEqualTo(later);
       assertThat(RestorePoint.in(place, held).delta()).isEqualTo(held);
       assertThatThrownBy(() -> RestorePoint.in(place, missed))
-          .hasMessageEndingWith("to %d, or deltas %d to %d".formatted(end, last, later));
+          .hasMessageEndingWith("to %d, and deltas %d to %d".formatted(end, last, later));
     }
   }
 }

@@ -41,6 +41,10 @@ final class RestoreCommand implements Runnable {
     Restore restore = point.restore(config);
     try (var _ = cluster.excludeOtherRestores()) {
       System.out.println("restoring " + restore.describe());
+      if (point.increments() > 0) {
+        System.out.printf(
+            "and then %,d increments, up to delta %d%n", point.increments(), point.delta());
+      }
       cluster.build(restore, config);
       try (Operator operator = new Operator(cluster.target.file(), ClusterCommand::tell)) {
         point.finish(operator, ClusterCommand::tell);

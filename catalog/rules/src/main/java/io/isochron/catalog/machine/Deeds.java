@@ -21,6 +21,7 @@ import io.isochron.catalog.state.View;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -159,12 +160,13 @@ final class Deeds {
         kind, node.name(), node.role() + " at " + node.address() + ", on " + node.machine());
   }
 
-  /** Says from where on the numbers of a recovered or restored cluster are its own. */
-  static Deed fork(String kind, CatalogState from, String how) {
+  /** Says from where on the numbers of a restored cluster are its own. */
+  static Deed restore(UUID original, long delta, UUID restored) {
     return Deed.of(
-        kind,
-        "cluster " + from.clusterId(),
-        "deltas after " + from.lastDelta() + " are this cluster's own; " + how);
+        "restore",
+        "cluster " + original,
+        "deltas after %d are this cluster's own; it was restored from a backup, as cluster %s"
+            .formatted(delta, restored));
   }
 
   private static Stream<Deed> one(String kind, String object, String detail) {

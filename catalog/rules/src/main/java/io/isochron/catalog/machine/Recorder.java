@@ -26,7 +26,7 @@ final class Recorder {
 
   private record Act(@Nullable String user, Deed deed, boolean namesDelta) {}
 
-  private final Audit before;
+  private long lastEvent;
   private final List<Act> acts = new ArrayList<>();
   private Map<Long, List<Deed>> ofWrites;
   private List<Deed> untimed;
@@ -34,7 +34,7 @@ final class Recorder {
   private List<String> formerNodes;
 
   Recorder(Audit before) {
-    this.before = before;
+    lastEvent = before.lastEvent();
     ofWrites = before.ofWrites();
     untimed = before.untimed();
     trimmedAt = before.trimmedAt();
@@ -58,6 +58,12 @@ final class Recorder {
   /** Records an operator's deed at the next start of a node. */
   void addOnceTimed(Deed deed) {
     untimed = TreePVector.from(untimed).plus(deed);
+  }
+
+  /** Forgets every later event, and the deeds that wait for a time. */
+  void goBackTo(long event) {
+    lastEvent = event;
+    untimed = List.of();
   }
 
   void timeIsKnown() {
@@ -108,7 +114,7 @@ final class Recorder {
   List<EventRecord> events(Instant stamp, long latestDelta) {
     List<EventRecord> events = new ArrayList<>();
     for (Act each : acts) {
-      long number = before.lastEvent() + events.size() + 1;
+      long number = lastEvent + events.size() + 1;
       events.add(new EventRecord(number, stamp, latestDelta, each.user, each.deed));
     }
     return events;
@@ -117,7 +123,7 @@ final class Recorder {
   /** Leaves out what concerned writes and tables that are gone. */
   Audit audit(Map<Long, OpenWrite> writes, Map<Integer, Table> tables) {
     return new Audit(
-        before.lastEvent() + acts.size(),
+        lastEvent + acts.size(),
         within(ofWrites, writes),
         untimed,
         acts.isEmpty() ? trimmedAt : within(trimmedAt, tables),

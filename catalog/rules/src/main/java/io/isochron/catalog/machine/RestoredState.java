@@ -6,13 +6,16 @@ import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.ClientSessions;
 import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.catalog.state.Node;
+import io.isochron.catalog.state.Origin;
 import io.isochron.catalog.state.Shard;
 import io.isochron.catalog.state.Site;
+import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.TableHistory;
 import io.isochron.catalog.state.Tag;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
@@ -43,8 +46,7 @@ public final class RestoredState {
     ClusterVersion.adopt(old);
     Draft draft = new Draft(old, old.index() + 1, old.stampedAt(), true, _ -> Optional.empty());
 
-    draft.recorder.addOnceTimed(
-        Deeds.fork("restore", old, "it was restored from a backup, as cluster " + clusterId));
+    draft.recorder.addOnceTimed(Deeds.restore(old.clusterId(), old.lastDelta(), clusterId));
     draft.clusterId = clusterId;
     draft.nodes = TreePMap.empty();
     draft.tables = TreePMap.empty();
@@ -86,6 +88,52 @@ public final class RestoredState {
     }
     Counters.skipLost(draft, 0);
     return draft.finish().state();
+  }
+
+  /**
+   * A backup's state as of an earlier place, since which only rows have changed and tags been made.
+   *
+   * @param lastChanges for each name of a table, the last delta up to there that lists it
+   */
+  public static CatalogState asOf(
+      CatalogState old, StreamPosition place, Map<String, Long> lastChanges) {
+    long delta = place.delta();
+    Draft draft = new Draft(old, old.index(), old.stampedAt(), true, Labels.NONE);
+    draft.recorder.goBackTo(place.event());
+    for (Table table : old.tables().values()) {
+      if (table.lastDelta() > delta) {
+        long last =
+            Math.max(lastChanges.getOrDefault(table.name(), delta), lastRedefinition(table));
+        draft.put(
+            table
+                .changedBy(last)
+                .withShards(
+                    table.shards().stream()
+                        .map(
+                            it ->
+                                new Shard(it.holders(), Math.min(last, it.lastChange()), List.of()))
+                        .toList()));
+      }
+    }
+    for (Tag tag : old.tags().values()) {
+      if (tag.createdAt().isAfter(place.stampedAt()) || tag.delta() > delta) {
+        draft.tags = draft.tags.minus(tag.name());
+      }
+    }
+    for (NamedConsumer consumer : old.consumers().values()) {
+      // It has changes that this cluster lacks, so its reader must not go on unawares.
+      if (consumer.oldestNeeded() > delta) {
+        draft.consumers = draft.consumers.minus(consumer.name());
+      }
+    }
+    CatalogState state = draft.state();
+    return state.withDefinitions(delta, state.tables(), state.tags(), state.views(), state);
+  }
+
+  private static long lastRedefinition(Table table) {
+    return table.origin().formerNames().stream()
+        .mapToLong(Origin.FormerName::until)
+        .reduce(table.schemas().getLast().since(), Math::max);
   }
 
   /** That state, with a number for its next delta that the old cluster has not given out. */

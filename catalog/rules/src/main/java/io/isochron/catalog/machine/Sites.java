@@ -28,7 +28,10 @@ public final class Sites {
 
   /** The first state of a restored cluster, as one that goes on to replay a stream from a place. */
   public static CatalogState following(CatalogState restored, StreamPosition from) {
-    return following(restored, from, Bytes.EMPTY);
+    // The restore is recorded once it has reached its delta.
+    Draft draft = new Draft(restored, restored.index(), restored.stampedAt(), true, Labels.NONE);
+    draft.recorder.goBackTo(restored.audit().lastEvent());
+    return following(draft.state(), from, Bytes.EMPTY);
   }
 
   /** The same for a standby, which reads that stream itself. */
@@ -177,6 +180,8 @@ public final class Sites {
     if (promote.kind() == SiteCommand.Promote.Kind.RESTORE) {
       draft.site = Site.PRIMARY;
       draft.skipAtNextDelta(promote.nextDelta());
+      draft.recorder.addByOperator(
+          Deeds.restore(upstream.position().cluster(), last, draft.clusterId));
       Counters.skipLost(draft, 0);
     } else if (promote.kind() == SiteCommand.Promote.Kind.SWITCHOVER && !upstream.recovered()) {
       record(draft, DeltaRecord.PROMOTE, taken);

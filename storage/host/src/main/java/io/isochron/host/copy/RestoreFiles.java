@@ -30,7 +30,8 @@ public final class RestoreFiles {
   /**
    * One shard's hot versions.
    *
-   * @param delta the shard's last change. A later SYS_TO stands for a current version.
+   * @param delta the shard's last change. A later SYS_TO stands for a current version, and a later
+   *     version is left out.
    */
   public record Seed(long delta, List<ColdFile> files) {}
 
@@ -72,12 +73,13 @@ public final class RestoreFiles {
 
   private static Batch retained(Batch batch, Snapshot snapshot) {
     LongVector stored = batch.longs(ColumnIds.SYS_TO);
+    LongVector from = batch.longs(ColumnIds.SYS_FROM);
     long[] to = new long[batch.rows()];
     Arrays.setAll(
         to, row -> stored.get(row) > snapshot.delta() ? ColumnIds.CURRENT : stored.get(row));
     return batch
         .with(ColumnIds.SYS_TO, new LongVector(to, to.length))
-        .filter(row -> to[row] > snapshot.historyFloor());
+        .filter(row -> to[row] > snapshot.historyFloor() && from.get(row) <= snapshot.delta());
   }
 
   /** Deletes a copy's seed, and says whether it had one. */
