@@ -1,7 +1,6 @@
 package io.isochron.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -29,13 +28,17 @@ class RecoveriesTest {
     "EAGER_DELETION, too old to recover from"
   })
   void aPlantedBugIsCaught(Disasters.Bug bug, String complaint) {
-    assertThatThrownBy(
-            () ->
-                LongStream.rangeClosed(1, 200)
-                    .forEach(seed -> Simulation.runWithRecoveries(seed, bug)))
-        .hasMessageContaining(complaint)
-        .satisfies(
-            caught ->
-                System.out.println(bug + ": " + caught.getMessage().lines().limit(2).toList()));
+    for (long seed = 1; seed <= 200; seed++) {
+      try {
+        var _ = Simulation.runWithRecoveries(seed, bug);
+      } catch (AssertionError caught) {
+        if (caught.getMessage().contains(complaint)) {
+          return;
+        }
+        // Another check may notice the bug first, but then the bug must be why the seed fails.
+        var _ = Simulation.runWithRecoveries(seed, Disasters.Bug.NONE);
+      }
+    }
+    throw new AssertionError("no seed with %s fails with \"%s\"".formatted(bug, complaint));
   }
 }
