@@ -54,6 +54,7 @@ class AccessTest extends OnCluster {
       anyone SHOW delta
       anyone DEALLOCATE ALL
       anyone DISCARD TEMP
+      anyone DISCARD PLANS
       anyone UNLISTEN *
       anyone BEGIN; SAVEPOINT s; ROLLBACK TO s; RELEASE s; COMMIT
       anyone CREATE EXTENSION pgcrypto
@@ -122,6 +123,11 @@ class AccessTest extends OnCluster {
       keeper CREATE VIEW shown AS SELECT 1
       keeper CREATE OR REPLACE VIEW v AS SELECT id FROM t WHERE n > 0
       keeper DROP VIEW v
+      keeper CREATE MATERIALIZED VIEW totals AS SELECT sum(n) FROM t
+      keeper REFRESH MATERIALIZED VIEW totals
+      keeper DROP MATERIALIZED VIEW totals
+      anyone CREATE TEMP TABLE scratch (LIKE common)
+      reader CREATE TEMP TABLE alike (LIKE t)
       keeper ALTER TABLE t ADD COLUMN extra INT
       keeper ALTER TABLE t RENAME COLUMN extra TO more
       keeper ALTER TABLE t ALTER more TYPE BIGINT
