@@ -40,6 +40,9 @@ public sealed interface SiteCommand {
   /** Tells a standby how to reach the cluster that it follows. */
   record Relink(UUID upstream, byte[] link) implements SiteCommand {}
 
+  /** Runs a change of role only in the role that it was meant for, however late it arrives. */
+  record InRole(long roleSince, SiteCommand command) implements SiteCommand {}
+
   /** Rolls a primary's open writes back and refuses all later ones, in favour of one standby. */
   record Fence(UUID successor) implements SiteCommand {}
 

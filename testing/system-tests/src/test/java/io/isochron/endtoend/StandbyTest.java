@@ -63,9 +63,12 @@ class StandbyTest extends OnTwoSites {
       copy.run("SET max_wait = '100ms'");
       copy.refusal(
           "55000", "SELECT * FROM early FOR SYSTEM_TIME AS OF TIMESTAMPTZ '" + meanwhile + "'");
+      String awaitLast = "SELECT await_applied(%d)".formatted(first.number("SELECT read_delta()"));
+      copy.refusal("55000", awaitLast);
       copy.run("SET max_wait = '2min'");
       awaitNoStages("row-1");
       link.heal();
+      copy.run(awaitLast);
       awaitLevel(first, copy);
 
       List<String> queries =
@@ -113,7 +116,7 @@ class StandbyTest extends OnTwoSites {
         SAVEPOINT s; UPSERT INTO early SELECT g, -1 FROM generate_series(1, 90000) g; ROLLBACK TO s;
         UPDATE early SET n = n + 1 WHERE id = 1; COMMIT;
         ALTER TYPE $.mood ADD VALUE 'mad'; ALTER TABLE $.orders DROP COLUMN n; CREATE INDEX by_note ON $.orders (note);
-        CREATE VIEW $.moods AS SELECT m, count(*) AS n FROM $.orders GROUP BY m; CREATE TAG $ FOR TABLE $.orders;
+        CREATE MATERIALIZED VIEW $.moods AS SELECT m, count(*) AS n FROM $.orders GROUP BY m; CREATE TAG $ FOR TABLE $.orders;
         CREATE USER $ PASSWORD 'x'; GRANT SELECT ON $.moods TO $; ALTER USER $ SET max_wait = '5s'; COMMENT ON TABLE $.orders IS 'all';
         BEGIN; CREATE TABLE $.pairs (a INTEGER PRIMARY KEY, b INTEGER NOT NULL) WITH (shards = 2); INSERT INTO $.pairs VALUES (1, 2), (3, 4); COMMIT;
         ALTER TABLE $.pairs ALTER COLUMN a TYPE TEXT; ALTER TABLE $.pairs RENAME TO renamed; INSERT INTO $.renamed VALUES ('x', 5);

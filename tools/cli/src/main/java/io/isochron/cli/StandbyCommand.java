@@ -162,9 +162,10 @@ final class StandbyCommand implements Runnable {
         plan.silence().ifPresent(cause -> ClusterCommand.tell("the primary: " + cause));
         System.out.println(plan.describe());
         boolean isNews = plan.hasRival() && !Files.exists(reviewed.file());
-        reviewed.requireAgreed(plan.describe(), agreed);
+        String situation = plan.describe().lines().findFirst().orElseThrow();
+        reviewed.requireAgreed(situation, agreed);
         // If the primary goes silent now, a rerun must not slip from losing nothing to losing some.
-        TextFiles.write(reviewed.file(), plan.describe());
+        TextFiles.write(reviewed.file(), situation);
         if (isNews) {
           throw SqlState.CANCELLED.error(
               "nothing was changed; if that other cluster is gone, run the command again");

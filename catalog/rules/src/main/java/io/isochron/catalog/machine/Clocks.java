@@ -15,7 +15,7 @@ final class Clocks {
     if (after.index() == before.index()) {
       return step;
     }
-    ClockDoubts doubts = before.clocks();
+    ClockDoubts doubts = Replays.withUpstreamDoubts(before.clocks(), entry);
     if (entry.request() instanceof Request.InheritDoubts stored) {
       doubts = doubts.inheriting(stored.undone(), stored.disputed(), after.stampedAt());
     }

@@ -1,5 +1,6 @@
 package io.isochron.catalog.machine;
 
+import io.isochron.catalog.state.ClockDoubts;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
@@ -200,6 +201,9 @@ final class Replays {
     if (delta != null && delta.rowCount() > 0) {
       purged.forEach(id -> purgeIfChanged(draft, id, delta));
     }
+    if (!purged.isEmpty() || !commit.isPlain()) {
+      draft.tags.values().forEach(tag -> forgetPurged(draft, tag));
+    }
     for (EventRecord event : commit.events()) {
       if (!event.deed().kind().endsWith("_node")) {
         draft.recorder.add(event.user(), event.deed());
@@ -207,9 +211,7 @@ final class Replays {
     }
     Site.Upstream upstream = Sites.upstream(draft);
     StreamPosition reached = commit.after(upstream.position());
-    upstream = upstream.at(reached);
-    draft.site =
-        Site.following(delta == null ? upstream : upstream.knowing(0, delta.committedAt()));
+    draft.site = draft.site.with(upstream.at(reached));
     Step step = draft.finish();
     if (step.outcome().accepted().delta() != reached.delta()) {
       throw SqlState.DAMAGED.error(
@@ -238,6 +240,21 @@ final class Replays {
     }
   }
 
+  private static void forgetPurged(Draft draft, Tag tag) {
+    List<Integer> left = tag.tables().stream().filter(draft.tables::containsKey).toList();
+    if (left.size() < tag.tables().size()) {
+      draft.tags = draft.tags.plus(tag.name(), new Tag(tag.name(), tag.delta(), left, tag.user(), tag.createdAt()));
+    }
+  }
+
+  /** Adds the upstream cluster's doubts about its stamps, if an entry brings any. */
+  static ClockDoubts withUpstreamDoubts(ClockDoubts own, Entry entry) {
+    return entry.request() instanceof Request.Submit submit
+            && submit.command() instanceof Command.OfSite(SiteCommand.ReplayCheckpoint(var checkpoint))
+        ? own.inheriting(checkpoint.doubts(), null, entry.time())
+        : own;
+  }
+
   static void checkpoint(Draft draft, StreamRecord.Checkpoint checkpoint) {
     StreamPosition head = checkpoint.head();
     Site.Upstream upstream = Sites.upstream(draft, head.cluster());
@@ -248,7 +265,7 @@ final class Replays {
     setCounters(draft, checkpoint.counters());
     boolean isLevel = head.isAt(upstream.position());
     draft.site =
-        Site.following(upstream.knowing(head.delta(), isLevel ? head.stampedAt() : Instant.EPOCH));
+        draft.site.with(upstream.knowing(head.delta(), isLevel ? head.stampedAt() : upstream.position().stampedAt()));
     if (isLevel) {
       draft.consumers = TreePMap.empty(); // The upstream cluster has decided whom floors may pass.
       checkpoint.floors().forEach((id, floor) -> raiseFloor(draft, id, floor));

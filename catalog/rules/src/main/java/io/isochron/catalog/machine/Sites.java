@@ -1,5 +1,7 @@
 package io.isochron.catalog.machine;
 
+import java.util.Collections;
+import java.util.List;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.ConsumerChange;
 import io.isochron.catalog.SiteCommand;
@@ -41,13 +43,13 @@ public final class Sites {
             + INDEX_JUMP
             + Math.floorMod(restored.clusterId().getLeastSignificantBits(), INDEX_SPREAD);
     Draft draft = new Draft(restored, index, restored.stampedAt(), true, Labels.NONE);
-    draft.site = startingAt(from, link);
+    follow(draft, from, link);
     return draft.state();
   }
 
-  private static Site startingAt(StreamPosition from, byte[] link) {
-    return Site.following(
-        new Site.Upstream(from, from.delta(), from.stampedAt(), link, null, false));
+  private static void follow(Draft draft, StreamPosition from, byte[] link) {
+    Site.Upstream upstream = new Site.Upstream(from, from.delta(), from.stampedAt(), link, null, false);
+    draft.site = new Site(upstream, null, null, draft.index);
   }
 
   /** Refuses what only a primary may do. A commit needs an open write, and so is refused too. */
@@ -91,16 +93,22 @@ public final class Sites {
       case SiteCommand.CommitReplay commit -> {
         return Replays.staged(draft, sender, commit);
       }
+      case SiteCommand.InRole guarded -> {
+        if (guarded.roleSince() != draft.site.roleSince()) {
+          throw SqlState.ROLLED_BACK.error("the cluster's role has changed meanwhile");
+        }
+        return run(draft, sender, guarded.command());
+      }
       case SiteCommand.OpenReplay open -> Replays.open(draft, sender, open);
       case SiteCommand.ReplayCheckpoint it -> Replays.checkpoint(draft, it.checkpoint());
       case SiteCommand.ReportTrouble it ->
           draft.site =
-              Site.following(
+              draft.site.with(
                   Replays.requireAt(draft, it.at())
                       .knowing(it.latestDelta(), Instant.EPOCH)
                       .withTrouble(it.reason()));
       case SiteCommand.Relink it ->
-          draft.site = Site.following(upstream(draft, it.upstream()).withLink(it.link()));
+          draft.site = draft.site.with(upstream(draft, it.upstream()).withLink(it.link()));
       case SiteCommand.Fence fence -> fence(draft, fence.successor());
       case SiteCommand.Demote demote -> demote(draft, demote);
       case SiteCommand.Promote promote -> promote(draft, promote);
@@ -131,9 +139,6 @@ public final class Sites {
 
   private static void fence(Draft draft, UUID successor) {
     Site.Fence earlier = draft.site.fence();
-    if (earlier != null && earlier.successor().equals(successor)) {
-      return;
-    }
     if (!draft.site.takesWrites()) {
       throw SqlState.OBJECT_IN_USE.error(
           "cluster %s is not the primary; it has made way for cluster %s"
@@ -146,7 +151,7 @@ public final class Sites {
         new Site(
             null,
             new Site.Fence(successor, StreamPosition.of(draft.state())),
-            draft.site.promotion());
+            draft.site.promotion(), draft.index);
     record(
         draft,
         "fence",
@@ -159,10 +164,7 @@ public final class Sites {
           "this cluster is not fenced, or has changes that the promoted one lacks");
     }
     StreamPosition from = demote.promotion().ours();
-    // The promoted cluster's stamps went on while it was a standby, and say nothing of deltas.
-    Instant complete = demote.promotion().theirs().stampedAt();
-    draft.site =
-        Site.following(new Site.Upstream(from, from.delta(), complete, demote.link(), null, false));
+    follow(draft, from, demote.link());
     record(draft, "follow", "it is now a standby of cluster " + from.cluster());
   }
 
@@ -171,7 +173,7 @@ public final class Sites {
     endWrites(draft);
     draft.site =
         new Site(
-            null, null, new Site.Promotion(upstream.position(), StreamPosition.of(draft.before)));
+            null, null, new Site.Promotion(upstream.position(), StreamPosition.of(draft.before)), draft.index);
     draft.lineage = draft.lineage.runningAt(draft.stamp);
     long last = draft.before.lastDelta();
     String taken =
@@ -196,13 +198,14 @@ public final class Sites {
 
   private static void skip(Draft draft, Site.Upstream upstream, long next) {
     long last = draft.before.lastDelta();
-    if (next <= upstream.latestDelta()) {
+    if (next <= Math.max(upstream.latestDelta(), draft.nextDelta())) {
       throw SqlState.ROLLED_BACK.error("the primary's numbers have jumped meanwhile; try again");
     }
+    Instant known = Collections.max(List.of(upstream.completeUntil(), upstream.position().stampedAt()));
     Lineage lineage = draft.lineage;
     draft.skipTo(next, last, DeltaRecord.PROMOTE);
     draft.lineage =
-        lineage.plus(new DeltaGaps.Gap(last, last, next, upstream.completeUntil(), draft.stamp));
+        lineage.plus(new DeltaGaps.Gap(last, last, next, known, draft.stamp));
     Counters.skipLost(draft, ChronoUnit.MICROS.between(upstream.completeUntil(), draft.stamp));
   }
 
@@ -212,7 +215,7 @@ public final class Sites {
     if (upstream == null) {
       draft.skipTo(recover.nextDelta(), recover.confirmedDelta(), DeltaRecord.RECOVER);
     } else {
-      draft.site = Site.following(upstream.afterRecovery());
+      draft.site = draft.site.with(upstream.afterRecovery());
     }
   }
 

@@ -62,7 +62,7 @@ final class StreamServer {
     return scheduler.call(Scheduler.Pool.QUERY, () -> page(feed.state(), next));
   }
 
-  private Page page(CatalogState state, Next next) {
+  Page page(CatalogState state, Next next) {
     requireOwn(state, next.from());
     List<StreamMethods.Planned> batches =
         new Batches(state).plan(next.from(), commits(state, next));
@@ -70,7 +70,7 @@ final class StreamServer {
     if (batches.isEmpty()) {
       nodes.values().removeIf(node -> !node.role().equals(Node.CATALOG));
     }
-    return new Page(batches, StreamRecord.Checkpoint.of(state), state.lineage().era(), nodes);
+    return new Page(batches, StreamRecord.Checkpoint.of(state), state.lineage().era(), state.formatVersion(), nodes);
   }
 
   /** Refuses a place that this cluster's history does not lead through. */

@@ -149,7 +149,8 @@ public record ClockDoubts(
     return new ClockDoubts(scale, trusted, everUnanimous, newDispute, newSpans);
   }
 
-  private List<Span> allSpans() {
+  /** Every doubt, whether or not it will stay. */
+  public List<Span> allSpans() {
     return dispute == null || dispute.span == null ? spans : merged(spans, List.of(dispute.span));
   }
 

@@ -13,11 +13,12 @@ import org.jspecify.annotations.Nullable;
  * @param upstream null unless it is a standby, or a restore is applying increments to it
  * @param fence null unless it was a primary, and has made way for another
  * @param promotion null unless it has stopped following, and has not followed since
+ * @param roleSince the index of the entry that gave it its role, or 0
  */
 public record Site(
-    @Nullable Upstream upstream, @Nullable Fence fence, @Nullable Promotion promotion) {
+    @Nullable Upstream upstream, @Nullable Fence fence, @Nullable Promotion promotion, long roleSince) {
   /** That of a cluster that has always taken writes. */
-  public static final Site PRIMARY = new Site(null, null, null);
+  public static final Site PRIMARY = new Site(null, null, null, 0);
 
   /**
    * The cluster whose deltas this one replays.
@@ -103,8 +104,9 @@ public record Site(
     }
   }
 
-  public static Site following(Upstream upstream) {
-    return new Site(upstream, null, null);
+  /** The same standby, with other news of what it follows. */
+  public Site with(Upstream now) {
+    return new Site(now, null, null, roleSince);
   }
 
   public boolean takesWrites() {

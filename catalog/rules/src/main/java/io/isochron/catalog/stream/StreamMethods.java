@@ -36,12 +36,13 @@ public final class StreamMethods {
    * Some batches, in order.
    *
    * @param era that of the nodes which may be asked for their rows
+   * @param version the cluster's
    * @param nodes all of them, or only the catalog's members if there is no batch
    */
   public record Page(
       List<Planned> batches,
       StreamRecord.Checkpoint checkpoint,
-      long era,
+      long era, int version,
       Map<String, Node> nodes) {}
 
   public record Planned(StreamRecord.Begin begin, List<ShardSource> shards) {}

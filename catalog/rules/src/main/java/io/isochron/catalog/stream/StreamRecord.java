@@ -1,5 +1,6 @@
 package io.isochron.catalog.stream;
 
+import io.isochron.catalog.state.ClockDoubts;
 import io.isochron.catalog.state.CatalogState;
 import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.catalog.state.Sequences;
@@ -52,12 +53,13 @@ public sealed interface StreamRecord {
    * @param counters those of the sequences, by id
    * @param floors by table, for those that have one
    * @param consumers those of tables; one of the whole cluster belongs to its site
+   * @param doubts the times at which its stamps may mislead
    */
   record Checkpoint(
       StreamPosition head,
       Map<Integer, Sequences.Counter> counters,
       Map<Integer, Long> floors,
-      List<NamedConsumer> consumers)
+      List<NamedConsumer> consumers, List<ClockDoubts.Span> doubts)
       implements StreamRecord {
     public static Checkpoint of(CatalogState state) {
       Map<Integer, Long> floors = new TreeMap<>();
@@ -70,14 +72,14 @@ public sealed interface StreamRecord {
           StreamPosition.of(state),
           state.sequences().counters(),
           floors,
-          state.consumers().values().stream().filter(it -> !it.isOfCluster()).toList());
+          state.consumers().values().stream().filter(it -> !it.isOfCluster()).toList(), state.clocks().allSpans());
     }
 
     /** Without what a state has already. */
     public Checkpoint newTo(CatalogState state) {
       Checkpoint known = of(state);
       return new Checkpoint(
-          head, without(counters, known.counters), without(floors, known.floors), consumers);
+          head, without(counters, known.counters), without(floors, known.floors), consumers, doubts);
     }
 
     private static <V> Map<Integer, V> without(Map<Integer, V> all, Map<Integer, V> known) {

@@ -1,5 +1,7 @@
 package io.isochron.catalog.history;
 
+import java.util.function.Function;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,6 +68,18 @@ class HistoryTest {
     assertThat(history.after(-5, Integer.MAX_VALUE)).isEqualTo(DELTAS);
     assertThat(history.after(1000, 5)).isEmpty();
     assertThat(history.lastBy(Instant.ofEpochSecond(9))).isEmpty();
+  }
+
+  @Test
+  void definitionsOfAnySizeAreFoundByTheirEventsAndFetchedWithTheirFiles() {
+    Function<EventRecord, byte[]> of =
+        event -> ("e" + event.number()).repeat((int) (event.number() % 4 * event.number() * 40)).getBytes(UTF_8);
+    EVENTS.forEach(event -> history.addDefinitions(event, of.apply(event)));
+    History.Image image = history.spill();
+    History fetched = new History(new SimDisk(2).mount(), SEGMENT);
+    fetched.restore(image, history::contents);
+    assertThat(image.definitionSegments()).isPositive();
+    EVENTS.forEach(event -> assertThat(fetched.definitionsOf(event.number())).isEqualTo(of.apply(event)));
   }
 
   @Test

@@ -191,7 +191,7 @@ final class SessionCalls {
   private long awaitApplied(long delta, Settings settings) {
     Cluster cluster = session.cluster();
 
-    CatalogState state = snapshot.committed();
+    CatalogState state = stateWith(delta, settings);
     state.requireCommitted(delta);
     Cancellation cancellation = session.cancellation();
     Runnable wait =
@@ -199,6 +199,17 @@ final class SessionCalls {
             cluster.progress().awaitApplied(state, delta, settings.maxWait(), cancellation::check);
     cancellation.await(cluster.scheduler().spawn(Futures.asSupplier(wait)));
     return delta;
+  }
+
+  /** On a standby, a delta that the primary has acknowledged may be yet to come. */
+  private CatalogState stateWith(long delta, Settings settings) {
+    if (snapshot.committed().site().upstream() == null) {
+      return snapshot.committed();
+    } else if (awaitDeltaAfter(delta - 1, settings) < delta) {
+      throw SqlState.UNAVAILABLE.error(
+          "delta %d has not reached this standby within max_wait; see sys.replication".formatted(delta));
+    }
+    return session.cluster().catalog().state();
   }
 
   private long awaitDeltaAfter(long delta, Settings settings) {

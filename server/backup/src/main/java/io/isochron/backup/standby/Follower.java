@@ -181,6 +181,10 @@ public final class Follower {
       Page page = reader.next(upstream.position(), true);
       StreamPosition head = page.checkpoint().head();
       latestDelta = head.delta();
+      if (page.version() > catalog.state().formatVersion()) {
+        throw SqlState.NOT_SUPPORTED.error(
+            "the primary is at version %d; upgrade this standby, and it goes on".formatted(page.version()));
+      }
       var _ = reader.read(page, upstream.position(), replayer, ROWS_PATIENCE);
       if (head.stampedAt().isAfter(checkpointed) && checkpointDue.hasPassed()) {
         replayer.accept(page.checkpoint());

@@ -27,7 +27,7 @@ import javax.crypto.spec.SecretKeySpec;
  * @param consumer the name under which the primary knows how far this standby is
  */
 record PrimaryLink(List<String> members, ClusterKeys keys, String consumer) {
-  private static final Codec<PrimaryLink> CODEC = Codec.of(PrimaryLink.class);
+  private static final Codec<PrimaryLink> CODEC = Codec.versioned(PrimaryLink.class);
   private static final int NONCE_BYTES = 12;
   private static final int TAG_BITS = 128;
   private static final int KEY_BYTES = 32;

@@ -39,6 +39,7 @@ public final class Promotion {
 
   private final Operator standby;
   private final UUID id;
+  private final long roleSince;
   private final Site.Upstream upstream;
   private final PrimaryLink link;
 
@@ -62,12 +63,13 @@ public final class Promotion {
       throw SqlState.WRONG_OBJECT_TYPE.error(
           "the restore into this cluster did not finish; run it again");
     }
-    return Optional.of(new Promotion(standby, own.head().cluster(), upstream));
+    return Optional.of(new Promotion(standby, own, upstream));
   }
 
-  private Promotion(Operator standby, UUID id, Site.Upstream upstream) {
+  private Promotion(Operator standby, SiteReport own, Site.Upstream upstream) {
     this.standby = standby;
-    this.id = id;
+    id = own.head().cluster();
+    roleSince = own.site().roleSince();
     this.upstream = upstream;
     link = PrimaryLink.decrypt(upstream.link(), standby.file().secrets());
     try {
@@ -114,7 +116,7 @@ public final class Promotion {
     return primary == null ? Optional.of(silence) : Optional.empty();
   }
 
-  /** What will happen, and what could be lost. It stays the same for as long as that does. */
+  /** What will happen, and what could be lost. The first line has no figure that moves. */
   public String describe() {
     UUID old = upstream.position().cluster();
     if (losesNothing()) {
@@ -148,7 +150,7 @@ public final class Promotion {
       if (losesNothing()) {
         awaitStandby(end);
       }
-      dropConsumer();
+      tellPrimary(new Command.ChangeConsumer(link.consumer(), User.ADMIN, new ConsumerChange.Drop()), Duration.ofSeconds(1));
     }
     Scheduler scheduler = standby.scheduler();
     // A jump by the clock alone could land among the numbers of a primary that has lately jumped
@@ -162,7 +164,7 @@ public final class Promotion {
     Promote promote =
         new Promote(losesNothing() ? Promote.Kind.SWITCHOVER : Promote.Kind.FAILOVER, next);
     try {
-      standby.ask(OperatorMethods.SUBMIT, new Command.OfSite(promote));
+      standby.ask(OperatorMethods.SUBMIT, new Command.OfSite(new SiteCommand.InRole(roleSince, promote)));
     } catch (IsochronException e) {
       // A request whose answer was lost is sent again, and then finds no standby.
       if (!standby.ask(OperatorMethods.SITE, Done.DONE).site().takesWrites()) {
@@ -172,22 +174,27 @@ public final class Promotion {
     return Standby.informGateways(standby).head().delta();
   }
 
+  /** Every member is asked, so all but one are refused. Only the state says whether it worked. */
   private StreamPosition fence() {
+    SiteCommand command = new SiteCommand.InRole(requireNonNull(primary).site().roleSince(), new SiteCommand.Fence(id));
+    tellPrimary(new Command.OfSite(command), REACH);
+    Site.Fence fence;
     try {
-      askPrimary(OperatorMethods.SUBMIT, new Command.OfSite(new SiteCommand.Fence(id)));
-      return requireNonNull(askPrimary(OperatorMethods.SITE, Done.DONE).site().fence()).end();
+      fence = askPrimary(OperatorMethods.SITE, Done.DONE).site().fence();
     } catch (IsochronException e) {
       throw unfinished("may be fenced, but has stopped answering", e.getMessage());
     }
+    if (fence == null || !fence.successor().equals(id)) {
+      throw unfinished("has not made way for this cluster", "see its sys.replication");
+    }
+    return fence.end();
   }
 
-  private void dropConsumer() {
-    Command drop =
-        new Command.ChangeConsumer(link.consumer(), User.ADMIN, new ConsumerChange.Drop());
+  private void tellPrimary(Command command, Duration patience) {
     try (PrimaryConnection connection = new PrimaryConnection(link, standby.scheduler())) {
-      connection.askAll(OperatorMethods.SUBMIT, drop, Duration.ofSeconds(1));
+      connection.askAll(OperatorMethods.SUBMIT, command, patience);
     } catch (IsochronException e) {
-      LOG.debug("The consumer {} is left to expire: {}", link.consumer(), e.getMessage());
+      LOG.debug("The primary does not confirm {}: {}", command, e.getMessage());
     }
   }
 

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a cluster's stream of deltas. One thread at a time. */
 public final class DeltaReader {
   private static final Duration ANSWER = Duration.ofSeconds(3);
-  private static final Duration LONGEST_ANSWER = Duration.ofMinutes(1);
+  private static final Duration LONGEST_ANSWER = Duration.ofSeconds(15);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   /** The rows of a batch of several deltas are held whole, here and wherever it is applied. */

@@ -63,7 +63,7 @@ final class RowFetcher {
   private static final int MOST_STAGES = 4;
 
   private static final Duration STAGE_ANSWER = Duration.ofSeconds(5);
-  private static final Duration SCAN_ANSWER = Duration.ofMinutes(1);
+  private static final Duration SCAN_ANSWER = Duration.ofSeconds(25);
 
   private final Network network;
   private final Scheduler scheduler;
