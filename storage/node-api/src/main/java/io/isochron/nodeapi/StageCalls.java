@@ -84,7 +84,12 @@ public final class StageCalls {
   public record Sealed(Boot sealer, List<CopyId> shards) {}
 
   /** Asks for chunks that count towards a manifest. */
-  public record Fetch(long write, CopyId shard, Manifest wanted, Set<StagedChunk.Place> held) {}
+  public record Fetch(
+      long write, CopyId shard, Manifest wanted, Set<StagedChunk.Place> held, int mostBytes) {
+    public Fetch(long write, CopyId shard, Manifest wanted, Set<StagedChunk.Place> held) {
+      this(write, shard, wanted, held, FETCH_BYTES);
+    }
+  }
 
   private StageCalls() {}
 }

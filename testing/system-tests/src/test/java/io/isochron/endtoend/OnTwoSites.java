@@ -40,8 +40,9 @@ abstract class OnTwoSites extends OnCluster {
 
   @AfterAll
   void stopStandby() throws IOException {
-    standby.down();
-    link.close();
+    try (link) {
+      standby.down();
+    }
   }
 
   static Run isochron(LocalCluster on, String... arguments) throws Exception {

@@ -1,6 +1,5 @@
 package io.isochron.catalog.machine;
 
-import io.isochron.catalog.state.ClockDoubts;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.catalog.Command;
@@ -8,6 +7,7 @@ import io.isochron.catalog.SiteCommand;
 import io.isochron.catalog.state.Age;
 import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.Branch;
+import io.isochron.catalog.state.ClockDoubts;
 import io.isochron.catalog.state.DeltaGaps;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Edits;
@@ -243,14 +243,17 @@ final class Replays {
   private static void forgetPurged(Draft draft, Tag tag) {
     List<Integer> left = tag.tables().stream().filter(draft.tables::containsKey).toList();
     if (left.size() < tag.tables().size()) {
-      draft.tags = draft.tags.plus(tag.name(), new Tag(tag.name(), tag.delta(), left, tag.user(), tag.createdAt()));
+      draft.tags =
+          draft.tags.plus(
+              tag.name(), new Tag(tag.name(), tag.delta(), left, tag.user(), tag.createdAt()));
     }
   }
 
   /** Adds the upstream cluster's doubts about its stamps, if an entry brings any. */
   static ClockDoubts withUpstreamDoubts(ClockDoubts own, Entry entry) {
     return entry.request() instanceof Request.Submit submit
-            && submit.command() instanceof Command.OfSite(SiteCommand.ReplayCheckpoint(var checkpoint))
+            && submit.command()
+                instanceof Command.OfSite(SiteCommand.ReplayCheckpoint(var checkpoint))
         ? own.inheriting(checkpoint.doubts(), null, entry.time())
         : own;
   }
@@ -265,7 +268,9 @@ final class Replays {
     setCounters(draft, checkpoint.counters());
     boolean isLevel = head.isAt(upstream.position());
     draft.site =
-        draft.site.with(upstream.knowing(head.delta(), isLevel ? head.stampedAt() : upstream.position().stampedAt()));
+        draft.site.with(
+            upstream.knowing(
+                head.delta(), isLevel ? head.stampedAt() : upstream.position().stampedAt()));
     if (isLevel) {
       draft.consumers = TreePMap.empty(); // The upstream cluster has decided whom floors may pass.
       checkpoint.floors().forEach((id, floor) -> raiseFloor(draft, id, floor));

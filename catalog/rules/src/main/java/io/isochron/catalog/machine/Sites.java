@@ -1,7 +1,5 @@
 package io.isochron.catalog.machine;
 
-import java.util.Collections;
-import java.util.List;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.ConsumerChange;
 import io.isochron.catalog.SiteCommand;
@@ -17,6 +15,8 @@ import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.SqlState;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.List;
 import java.util.UUID;
 
 /** Whether a cluster takes writes or follows another, and the steps from one to the other. */
@@ -48,7 +48,8 @@ public final class Sites {
   }
 
   private static void follow(Draft draft, StreamPosition from, byte[] link) {
-    Site.Upstream upstream = new Site.Upstream(from, from.delta(), from.stampedAt(), link, null, false);
+    Site.Upstream upstream =
+        new Site.Upstream(from, from.delta(), from.stampedAt(), link, null, false);
     draft.site = new Site(upstream, null, null, draft.index);
   }
 
@@ -151,7 +152,8 @@ public final class Sites {
         new Site(
             null,
             new Site.Fence(successor, StreamPosition.of(draft.state())),
-            draft.site.promotion(), draft.index);
+            draft.site.promotion(),
+            draft.index);
     record(
         draft,
         "fence",
@@ -173,7 +175,10 @@ public final class Sites {
     endWrites(draft);
     draft.site =
         new Site(
-            null, null, new Site.Promotion(upstream.position(), StreamPosition.of(draft.before)), draft.index);
+            null,
+            null,
+            new Site.Promotion(upstream.position(), StreamPosition.of(draft.before)),
+            draft.index);
     draft.lineage = draft.lineage.runningAt(draft.stamp);
     long last = draft.before.lastDelta();
     String taken =
@@ -201,11 +206,11 @@ public final class Sites {
     if (next <= Math.max(upstream.latestDelta(), draft.nextDelta())) {
       throw SqlState.ROLLED_BACK.error("the primary's numbers have jumped meanwhile; try again");
     }
-    Instant known = Collections.max(List.of(upstream.completeUntil(), upstream.position().stampedAt()));
+    Instant known =
+        Collections.max(List.of(upstream.completeUntil(), upstream.position().stampedAt()));
     Lineage lineage = draft.lineage;
     draft.skipTo(next, last, DeltaRecord.PROMOTE);
-    draft.lineage =
-        lineage.plus(new DeltaGaps.Gap(last, last, next, known, draft.stamp));
+    draft.lineage = lineage.plus(new DeltaGaps.Gap(last, last, next, known, draft.stamp));
     Counters.skipLost(draft, ChronoUnit.MICROS.between(upstream.completeUntil(), draft.stamp));
   }
 

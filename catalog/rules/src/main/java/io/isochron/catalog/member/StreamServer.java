@@ -70,7 +70,12 @@ final class StreamServer {
     if (batches.isEmpty()) {
       nodes.values().removeIf(node -> !node.role().equals(Node.CATALOG));
     }
-    return new Page(batches, StreamRecord.Checkpoint.of(state), state.lineage().era(), state.formatVersion(), nodes);
+    return new Page(
+        batches,
+        StreamRecord.Checkpoint.of(state),
+        state.lineage().era(),
+        state.formatVersion(),
+        nodes);
   }
 
   /** Refuses a place that this cluster's history does not lead through. */

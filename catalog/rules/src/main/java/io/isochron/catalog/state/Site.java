@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * @param roleSince the index of the entry that gave it its role, or 0
  */
 public record Site(
-    @Nullable Upstream upstream, @Nullable Fence fence, @Nullable Promotion promotion, long roleSince) {
+    @Nullable Upstream upstream,
+    @Nullable Fence fence,
+    @Nullable Promotion promotion,
+    long roleSince) {
   /** That of a cluster that has always taken writes. */
   public static final Site PRIMARY = new Site(null, null, null, 0);
 

@@ -42,7 +42,8 @@ public final class StreamMethods {
   public record Page(
       List<Planned> batches,
       StreamRecord.Checkpoint checkpoint,
-      long era, int version,
+      long era,
+      int version,
       Map<String, Node> nodes) {}
 
   public record Planned(StreamRecord.Begin begin, List<ShardSource> shards) {}

@@ -1,7 +1,7 @@
 package io.isochron.catalog.stream;
 
-import io.isochron.catalog.state.ClockDoubts;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.ClockDoubts;
 import io.isochron.catalog.state.NamedConsumer;
 import io.isochron.catalog.state.Sequences;
 import io.isochron.catalog.state.StreamPosition;
@@ -59,7 +59,8 @@ public sealed interface StreamRecord {
       StreamPosition head,
       Map<Integer, Sequences.Counter> counters,
       Map<Integer, Long> floors,
-      List<NamedConsumer> consumers, List<ClockDoubts.Span> doubts)
+      List<NamedConsumer> consumers,
+      List<ClockDoubts.Span> doubts)
       implements StreamRecord {
     public static Checkpoint of(CatalogState state) {
       Map<Integer, Long> floors = new TreeMap<>();
@@ -72,14 +73,19 @@ public sealed interface StreamRecord {
           StreamPosition.of(state),
           state.sequences().counters(),
           floors,
-          state.consumers().values().stream().filter(it -> !it.isOfCluster()).toList(), state.clocks().allSpans());
+          state.consumers().values().stream().filter(it -> !it.isOfCluster()).toList(),
+          state.clocks().allSpans());
     }
 
     /** Without what a state has already. */
     public Checkpoint newTo(CatalogState state) {
       Checkpoint known = of(state);
       return new Checkpoint(
-          head, without(counters, known.counters), without(floors, known.floors), consumers, doubts);
+          head,
+          without(counters, known.counters),
+          without(floors, known.floors),
+          consumers,
+          doubts);
     }
 
     private static <V> Map<Integer, V> without(Map<Integer, V> all, Map<Integer, V> known) {

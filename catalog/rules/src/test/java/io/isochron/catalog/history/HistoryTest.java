@@ -1,6 +1,5 @@
 package io.isochron.catalog.history;
 
-import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -73,13 +73,17 @@ class HistoryTest {
   @Test
   void definitionsOfAnySizeAreFoundByTheirEventsAndFetchedWithTheirFiles() {
     Function<EventRecord, byte[]> of =
-        event -> ("e" + event.number()).repeat((int) (event.number() % 4 * event.number() * 40)).getBytes(UTF_8);
+        event ->
+            ("e" + event.number())
+                .repeat((int) (event.number() % 4 * event.number() * 40))
+                .getBytes(UTF_8);
     EVENTS.forEach(event -> history.addDefinitions(event, of.apply(event)));
     History.Image image = history.spill();
     History fetched = new History(new SimDisk(2).mount(), SEGMENT);
     fetched.restore(image, history::contents);
     assertThat(image.definitionSegments()).isPositive();
-    EVENTS.forEach(event -> assertThat(fetched.definitionsOf(event.number())).isEqualTo(of.apply(event)));
+    EVENTS.forEach(
+        event -> assertThat(fetched.definitionsOf(event.number())).isEqualTo(of.apply(event)));
   }
 
   @Test

@@ -1,18 +1,28 @@
 package io.isochron.catalog.member;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.isochron.catalog.Accepted;
 import io.isochron.catalog.Command;
 import io.isochron.catalog.SiteCommand;
+import io.isochron.catalog.SiteCommand.Promote;
+import io.isochron.catalog.machine.Entry;
 import io.isochron.catalog.machine.Machine;
+import io.isochron.catalog.machine.Outcome;
+import io.isochron.catalog.machine.Request;
 import io.isochron.catalog.machine.RestoredState;
 import io.isochron.catalog.machine.Sites;
 import io.isochron.catalog.state.CatalogState;
+import io.isochron.catalog.state.Change;
 import io.isochron.catalog.state.ClockDoubts;
 import io.isochron.catalog.state.DeltaRecord;
 import io.isochron.catalog.state.Node;
 import io.isochron.catalog.state.StreamPosition;
 import io.isochron.catalog.state.Table;
 import io.isochron.catalog.state.User;
+import io.isochron.catalog.stream.Commit;
 import io.isochron.catalog.stream.StreamMethods;
 import io.isochron.core.bytes.Bytes;
 import io.isochron.core.error.IsochronException;
@@ -36,15 +46,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.isochron.catalog.state.Change;
-import io.isochron.catalog.stream.Commit;
-import io.isochron.catalog.machine.Entry;
-import io.isochron.catalog.machine.Request;
-import io.isochron.catalog.machine.Outcome;
-import io.isochron.catalog.SiteCommand.Promote;
 
 /** Two catalogs, one of which replays the stream of the other. */
 class ReplicationTest {
@@ -53,10 +54,12 @@ class ReplicationTest {
   private static final long FAR = 1L << 51;
 
   private final SimWorld world = new SimWorld(0);
-  private final Cluster primary = new Cluster(Instant.parse("2027-01-05T12:00:00Z"), "row", "column");
+  private final Cluster primary =
+      new Cluster(Instant.parse("2027-01-05T12:00:00Z"), "row", "column");
 
   /** Its clock is an hour behind. */
-  private final Cluster standby = new Cluster(Instant.parse("2027-01-05T11:00:00Z"), "memory", "analytic");
+  private final Cluster standby =
+      new Cluster(Instant.parse("2027-01-05T11:00:00Z"), "memory", "analytic");
 
   private final class Cluster {
     final Replica replica;
@@ -70,7 +73,8 @@ class ReplicationTest {
       SimProcess process = world.newProcess(engines[0]);
       replica = new Replica(new SimDisk(0).mount(), process, 64);
       server = new StreamServer(replica.feed(), replica.history(), process);
-      nodes = Stream.of("gateway", engines[0], engines[1]).map(it -> Node.of(it, it, it, it)).toList();
+      nodes =
+          Stream.of("gateway", engines[0], engines[1]).map(it -> Node.of(it, it, it, it)).toList();
     }
 
     void start() {
@@ -102,7 +106,8 @@ class ReplicationTest {
     }
 
     Outcome attempt(Command command) {
-      return log(new Request.Submit(state().nodes().get("gateway").currentBoot(), index, 0, command));
+      return log(
+          new Request.Submit(state().nodes().get("gateway").currentBoot(), index, 0, command));
     }
 
     Accepted submit(SiteCommand command) {
@@ -119,23 +124,32 @@ class ReplicationTest {
     }
 
     Outcome write(int table, int shard) {
-      Command.Open open = new Command.Open(User.ADMIN, new Command.Claim(List.of(table), null, "at " + index, false));
+      Command.Open open =
+          new Command.Open(
+              User.ADMIN, new Command.Claim(List.of(table), null, "at " + index, false));
       Command.Rows rows = new Command.Rows(table, shard, 1, Long.toString(index).getBytes(UTF_8));
-      return attempt(new Command.WriteRows(new Command.OpenLate(open, state().lastDelta()), List.of(rows), null));
+      return attempt(
+          new Command.WriteRows(
+              new Command.OpenLate(open, state().lastDelta()), List.of(rows), null));
     }
 
     void recover(long next) {
-      log(new Request.Recover(List.of(), List.of(), List.of(), state().lastDelta(), next)).accepted();
+      log(new Request.Recover(List.of(), List.of(), List.of(), state().lastDelta(), next))
+          .accepted();
       start();
     }
 
     /** Replays one page, and returns whether it had anything. */
     boolean replay(Cluster source, int mostDeltas) {
-      var page = source.server.page(source.state(), new StreamMethods.Next(position(), mostDeltas, false));
+      var page =
+          source.server.page(source.state(), new StreamMethods.Next(position(), mostDeltas, false));
       for (StreamMethods.Planned batch : page.batches()) {
         List<SiteCommand.Carried> commits =
-            batch.begin().commits().stream().map(it -> new SiteCommand.Carried(it, rowsOf(it, batch))).toList();
-        SiteCommand replay = new SiteCommand.Replay(batch.begin().from(), commits, batch.begin().purged());
+            batch.begin().commits().stream()
+                .map(it -> new SiteCommand.Carried(it, rowsOf(it, batch)))
+                .toList();
+        SiteCommand replay =
+            new SiteCommand.Replay(batch.begin().from(), commits, batch.begin().purged());
         submit(replay);
         assertRefused(SqlState.ROLLED_BACK, () -> submit(replay));
       }
@@ -165,7 +179,8 @@ class ReplicationTest {
 
   private static void assertRefused(SqlState state, Runnable action) {
     assertThatThrownBy(action::run)
-        .isInstanceOfSatisfying(IsochronException.class, e -> assertThat(e.state()).isEqualTo(state));
+        .isInstanceOfSatisfying(
+            IsochronException.class, e -> assertThat(e.state()).isEqualTo(state));
   }
 
   @BeforeEach
@@ -175,7 +190,12 @@ class ReplicationTest {
     primary.create("first").accepted();
     CatalogState snapshot = primary.state();
     CatalogState restored =
-        RestoredState.of(snapshot, new UUID(2, 2), standby.nodes, id -> snapshot.tables().get(id).history(), _ -> true);
+        RestoredState.of(
+            snapshot,
+            new UUID(2, 2),
+            standby.nodes,
+            id -> snapshot.tables().get(id).history(),
+            _ -> true);
     standby.become(
         new Replica.Image(
             new Machine.Image(Sites.following(restored, StreamPosition.of(snapshot)), Map.of()),
@@ -197,7 +217,9 @@ class ReplicationTest {
       long delta = primary.state().lastDelta();
       switch (random.nextInt(14)) {
         case 0 -> primary.create(name);
-        case 1 -> primary.define(new Command.DropTable(table, random.nextBoolean(), true, User.ADMIN, null));
+        case 1 ->
+            primary.define(
+                new Command.DropTable(table, random.nextBoolean(), true, User.ADMIN, null));
         case 2 -> primary.define(new Command.CreateTag(name, delta, List.of(table), User.ADMIN));
         case 3 -> primary.define(new Command.DropTag(name));
         case 4 -> primary.define(new Command.CreateUser(name + step, false, null));
@@ -214,16 +236,22 @@ class ReplicationTest {
       }
     }
     standby.catchUp(primary);
-    assertThat(described(standby.state())).zipSatisfy(described(primary.state()), (copy, own) -> assertThat(copy).isEqualTo(own));
+    assertThat(described(standby.state()))
+        .zipSatisfy(described(primary.state()), (copy, own) -> assertThat(copy).isEqualTo(own));
     assertThat(standby.state().stages().values().stream().mapToInt(it -> it).sum())
         .isEqualTo(primary.state().stages().values().stream().mapToInt(it -> it).sum());
     assertThat(standby.state().stampedAt()).isAfterOrEqualTo(primary.state().stampedAt());
   }
 
   private static List<Object> described(CatalogState state) {
-    List<Object> all = new ArrayList<>(List.of(state.tags(), state.access(), state.backlog().bytes()));
+    List<Object> all =
+        new ArrayList<>(List.of(state.tags(), state.access(), state.backlog().bytes()));
     for (Table table : state.tables().values()) {
-      all.add(table.withHistory(table.history().inEpoch(0)).withCopies(List.of()).withShards(List.of()));
+      all.add(
+          table
+              .withHistory(table.history().inEpoch(0))
+              .withCopies(List.of())
+              .withShards(List.of()));
       table.shards().stream()
           .flatMap(shard -> shard.pending().stream())
           .forEach(it -> all.add(List.of(it.delta(), it.previous(), new String(it.rows(), UTF_8))));
@@ -244,7 +272,8 @@ class ReplicationTest {
   @ValueSource(booleans = {true, false})
   void aRecoveryThatLostWhatTheStandbyHasEndsTheStream(boolean isDelta) {
     Replica.Image kept = primary.replica.snapshot();
-    (isDelta ? primary.write(1, 0) : primary.define(new Command.CreateUser("ann", false, null))).accepted();
+    (isDelta ? primary.write(1, 0) : primary.define(new Command.CreateUser("ann", false, null)))
+        .accepted();
     standby.catchUp(primary);
     primary.become(kept);
     primary.recover(FAR);
@@ -266,11 +295,19 @@ class ReplicationTest {
   /** Returns the fence and the promotion. */
   private static List<SiteCommand> switchOver(Cluster from, Cluster to) {
     long open =
-        from.attempt(new Command.Open(User.ADMIN, new Command.Claim(List.of(1), null, null, false))).accepted().index();
-    SiteCommand fence = new SiteCommand.InRole(from.state().site().roleSince(), new SiteCommand.Fence(to.state().clusterId()));
-    SiteCommand promote = new SiteCommand.InRole(to.state().site().roleSince(), new Promote(Promote.Kind.SWITCHOVER, FAR));
+        from.attempt(new Command.Open(User.ADMIN, new Command.Claim(List.of(1), null, null, false)))
+            .accepted()
+            .index();
+    SiteCommand fence =
+        new SiteCommand.InRole(
+            from.state().site().roleSince(), new SiteCommand.Fence(to.state().clusterId()));
+    SiteCommand promote =
+        new SiteCommand.InRole(
+            to.state().site().roleSince(), new Promote(Promote.Kind.SWITCHOVER, FAR));
     from.submit(fence);
-    assertRefused(SqlState.READ_ONLY, () -> from.attempt(new Command.CommitRows(open, List.of(), null)).accepted());
+    assertRefused(
+        SqlState.READ_ONLY,
+        () -> from.attempt(new Command.CommitRows(open, List.of(), null)).accepted());
     to.catchUp(from);
     to.submit(promote);
     to.write(1, 0).accepted();
@@ -296,13 +333,15 @@ class ReplicationTest {
     standby.become(kept);
     standby.recover(FAR);
     standby.catchUp(primary);
-    assertThat(standby.submit(new Promote(Promote.Kind.SWITCHOVER, FAR + 7)).delta()).isEqualTo(FAR + 7);
+    assertThat(standby.submit(new Promote(Promote.Kind.SWITCHOVER, FAR + 7)).delta())
+        .isEqualTo(FAR + 7);
   }
 
   @Test
   void aStandbyDoubtsTheStampsThatItsPrimaryDoubts() {
     Instant now = primary.clock;
-    primary.log(new Request.InheritDoubts(null, List.of(new ClockDoubts.Span(now, now.plusSeconds(9)))));
+    primary.log(
+        new Request.InheritDoubts(null, List.of(new ClockDoubts.Span(now, now.plusSeconds(9)))));
     standby.catchUp(primary);
     assertThat(standby.state().clocks().mayMisorder(now, now.plusSeconds(1))).isTrue();
   }

@@ -207,7 +207,8 @@ final class SessionCalls {
       return snapshot.committed();
     } else if (awaitDeltaAfter(delta - 1, settings) < delta) {
       throw SqlState.UNAVAILABLE.error(
-          "delta %d has not reached this standby within max_wait; see sys.replication".formatted(delta));
+          "delta %d has not reached this standby within max_wait; see sys.replication"
+              .formatted(delta));
     }
     return session.cluster().catalog().state();
   }

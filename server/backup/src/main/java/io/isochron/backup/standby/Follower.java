@@ -183,7 +183,8 @@ public final class Follower {
       latestDelta = head.delta();
       if (page.version() > catalog.state().formatVersion()) {
         throw SqlState.NOT_SUPPORTED.error(
-            "the primary is at version %d; upgrade this standby, and it goes on".formatted(page.version()));
+            "the primary is at version %d; upgrade this standby, and it goes on"
+                .formatted(page.version()));
       }
       var _ = reader.read(page, upstream.position(), replayer, ROWS_PATIENCE);
       if (head.stampedAt().isAfter(checkpointed) && checkpointDue.hasPassed()) {

@@ -150,7 +150,9 @@ public final class Promotion {
       if (losesNothing()) {
         awaitStandby(end);
       }
-      tellPrimary(new Command.ChangeConsumer(link.consumer(), User.ADMIN, new ConsumerChange.Drop()), Duration.ofSeconds(1));
+      tellPrimary(
+          new Command.ChangeConsumer(link.consumer(), User.ADMIN, new ConsumerChange.Drop()),
+          Duration.ofSeconds(1));
     }
     Scheduler scheduler = standby.scheduler();
     // A jump by the clock alone could land among the numbers of a primary that has lately jumped
@@ -164,7 +166,8 @@ public final class Promotion {
     Promote promote =
         new Promote(losesNothing() ? Promote.Kind.SWITCHOVER : Promote.Kind.FAILOVER, next);
     try {
-      standby.ask(OperatorMethods.SUBMIT, new Command.OfSite(new SiteCommand.InRole(roleSince, promote)));
+      standby.ask(
+          OperatorMethods.SUBMIT, new Command.OfSite(new SiteCommand.InRole(roleSince, promote)));
     } catch (IsochronException e) {
       // A request whose answer was lost is sent again, and then finds no standby.
       if (!standby.ask(OperatorMethods.SITE, Done.DONE).site().takesWrites()) {
@@ -176,7 +179,9 @@ public final class Promotion {
 
   /** Every member is asked, so all but one are refused. Only the state says whether it worked. */
   private StreamPosition fence() {
-    SiteCommand command = new SiteCommand.InRole(requireNonNull(primary).site().roleSince(), new SiteCommand.Fence(id));
+    SiteCommand command =
+        new SiteCommand.InRole(
+            requireNonNull(primary).site().roleSince(), new SiteCommand.Fence(id));
     tellPrimary(new Command.OfSite(command), REACH);
     Site.Fence fence;
     try {

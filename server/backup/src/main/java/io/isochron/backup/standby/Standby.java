@@ -104,7 +104,10 @@ public final class Standby {
           : Outcome.DIVERGED;
     }
     if (found.site().takesWrites()) {
-      submit(cluster, new SiteCommand.InRole(found.site().roleSince(), new SiteCommand.Fence(source.head().cluster())));
+      submit(
+          cluster,
+          new SiteCommand.InRole(
+              found.site().roleSince(), new SiteCommand.Fence(source.head().cluster())));
     }
     SiteReport fenced = cluster.ask(OperatorMethods.SITE, Done.DONE);
     if (!promotion.hasAllOf(fenced.site(), fenced.head().delta())) {

@@ -36,6 +36,9 @@ public final class DeltaReader {
   /** The rows of a batch of several deltas are held whole, here and wherever it is applied. */
   private static final long BATCH_BYTES = 32 << 20;
 
+  private static final long LEAST_WINDOW = 3 << 20;
+  private static final long MOST_WINDOW = 48 << 20;
+
   private final LongFunction<Network> networks;
   private final Scheduler scheduler;
 
@@ -43,6 +46,9 @@ public final class DeltaReader {
   private final List<String> members;
 
   private int mostDeltas = CatalogMethods.MOST_DELTAS;
+
+  /** The bytes of rows on their way. Too many for a slow link would make every request late. */
+  private long window = MOST_WINDOW;
 
   /** Grows while no member answers in time, in case the link is only slow. */
   private Duration answer = ANSWER;
@@ -154,7 +160,22 @@ public final class DeltaReader {
   public StreamPosition read(
       Page page, StreamPosition from, Consumer<StreamRecord> sink, Duration patience) {
     RowFetcher fetcher =
-        new RowFetcher(networks.apply(page.era()), scheduler, page.nodes(), patience);
+        new RowFetcher(networks.apply(page.era()), scheduler, page.nodes(), patience, window);
+    try {
+      return read(page, from, sink, fetcher);
+    } finally {
+      if (!page.batches().isEmpty()) {
+        window =
+            Math.clamp(
+                fetcher.metSilence() ? window / 4 : window + window / 16,
+                LEAST_WINDOW,
+                MOST_WINDOW);
+      }
+    }
+  }
+
+  private StreamPosition read(
+      Page page, StreamPosition from, Consumer<StreamRecord> sink, RowFetcher fetcher) {
     StreamPosition at = from;
     for (Planned batch : page.batches()) {
       int commits = batch.begin().commits().size();

@@ -51,7 +51,9 @@ final class RowFetcher {
   private static final Logger LOG = LoggerFactory.getLogger(RowFetcher.class);
 
   private static final int SHARDS_AT_ONCE = 64;
-  private static final long BYTES_AT_ONCE = 48 << 20;
+
+  /** Across sites a round trip costs as much as megabytes, so most stages come in one. */
+  private static final int FETCH_BYTES = 8 << 20;
 
   /** A stage is held until it is known to be whole, since it may be released at any moment. */
   private static final long LARGEST_STAGE = 24 << 20;
@@ -62,22 +64,34 @@ final class RowFetcher {
   /** Each stage takes a round trip, and one read from the engines does for any number. */
   private static final int MOST_STAGES = 4;
 
-  private static final Duration STAGE_ANSWER = Duration.ofSeconds(5);
+  private static final Duration STAGE_ANSWER = Duration.ofSeconds(8);
   private static final Duration SCAN_ANSWER = Duration.ofSeconds(25);
 
   private final Network network;
   private final Scheduler scheduler;
   private final Map<String, Node> nodes;
   private final Duration patience;
-  private final Turns room = new Turns(BYTES_AT_ONCE);
+  private final Turns room;
   private final ReentrantLock delivering = new ReentrantLock();
   private final Set<String> silent = ConcurrentHashMap.newKeySet();
 
-  RowFetcher(Network network, Scheduler scheduler, Map<String, Node> nodes, Duration patience) {
+  /** It has about {@code windowBytes} on their way at once. */
+  RowFetcher(
+      Network network,
+      Scheduler scheduler,
+      Map<String, Node> nodes,
+      Duration patience,
+      long windowBytes) {
+    room = new Turns(windowBytes);
     this.network = network;
     this.scheduler = scheduler;
     this.nodes = nodes;
     this.patience = patience;
+  }
+
+  /** Whether any request has gone unanswered. */
+  boolean metSilence() {
+    return !silent.isEmpty();
   }
 
   /** Calls the sink from one thread at a time, and with each shard's rows in order. */
@@ -168,7 +182,8 @@ final class RowFetcher {
             seemsUp(node) && had < chunks.size() && chunks.size() < wanted.chunks(); ) {
           had = chunks.size();
           var fetch =
-              new StageCalls.Fetch(change.write(), id, wanted, new TreeSet<>(chunks.keySet()));
+              new StageCalls.Fetch(
+                  change.write(), id, wanted, new TreeSet<>(chunks.keySet()), FETCH_BYTES);
           call(node, StageCalls.FETCH, fetch, STAGE_ANSWER)
               .chunks()
               .forEach(it -> chunks.put(it.place(), it));

@@ -210,7 +210,7 @@ public final class StageServer {
       ShardStage shard = stage.shard(request.shard());
       long bytes = 0;
       for (ShardStage.Entry entry : shard.entries()) {
-        boolean fits = chunks.isEmpty() || bytes + entry.manifest.bytes() <= StageCalls.FETCH_BYTES;
+        boolean fits = chunks.isEmpty() || bytes + entry.manifest.bytes() <= request.mostBytes();
         if (fits
             && !request.held().contains(entry.place)
             && !request.wanted().discards(entry.place.stream())) {
