@@ -239,7 +239,7 @@ abstract class AnswerContract {
         trial -> {
           Workload other = new Workload(trial.random.nextLong());
           Workload.Delta delta = other.addRandom(100);
-          List<CopyId> others = List.of(new CopyId(7, 30), new CopyId(77, 3));
+          List<CopyId> others = List.of(new CopyId(7, 30), new CopyId(77, 3), new CopyId(7, 1023));
           for (CopyId id : others) {
             try (Copy copy = trial.engine().open(id)) {
               copy.apply(delta.number(), delta.schema(), BatchCursor.of(delta.batches()));
@@ -248,7 +248,7 @@ abstract class AnswerContract {
           }
           trial.apply(100);
           trial.checkpoint();
-          assertThat(trial.engine().stored()).hasSize(3).contains(Trial.ID).containsAll(others);
+          assertThat(trial.engine().stored()).hasSize(4).contains(Trial.ID).containsAll(others);
           trial.engine().drop(Trial.ID);
           trial.crash(SimDisk.Crash.POWER_LOSS);
           assertThat(trial.engine().stored()).containsExactlyInAnyOrderElementsOf(others);
