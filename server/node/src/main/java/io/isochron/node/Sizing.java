@@ -1,5 +1,6 @@
 package io.isochron.node;
 
+import io.isochron.rpc.Address;
 import com.sun.management.OperatingSystemMXBean;
 import io.isochron.catalog.state.Node;
 import io.isochron.config.ClusterConfig;
@@ -20,6 +21,7 @@ import java.util.List;
  *     own to spare, and only its fewer threads leave time for lookups.
  * @param writeCores its share of the cores while the nodes of its kind all work on one write
  * @param neighbours the nodes on its machine, itself included
+ * @param isHeapFixed whether it takes its whole heap as it starts, as no local cluster does
  */
 public record Sizing(
     long heapBytes,
@@ -29,7 +31,8 @@ public record Sizing(
     int bulkCores,
     int sparedCores,
     int writeCores,
-    int neighbours) {
+    int neighbours,
+ boolean isHeapFixed) {
   private static final long MIB = 1 << 20;
   private static final long LEAST_HEAP_BYTES = 192 * MIB;
 
@@ -124,7 +127,8 @@ public record Sizing(
         bulkCores,
         hasTimeLimit ? 0 : cores - bulkCores,
         writeCores,
-        here.size());
+        here.size(),
+!Address.isLoopback(node.rpc().address().toString()) && (answersFirst(node) || servesLookups(node)));
   }
 
   /** The same for every node of a machine, unless they are set apart. */
@@ -209,6 +213,10 @@ public record Sizing(
       // LullCollector chooses better moments to collect before it is needed.
       options.add("-XX:-ZProactive");
     }
+    if (isHeapFixed) {
+      // A heap grows under one lock. Where a host supplies each new page, that stalls for seconds.
+      options.add("-Xms" + heapBytes / MIB + "m");
+    }
     if (neighbours >= CROWD) {
       options.add("-XX:ActiveProcessorCount=" + cores);
     }
@@ -223,8 +231,8 @@ public record Sizing(
 
     String extra = System.getenv().getOrDefault("ISOCHRON_JAVA_OPTS", "");
     if (extra.contains("-Xmx")) {
-      // The JVM would refuse to start if this were above that heap.
-      options.removeIf(option -> option.startsWith("-XX:SoftMaxHeapSize"));
+      // The JVM would refuse to start if these were above that heap.
+      options.removeIf(option -> option.startsWith("-XX:SoftMaxHeapSize") || option.startsWith("-Xms"));
     }
     Arrays.stream(extra.split("\\s+", -1))
         .filter(option -> !option.isEmpty())

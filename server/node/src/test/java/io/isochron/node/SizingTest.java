@@ -1,5 +1,6 @@
 package io.isochron.node;
 
+import io.isochron.config.NodeConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.config.ClusterConfig;
@@ -72,6 +73,19 @@ class SizingTest {
       writeThreads += node.toNode().isEngine() ? size.writeCores() : 0;
     }
     assertThat(writeThreads).isBetween(8, 10);
+  }
+
+  @Test
+  void onARealMachineTheHeapsThatReadsGoThroughNeverGrow() {
+    for (String role : List.of("catalog", "gateway", "memory", "row", "column")) {
+      ClusterConfig real = ClusterConfig.spread(List.of("db1", "db2", "db3"), 7000, Map.of());
+      Sizing size = Sizing.of(real, real.node(role + "-1"), 24 * GIB, 8, false);
+
+      assertThat(size.jvmOptions().contains("-Xms" + (size.heapBytes() >> 20) + "m"))
+          .as(role)
+          .isEqualTo(!role.equals("column"));
+      assertThat(Sizing.of(config, config.node(role + "-1"), 24 * GIB, 8, false).isHeapFixed()).isFalse();
+    }
   }
 
   @Test
