@@ -1,5 +1,6 @@
 package io.isochron.bench.fleet;
 
+import java.util.Objects;
 import io.isochron.cli.kestrel.Judge;
 import io.isochron.cli.kestrel.Readers;
 import io.isochron.cli.kestrel.Source;
@@ -58,12 +59,8 @@ final class Audience implements AutoCloseable {
   public void close() {
     readers.forEach(Readers::close);
     timings.report();
-    for (Readers each : readers) {
-      String failure = each.firstFailure();
-      if (failure != null) {
-        client.results().note("failure", "of", kind, "why", failure);
-      }
-    }
+    readers.stream().map(Readers::firstFailure).filter(Objects::nonNull).distinct()
+        .forEach(why -> client.results().note("failure", "of", kind, "why", why));
   }
 
   /** Reports how many answers were right, or throws if any was wrong or stale. */

@@ -1,5 +1,9 @@
 package io.isochron.bench.fleet;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.bench.Clock;
@@ -32,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SharedWrite {
   private static final Duration LOOK_INTERVAL = Duration.ofMillis(500);
+
+  /** Streams take pieces as they are ready, as the loader's do, so a slow gateway gets fewer. */
+  private static final int PIECE_LINES = 10_000;
 
   /** Successive writes, and the streams of each, go to successive gateways. */
   private static final AtomicInteger TURNS = new AtomicInteger();
@@ -170,7 +177,9 @@ final class SharedWrite {
       throws SQLException {
     tries++;
     bytes.set(0);
-    Streams streams = new Streams(write, connections, turn, owner);
+    Lines share = part.lines.part(client.index(), client.senders());
+    Queue<Lines> pieces = new ConcurrentLinkedQueue<>(share.split(Math.toIntExact(Math.ceilDiv(share.count(), PIECE_LINES))));
+    Streams streams = new Streams(write, pieces, connections, turn, owner);
     CompletableFuture<?> all =
         Jobs.start(() -> Jobs.runAll(client.streams(), nth -> () -> sendShare(streams, nth)));
     boolean sent = false;
@@ -189,18 +198,18 @@ final class SharedWrite {
   }
 
   /** What one client's streams of one write have in common. */
-  private record Streams(String write, Connections connections, int turn, @Nullable Owner owner) {}
+  private record Streams(String write, Queue<Lines> pieces, Connections connections, int turn, @Nullable Owner owner) {}
 
   private void sendShare(Streams streams, int nth) throws SQLException {
     int number = client.index() * client.streams() + nth;
-    Lines lines = part.lines.part(number, client.senders() * client.streams());
+    List<Lines> taken = new ArrayList<>();
     for (int attempt = 0; ; attempt++) {
       WireConnection connection =
           streams.connections.open(streams.turn + nth + attempt, Link.PATIENCE);
       try (connection) {
         connection.run(
             "SET write_part = %d; SET write = %s".formatted(number, Sql.literal(streams.write)));
-        bytes.addAndGet(copy(lines, connection));
+        bytes.addAndGet(copy(taken, streams.pieces, connection));
         return;
       } catch (SQLException e) {
         if (e instanceof ServerError refusal && refusal.constraint().equals("write_part")) {
@@ -218,8 +227,8 @@ final class SharedWrite {
     }
   }
 
-  /** Returns how many bytes it sent. */
-  private long copy(Lines lines, WireConnection connection) throws SQLException {
+  /** Sends the pieces that earlier tries took, and takes more while there are any. Returns the bytes. */
+  private long copy(List<Lines> taken, Queue<Lines> left, WireConnection connection) throws SQLException {
     Workload workload = part.workload;
     var _ =
         connection.beginCopy(
@@ -227,12 +236,20 @@ final class SharedWrite {
                 .formatted(workload.table(), workload.shape().copyColumns()));
     Csv text = new Csv();
     long sent = 0;
+    for (int nth = 0; nth < taken.size() || takeOne(left, taken); nth++) {
+Lines lines = taken.get(nth);
     for (long line = lines.from(); line < lines.to(); ) {
       line = workload.fill(part.version, line, lines.to(), text);
       connection.copy(ByteBuffer.wrap(text.bytes(), 0, text.length()));
       sent += text.length();
     }
+}
     connection.endCopy();
     return sent;
+  }
+
+  private static boolean takeOne(Queue<Lines> left, List<Lines> taken) {
+    Lines next = left.poll();
+    return next != null && taken.add(next);
   }
 }
