@@ -1,11 +1,11 @@
 package io.isochron.node;
 
-import io.isochron.rpc.Address;
 import com.sun.management.OperatingSystemMXBean;
 import io.isochron.catalog.state.Node;
 import io.isochron.config.ClusterConfig;
 import io.isochron.config.NodeConfig;
 import io.isochron.core.run.Cores;
+import io.isochron.rpc.Address;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,7 +32,7 @@ public record Sizing(
     int sparedCores,
     int writeCores,
     int neighbours,
- boolean isHeapFixed) {
+    boolean isHeapFixed) {
   private static final long MIB = 1 << 20;
   private static final long LEAST_HEAP_BYTES = 192 * MIB;
 
@@ -128,7 +128,8 @@ public record Sizing(
         hasTimeLimit ? 0 : cores - bulkCores,
         writeCores,
         here.size(),
-!Address.isLoopback(node.rpc().address().toString()) && (answersFirst(node) || servesLookups(node)));
+        !Address.isLoopback(node.rpc().address().toString())
+            && (answersFirst(node) || servesLookups(node)));
   }
 
   /** The same for every node of a machine, unless they are set apart. */
@@ -232,7 +233,8 @@ public record Sizing(
     String extra = System.getenv().getOrDefault("ISOCHRON_JAVA_OPTS", "");
     if (extra.contains("-Xmx")) {
       // The JVM would refuse to start if these were above that heap.
-      options.removeIf(option -> option.startsWith("-XX:SoftMaxHeapSize") || option.startsWith("-Xms"));
+      options.removeIf(
+          option -> option.startsWith("-XX:SoftMaxHeapSize") || option.startsWith("-Xms"));
     }
     Arrays.stream(extra.split("\\s+", -1))
         .filter(option -> !option.isEmpty())

@@ -1,6 +1,5 @@
 package io.isochron.node;
 
-import io.isochron.config.NodeConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isochron.config.ClusterConfig;
@@ -84,7 +83,8 @@ class SizingTest {
       assertThat(size.jvmOptions().contains("-Xms" + (size.heapBytes() >> 20) + "m"))
           .as(role)
           .isEqualTo(!role.equals("column"));
-      assertThat(Sizing.of(config, config.node(role + "-1"), 24 * GIB, 8, false).isHeapFixed()).isFalse();
+      assertThat(Sizing.of(config, config.node(role + "-1"), 24 * GIB, 8, false).isHeapFixed())
+          .isFalse();
     }
   }
 

@@ -64,7 +64,7 @@ import java.util.stream.Stream;
 /** A simulated cluster in which nothing goes wrong but what a test does to it, with one table. */
 final class Scene {
   static final Duration WAIT = Duration.ofSeconds(30);
-  private static final SupervisorSettings SUPERVISION =
+  static final SupervisorSettings SUPERVISION =
       new SupervisorSettings(
           new SupervisorSettings.Healing(
               Duration.ofMinutes(10), Duration.ofMinutes(10), 50_000_000),

@@ -35,7 +35,8 @@ class ManyShardsTest extends OnCluster {
 
     try (Client again = connectTo(0)) {
       again.run("SET max_wait = '2min'");
-      assertThat(again.rowsOfEveryEngine("SELECT count(DISTINCT sys_shard) || ' ' || sum(v) FROM t"))
+      assertThat(
+              again.rowsOfEveryEngine("SELECT count(DISTINCT sys_shard) || ' ' || sum(v) FROM t"))
           .containsExactly("1024 1250025000");
     }
   }

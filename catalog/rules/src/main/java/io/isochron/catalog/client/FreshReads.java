@@ -159,7 +159,12 @@ final class FreshReads {
               nodes, nodes.values().stream().filter(it -> it.role().equals(Node.GATEWAY)).count());
       gateways = known;
     }
-    return Math.max(0, known.count - UNPACED_GATEWAYS) * GAP_A_GATEWAY_NANOS;
+    return leastGapNanos(known.count);
+  }
+
+  /** The least time between one node's requests, so that so many together ask at a bounded rate. */
+  static long leastGapNanos(long askers) {
+    return Math.max(0, askers - UNPACED_GATEWAYS) * GAP_A_GATEWAY_NANOS;
   }
 
   /** Begins a check, unless it has begun. */

@@ -44,6 +44,8 @@ final class Poller {
 
   private volatile Relays relays;
   private volatile Deadline distrust;
+  private volatile Deadline nextInTurn;
+  private volatile Deadline nextOutOfTurn;
 
   Poller(
       Network network,
@@ -60,6 +62,8 @@ final class Poller {
     this.self = self;
     relays = Relays.of(follower.state().nodes(), self);
     distrust = scheduler.deadline(Duration.ZERO);
+    nextInTurn = distrust;
+    nextOutOfTurn = distrust;
   }
 
   void start() {
@@ -71,20 +75,29 @@ final class Poller {
   /** Asks the leader at once, unless this node always does. */
   void hurry() {
     if (!relays.gap().isZero() && hurries.getAndIncrement() == 0) {
-      pollOutOfTurn();
+      whenPassed(nextOutOfTurn, this::pollOutOfTurn);
+    }
+  }
+
+  private void whenPassed(Deadline time, Runnable poll) {
+    if (time.hasPassed()) {
+      poll.run();
+    } else {
+      scheduler.after(time.remaining(), poll);
     }
   }
 
   /** Its failure costs only time, since the usual polls go on. */
   private void pollOutOfTurn() {
     hurries.set(1);
+    nextOutOfTurn = scheduler.deadline(relays.pace());
     Futures.always(
         leader
             .call(CatalogMethods.FEED, follower.known(clusterId), POLL_TIMEOUT)
             .thenAccept(news -> follower.advance(news.events())),
         () -> {
           if (!hurries.compareAndSet(1, 0)) {
-            pollOutOfTurn();
+            whenPassed(nextOutOfTurn, this::pollOutOfTurn);
           }
         });
   }
@@ -96,7 +109,7 @@ final class Poller {
     relays = now;
     String parent = distrust.hasPassed() ? now.parent() : null;
     if (now.skipsGap(follower.state(), self)) {
-      pollLeader(0);
+      whenPassed(nextInTurn, () -> pollLeader(0));
     } else {
       scheduler.after(now.gap(), parent == null ? () -> pollLeader(0) : () -> pollParent(parent));
     }
@@ -116,6 +129,7 @@ final class Poller {
     if (follower.isStopped()) {
       return;
     }
+    nextInTurn = scheduler.deadline(relays.pace());
     Duration timeout =
         POLL_TIMEOUT.multipliedBy(1L << Math.clamp(failures - 2L, 0, MOST_DOUBLINGS));
     Futures.when(

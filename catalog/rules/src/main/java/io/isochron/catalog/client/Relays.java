@@ -15,17 +15,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parent the address to poll, or null for the leader
  * @param gap the pause after news, in which more may gather for one answer
+ * @param pace the least time between polls that do not keep to the gap
  */
-record Relays(Map<String, Node> nodes, @Nullable String parent, Duration gap) {
+record Relays(Map<String, Node> nodes, @Nullable String parent, Duration gap, Duration pace) {
   private static final int CHILDREN = 6;
   private static final Duration LEAST_GAP = Duration.ofMillis(5);
   private static final Duration GAP_A_NODE = Duration.ofMillis(1).dividedBy(10);
 
   /** A gateway's clients wait for every entry, so it polls the leader, and with no pause. */
   static Relays of(Map<String, Node> nodes, String self) {
+    Duration pace =
+        Duration.ofNanos(
+            FreshReads.leastGapNanos(
+                nodes.values().stream().filter(Node::servesPointReads).count()));
     Node own = nodes.get(self);
     if (own == null || own.role().equals(Node.GATEWAY)) {
-      return new Relays(nodes, null, Duration.ZERO);
+      return new Relays(nodes, null, Duration.ZERO, pace);
     }
     List<Node> engines =
         nodes.values().stream()
@@ -38,7 +43,8 @@ record Relays(Map<String, Node> nodes, @Nullable String parent, Duration gap) {
     return new Relays(
         nodes,
         place < CHILDREN ? null : engines.get(place / CHILDREN - 1).address(),
-        Collections.max(List.of(LEAST_GAP, GAP_A_NODE.multipliedBy(nodes.size()))));
+        Collections.max(List.of(LEAST_GAP, GAP_A_NODE.multipliedBy(nodes.size()))),
+        pace);
   }
 
   /** The commit of a large write follows other entries closely, and must not fall in the gap. */

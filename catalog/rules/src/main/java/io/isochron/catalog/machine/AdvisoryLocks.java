@@ -6,6 +6,7 @@ import io.isochron.catalog.state.Boot;
 import io.isochron.catalog.state.ClientSessions;
 import io.isochron.core.error.SqlState;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -25,11 +26,9 @@ final class AdvisoryLocks {
   static void number(Draft draft, String gateway) {
     Map<String, Integer> numbers = new TreeMap<>(draft.sessions.gatewayNumbers());
     numbers.keySet().retainAll(draft.nodes.keySet());
-    int free = 0;
-    while (numbers.containsValue(free)) {
-      free++;
-    }
-    numbers.putIfAbsent(gateway, free);
+    BitSet taken = new BitSet();
+    numbers.values().forEach(taken::set);
+    numbers.putIfAbsent(gateway, taken.nextClearBit(0));
     draft.sessions = new ClientSessions(numbers, draft.sessions.locks());
   }
 

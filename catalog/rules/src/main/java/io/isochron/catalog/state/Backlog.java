@@ -29,6 +29,10 @@ public record Backlog(Map<Integer, Long> bytes, Map<String, Long> heaps) {
    */
   private static final long MOST_BYTES = 200_000_000;
 
+  public Backlog {
+    heaps = Heaps.of(heaps);
+  }
+
   public static long weight(Change change) {
     return CHANGE_BYTES + (change.rows() == null ? 0 : change.rows().length);
   }
@@ -54,11 +58,11 @@ public record Backlog(Map<Integer, Long> bytes, Map<String, Long> heaps) {
   /** An engine node's heap counts half, since it indexes each change's stage too. */
   public Backlog withHeap(Node node, long heapBytes) {
     long counted = node.isEngine() ? heapBytes / 2 : heapBytes;
-    return new Backlog(bytes, TreePMap.from(heaps).plus(node.name(), counted));
+    return new Backlog(bytes, Heaps.of(heaps).with(node.name(), counted));
   }
 
   public Backlog without(String node) {
-    return new Backlog(bytes, TreePMap.from(heaps).minus(node));
+    return new Backlog(bytes, Heaps.of(heaps).without(node));
   }
 
   /** Whether a write to a table may commit. Nodes of format 1 told no heap, and refused none. */
@@ -86,8 +90,6 @@ public record Backlog(Map<Integer, Long> bytes, Map<String, Long> heaps) {
   }
 
   private long room() {
-    return heaps.isEmpty()
-        ? MOST_BYTES
-        : Math.min(MOST_BYTES, Collections.min(heaps.values()) / HEAP_PARTS);
+    return Math.min(MOST_BYTES, Heaps.of(heaps).least() / HEAP_PARTS);
   }
 }

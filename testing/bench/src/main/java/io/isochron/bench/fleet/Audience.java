@@ -1,11 +1,11 @@
 package io.isochron.bench.fleet;
 
-import java.util.Objects;
 import io.isochron.cli.kestrel.Judge;
 import io.isochron.cli.kestrel.Readers;
 import io.isochron.cli.kestrel.Source;
 import io.isochron.cli.kestrel.Workload;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** One client's point reads, of any number of tables. */
@@ -59,7 +59,10 @@ final class Audience implements AutoCloseable {
   public void close() {
     readers.forEach(Readers::close);
     timings.report();
-    readers.stream().map(Readers::firstFailure).filter(Objects::nonNull).distinct()
+    readers.stream()
+        .map(Readers::firstFailure)
+        .filter(Objects::nonNull)
+        .distinct()
         .forEach(why -> client.results().note("failure", "of", kind, "why", why));
   }
 

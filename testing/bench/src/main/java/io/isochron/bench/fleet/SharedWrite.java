@@ -1,9 +1,5 @@
 package io.isochron.bench.fleet;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.isochron.bench.Clock;
@@ -21,7 +17,11 @@ import io.isochron.loader.load.Owner;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -178,7 +178,9 @@ final class SharedWrite {
     tries++;
     bytes.set(0);
     Lines share = part.lines.part(client.index(), client.senders());
-    Queue<Lines> pieces = new ConcurrentLinkedQueue<>(share.split(Math.toIntExact(Math.ceilDiv(share.count(), PIECE_LINES))));
+    Queue<Lines> pieces =
+        new ConcurrentLinkedQueue<>(
+            share.split(Math.toIntExact(Math.ceilDiv(share.count(), PIECE_LINES))));
     Streams streams = new Streams(write, pieces, connections, turn, owner);
     CompletableFuture<?> all =
         Jobs.start(() -> Jobs.runAll(client.streams(), nth -> () -> sendShare(streams, nth)));
@@ -198,7 +200,12 @@ final class SharedWrite {
   }
 
   /** What one client's streams of one write have in common. */
-  private record Streams(String write, Queue<Lines> pieces, Connections connections, int turn, @Nullable Owner owner) {}
+  private record Streams(
+      String write,
+      Queue<Lines> pieces,
+      Connections connections,
+      int turn,
+      @Nullable Owner owner) {}
 
   private void sendShare(Streams streams, int nth) throws SQLException {
     int number = client.index() * client.streams() + nth;
@@ -227,8 +234,12 @@ final class SharedWrite {
     }
   }
 
-  /** Sends the pieces that earlier tries took, and takes more while there are any. Returns the bytes. */
-  private long copy(List<Lines> taken, Queue<Lines> left, WireConnection connection) throws SQLException {
+  /**
+   * Sends the pieces that earlier tries took, and takes more while there are any. Returns the
+   * bytes.
+   */
+  private long copy(List<Lines> taken, Queue<Lines> left, WireConnection connection)
+      throws SQLException {
     Workload workload = part.workload;
     var _ =
         connection.beginCopy(
@@ -237,13 +248,13 @@ final class SharedWrite {
     Csv text = new Csv();
     long sent = 0;
     for (int nth = 0; nth < taken.size() || takeOne(left, taken); nth++) {
-Lines lines = taken.get(nth);
-    for (long line = lines.from(); line < lines.to(); ) {
-      line = workload.fill(part.version, line, lines.to(), text);
-      connection.copy(ByteBuffer.wrap(text.bytes(), 0, text.length()));
-      sent += text.length();
+      Lines lines = taken.get(nth);
+      for (long line = lines.from(); line < lines.to(); ) {
+        line = workload.fill(part.version, line, lines.to(), text);
+        connection.copy(ByteBuffer.wrap(text.bytes(), 0, text.length()));
+        sent += text.length();
+      }
     }
-}
     connection.endCopy();
     return sent;
   }
