@@ -11,7 +11,6 @@ import io.isochron.catalog.state.Site;
 import io.isochron.catalog.state.Table;
 import io.isochron.core.run.Scheduler;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /** A catalog member's. The leader alone speaks for the cluster, so that each thing is said once. */
@@ -28,13 +27,15 @@ public record MemberVitals(Catalog catalog, Scheduler scheduler, BooleanSupplier
       checkNodes(state, checkup);
       checkWrites(state, checkup);
       checkColdHistory(state, checkup);
-      Optional.ofNullable(state.site().upstream()).ifPresent(it -> checkStandby(it, checkup));
+      checkStandby(state, checkup);
     }
   }
 
-  private void checkStandby(Site.Upstream upstream, Checkup checkup) {
-    checkup.put(Metric.STANDBY_LAG_SECONDS, upstream.lagSeconds(scheduler.now()));
-    String advice = upstream.advice();
+  private void checkStandby(CatalogState state, Checkup checkup) {
+    Site.Upstream upstream = state.site().upstream();
+    checkup.put(
+        Metric.STANDBY_LAG_SECONDS, upstream == null ? 0 : upstream.lagSeconds(scheduler.now()));
+    String advice = upstream == null ? null : upstream.advice();
     if (advice != null) {
       checkup.add(new Trouble("This standby is not following its primary", advice, false));
     }

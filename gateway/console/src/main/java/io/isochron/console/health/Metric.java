@@ -15,7 +15,8 @@ public enum Metric {
   OPEN_WRITES("", "Writes that have neither committed nor rolled back."),
   OLDEST_WRITE_SECONDS("", "How long the oldest open write has been open."),
   UNRELEASED_WRITES("", "Committed writes that some copy has yet to checkpoint."),
-  STANDBY_LAG_SECONDS("", "On a standby, how long ago it last had all that its primary had."),
+  STANDBY_LAG_SECONDS(
+      "", "On a standby, how long ago it last had all that its primary had; else 0."),
   COLD_BYTES("", "The size of all cold history."),
   DAMAGED_COLD_FILES("", "Files of cold history that are missing or fail their checksum."),
 
