@@ -15,6 +15,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Nodes of this build and of a {@link NextRelease} in one cluster, under load. */
 class RollingUpgradeTest extends OnCluster {
+  /** The nodes that are restarted together, as those of one machine would be. */
+  private static final List<List<String>> MACHINES =
+      List.of(
+          List.of("gateway-1", "catalog-1", "row-1"),
+          List.of("gateway-2", "catalog-2", "column-1"),
+          List.of("catalog-3", "memory-1", "analytic-1"));
+
   private NextRelease next;
   private SteadyTraffic traffic;
 
@@ -33,23 +40,22 @@ class RollingUpgradeTest extends OnCluster {
     first.run("CREATE TAG mark");
     List<String> nodes = cluster.config().names();
     try {
-      for (String node : nodes) {
-        restart(node, true);
-        if (node.equals("catalog-3")) {
-          // The leader has the new rule, and the engine nodes would stop if it used that.
-          assertThatTheTagStays();
-          assertThat(next.run(cluster.folder(), "cluster", "upgrade").failed())
-              .contains("analytic-1, column-1, memory-1, row-1;");
-        }
-      }
+      restart(MACHINES.get(0), true);
+      restart(MACHINES.get(1), true);
+      // Were the new rule used, the two builds would come to different states, and a node would
+      // stop.
+      assertThatTheTagStays();
+      assertThat(next.run(cluster.folder(), "cluster", "upgrade").failed())
+          .contains(": analytic-1, catalog-3, memory-1;");
+      restart(MACHINES.get(2), true);
       run("ALTER TABLE steady ARCHIVE HISTORY BEFORE DELTA " + traffic.lastDelta());
       traffic.awaitEverySize();
-      for (String node : nodes) {
-        restart(node, false);
+      for (List<String> machine : MACHINES) {
+        restart(machine, false);
       }
       assertThat(next.run(cluster.folder(), "cluster", "upgrade").failed()).contains(nodes);
-      for (String node : nodes.reversed()) {
-        restart(node, true);
+      for (List<String> machine : MACHINES.reversed()) {
+        restart(machine, true);
       }
       assertThatTheTagStays();
       assertThat(next.run(cluster.folder(), "cluster", "upgrade").succeeded())
@@ -88,21 +94,20 @@ class RollingUpgradeTest extends OnCluster {
   }
 
   /** Any node but a gateway is killed, so that the other build has to recover its logs. */
-  private void restart(String node, boolean upgraded) throws Exception {
-    boolean isGateway = node.startsWith("gateway");
-    if (isGateway) {
+  private void restart(List<String> machine, boolean upgraded) throws Exception {
+    assertThat(cluster.pids()).containsOnlyKeys(cluster.config().names());
+    boolean hasGateway = machine.getFirst().startsWith("gateway");
+    if (hasGateway) {
       traffic.gatewayChanges();
-      cluster.stop(node);
-    } else {
-      cluster.kill(node);
+      cluster.stop(machine.getFirst());
     }
+    machine.stream().skip(hasGateway ? 1 : 0).forEach(cluster::kill);
     if (upgraded) {
-      next.run(cluster.folder(), "cluster", "start", node).succeeded();
+      next.run(cluster.folder(), "cluster", "up").succeeded();
     } else {
-      cluster.start(node);
+      cluster.up();
     }
-    cluster.awaitServing(node);
-    if (isGateway) {
+    if (hasGateway) {
       traffic.gatewayChanges();
     }
     run("SET max_wait = '2min'", "SELECT await_applied(max(delta)) FROM sys.deltas");
