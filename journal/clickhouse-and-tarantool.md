@@ -53,8 +53,9 @@ and changed the view, whose definition locks the 64 tables that the next `ALTER`
 | Merged parts go after 1 s, not 10, and a busy node gathers changes for 2 s | About 1,000 outdated parts became 350. Ten seconds were too few to outlast a power loss anyway |
 | The views rest four times as long as they took | Their locks |
 | Two small applies at a time while repairs queue | Rebuilds waited behind 16 of them at each request |
+| One purge at a time, and one step a second while repairs queue | In thread dumps after an emptied server, 8.5 copies were dropping history beside the 7 being rebuilt |
 
-These were measured together, on a crowded machine. The server had 50,000 files after 330 s of the workload, where it had had 79,000 after 90 s, and no sample showed an `ALTER`.
+The first four were measured together, on a crowded machine. The server had 50,000 files after 330 s of the workload, where it had had 79,000 after 90 s, and no sample showed an `ALTER`.
 Half of its time is still the kernel's, making files: in 18.16 a part has at least 22.
 
 ## Tarantool

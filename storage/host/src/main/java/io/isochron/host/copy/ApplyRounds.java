@@ -1,5 +1,6 @@
 package io.isochron.host.copy;
 
+import io.isochron.core.run.Locks;
 import io.isochron.core.run.RetryingTask;
 import io.isochron.core.run.Scheduler;
 import java.time.Duration;
@@ -7,6 +8,8 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +27,14 @@ public final class ApplyRounds {
   /** An apply that waits costs no more for it, so it leaves a slow engine to the repairs. */
   private static final int MOST_AMID_REPAIRS = 2;
 
+  private static final Duration UPKEEP_PAUSE = Duration.ofSeconds(1);
+
   private final Scheduler scheduler;
   private final Duration longestRest;
   private final RetryingTask rounds;
   private final @Nullable Semaphore turns;
   private final int turnsAmidRepairs;
+  private final ReentrantLock upkeep = new ReentrantLock(true);
   private final AtomicLong spentNanos = new AtomicLong();
 
   // Guarded by this.
@@ -71,6 +77,25 @@ public final class ApplyRounds {
     } finally {
       turns.release(taken);
     }
+  }
+
+  /**
+   * Runs a step of upkeep. A slow engine gets one at a time, and hardly any amid repairs: dropping
+   * a copy's history costs it more than building that copy.
+   */
+  void upkeepInTurn(BooleanSupplier amidRepairs, Runnable step) {
+    if (turns == null) {
+      step.run();
+      return;
+    }
+    Locks.holding(
+        upkeep,
+        () -> {
+          if (amidRepairs.getAsBoolean()) {
+            scheduler.sleep(UPKEEP_PAUSE);
+          }
+          step.run();
+        });
   }
 
   void spent(long nanos) {

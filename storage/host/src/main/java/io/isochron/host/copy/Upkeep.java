@@ -138,7 +138,8 @@ final class Upkeep {
   private void mergeAll() {
     AtomicBoolean more = new AtomicBoolean(true);
     while (more.getAndSet(false)) {
-      context.pacer().merge(() -> withCopy(copy -> more.set(copy.maintain())));
+      Runnable step = () -> withCopy(copy -> more.set(copy.maintain()));
+      context.rounds().upkeepInTurn(context.sources()::hasQueue, () -> context.pacer().merge(step));
       if (more.get() && context.pacer().writes().areFlowing()) {
         soon();
       } else if (more.get()) {
