@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.isochron.catalog.state.Node;
+import io.isochron.config.ClusterConfig;
+import io.isochron.config.CopyPace;
 import io.isochron.config.NodeConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +24,14 @@ class OldCatalogFolderTest extends OnRecoveredCluster {
 
   private String survivor;
   private String config;
+
+  /**
+   * Healing a node that is slow to start deletes its copies, which rightly rules the folder out.
+   */
+  @Override
+  ClusterConfig configure(ClusterConfig usual, Path folder) {
+    return new ClusterConfig(usual.tls(), usual.cold(), new CopyPace(0, 0, 900, 0), usual.nodes());
+  }
 
   /** Too many rows for a commit to carry. */
   private void stage(long delta) throws SQLException {
