@@ -172,9 +172,10 @@ public record Roster(Operator operator) {
     String role = roleOfRemovable(name);
     try (var _ = abandonedAddition(name)) {
       if (Node.CATALOG.equals(role)) {
-        operator
-            .admin()
-            .removeMember(name, operator.scheduler().deadline(OperatorMethods.PATIENCE));
+        // As long as any other request waits: each running member may yet find a leader.
+        int running = Math.max(1, operator.admin().survey().size());
+        Duration forALeader = OperatorMethods.PATIENCE.multipliedBy(running);
+        operator.admin().removeMember(name, operator.scheduler().deadline(forALeader));
       } else if (role != null) {
         retire(name, operator.scheduler().deadline(patience));
       }
