@@ -1,5 +1,12 @@
 package io.isochron.endtoend;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.isochron.feeds.follow.KafkaOutlet;
+import io.isochron.feeds.KafkaTopic;
+import java.util.function.LongFunction;
+import io.isochron.feeds.follow.Outlet;
+import io.isochron.feeds.follow.Registration;
+import io.isochron.feeds.follow.Event;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -209,6 +216,30 @@ class FeedsTest extends OnCluster {
     run(ingest + " --once").succeeded();
     assertThat(first.number("SELECT count(*) FROM scans")).isEqualTo(12_000);
     assertThat(first.number("SELECT count(DISTINCT n) FROM scans")).isEqualTo(12_000);
+  }
+
+  /** The catalog's position is behind Kafka's if a follower dies between the two. */
+  @Test
+  void kafkaSaysWhereToGoOnAndTheEarlierFollowerCanNoLongerCommit() {
+    KafkaTopic topic = KafkaTopic.of(kafka.url() + "/fenced", null);
+    Registration consumer = new Registration("c", "first", 0, false);
+    LongFunction<List<Event>> end =
+        delta -> List.of(new Event("{\"delta\":%d,\"op\":\"end\",\"before\":null,\"after\":null}".formatted(delta).getBytes(UTF_8), null, 0));
+    try (Outlet earlier = new KafkaOutlet(topic, false);
+        Outlet later = new KafkaOutlet(topic, false)) {
+      earlier.open(consumer);
+      earlier.send(end.apply(5));
+      earlier.commit(5);
+      earlier.send(end.apply(6));
+
+      assertThat(later.open(consumer)).isEqualTo(5);
+      assertThatThrownBy(() -> earlier.commit(6)).hasMessageContaining(topic.toString());
+      later.send(end.apply(6));
+      later.send(end.apply(7));
+      later.commit(7);
+      assertThat(followed("fenced", 7)).isEmpty();
+      assertThatThrownBy(() -> later.open(new Registration("c", "second", 3, true))).hasMessageContaining("--after-delta");
+    }
   }
 
   @Test

@@ -97,7 +97,7 @@ final class DeltaWriter {
   private Outcome commit(WireConnection connection, Offsets next, List<List<Line>> runs)
       throws SQLException {
     connection.run(
-        "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '1min'; SET LOCAL label = %s; SET LOCAL fingerprint = %s; LOCK TABLE %s"
+        "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '1min'; SET LOCAL idle_in_transaction_session_timeout = '20s'; SET LOCAL label = %s; SET LOCAL fingerprint = %s; LOCK TABLE %s"
             .formatted(
                 Sql.literal(next.label()), Sql.literal(next.fingerprint()), table.sqlName()));
     if (!table.isCurrent(connection)) {
