@@ -77,6 +77,15 @@ class AccessTest extends OnCluster {
       reader SELECT * FROM t FOR SYSTEM_TIME ALL
       reader SELECT * FROM changes('t', 0, #)
       reader SELECT * FROM gone FOR SYSTEM_TIME AS OF DELTA #
+      reader SELECT sys_old_n FROM each_change('t', 0, #)
+      reader SELECT table_origin('t')
+      anyone SELECT await_delta_after(0)
+      reader CREATE CONSUMER c FOR TABLE t
+      reader PEEK CONSUMER c
+      reader ALTER CONSUMER c ADVANCE TO DELTA #
+      reader DROP CONSUMER c
+      keeper CREATE CONSUMER slow FOR TABLE t WITH (max_lag = '1 year')
+      keeper DROP CONSUMER slow
       reader TABLE v
       reader BEGIN; DECLARE c CURSOR FOR TABLE t; FETCH 1 FROM c; CLOSE c; COMMIT
       reader EXPLAIN TABLE t

@@ -1,16 +1,15 @@
 package io.isochron.endtoend;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.isochron.feeds.follow.KafkaOutlet;
-import io.isochron.feeds.KafkaTopic;
-import java.util.function.LongFunction;
-import io.isochron.feeds.follow.Outlet;
-import io.isochron.feeds.follow.Registration;
-import io.isochron.feeds.follow.Event;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isochron.client.Sql;
+import io.isochron.feeds.KafkaTopic;
+import io.isochron.feeds.follow.Event;
+import io.isochron.feeds.follow.KafkaOutlet;
+import io.isochron.feeds.follow.Outlet;
+import io.isochron.feeds.follow.Registration;
 import io.isochron.testkit.postgres.PostgresServer;
 import io.isochron.testkit.tools.DebeziumServer;
 import io.isochron.testkit.tools.KafkaServer;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Future;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -224,7 +224,14 @@ class FeedsTest extends OnCluster {
     KafkaTopic topic = KafkaTopic.of(kafka.url() + "/fenced", null);
     Registration consumer = new Registration("c", "first", 0, false);
     LongFunction<List<Event>> end =
-        delta -> List.of(new Event("{\"delta\":%d,\"op\":\"end\",\"before\":null,\"after\":null}".formatted(delta).getBytes(UTF_8), null, 0));
+        delta ->
+            List.of(
+                new Event(
+                    "{\"delta\":%d,\"op\":\"end\",\"before\":null,\"after\":null}"
+                        .formatted(delta)
+                        .getBytes(UTF_8),
+                    null,
+                    0));
     try (Outlet earlier = new KafkaOutlet(topic, false);
         Outlet later = new KafkaOutlet(topic, false)) {
       earlier.open(consumer);
@@ -238,7 +245,8 @@ class FeedsTest extends OnCluster {
       later.send(end.apply(7));
       later.commit(7);
       assertThat(followed("fenced", 7)).isEmpty();
-      assertThatThrownBy(() -> later.open(new Registration("c", "second", 3, true))).hasMessageContaining("--after-delta");
+      assertThatThrownBy(() -> later.open(new Registration("c", "second", 3, true)))
+          .hasMessageContaining("--after-delta");
     }
   }
 

@@ -62,7 +62,9 @@ public final class GatewayLink implements AutoCloseable {
         throw e;
       } catch (SQLException e) {
         close();
-        if (!ServerError.isPassing(e) && !ServerError.is(e, SqlState.UNAVAILABLE) && !ServerError.is(e, SqlState.IDLE_IN_TRANSACTION)) {
+        if (!ServerError.isPassing(e)
+            && !ServerError.is(e, SqlState.UNAVAILABLE)
+            && !ServerError.is(e, SqlState.IDLE_IN_TRANSACTION)) {
           throw e;
         }
         if (System.nanoTime() - warnAt >= 0) {
