@@ -117,10 +117,7 @@ public final class Cores {
     Linux.threadNames()
         .forEach(
             (thread, name) -> {
-              if (name.matches("C2 .*") && Integer.getInteger("jit", 0) > (answersFirst ? 1 : 0)) {
-Linux.setAffinity(thread, Boolean.getBoolean("jitall") ? all : bulk);
-Linux.setShare(thread, answersFirst ? 10 : 19, LONG_SLICE_NANOS);
-} else if (name.matches("ZWorker.*|ZDriver.*") && answersFirst && sparesMany()) {
+              if (name.matches("ZWorker.*|ZDriver.*") && answersFirst && sparesMany()) {
                 Linux.setAffinity(thread, spared);
                 Linux.setShare(thread, 0, LONG_SLICE_NANOS);
               } else if (name.matches("RuntimeWorker.*|VM Thread")) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Relays(Map<String, Node> nodes, @Nullable String parent, Duration gap, Duration pace) {
   private static final int CHILDREN = 6;
-  private static final Duration LEAST_GAP = Duration.ofMillis(Integer.getInteger("gap", 5));
+  private static final Duration LEAST_GAP = Duration.ofMillis(5);
   private static final Duration GAP_A_NODE = Duration.ofMillis(1).dividedBy(10);
 
   /** A gateway's clients wait for every entry, so it polls the leader, and with no pause. */

@@ -25,7 +25,7 @@ final class InlineRows {
   private static final int MOST_BYTES = 512 << 10;
 
   /** Every node receives a commit. Beyond this for them all, two more round trips cost less. */
-  private static final int BROADCAST_BYTES = Integer.getInteger("carry", 1) * 512 << 10;
+  private static final int BROADCAST_BYTES = 512 << 10;
 
   /**
    * Every node keeps a commit's rows in memory until they are released. So once their room runs
@@ -90,7 +90,7 @@ final class InlineRows {
   @Nullable List<Command.Rows> forCommit(CatalogState state) {
     long size = bytes + Math.min(rows, shards) * columns * COLUMN_BYTES;
     List<StagedChunk> chunks =
-        size <= Integer.getInteger("carry", 1) * mostBytes / 8
+        size <= mostBytes / 8
                 && size * state.nodes().size() <= BROADCAST_BYTES
                 && (size * state.stages().size() <= SHARED_BYTES || state.backlog().isRoomy())
                 && LogZones.mayCarryRows(state)

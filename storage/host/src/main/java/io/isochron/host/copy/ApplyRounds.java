@@ -108,7 +108,7 @@ public final class ApplyRounds {
       woken = due;
       due = new LinkedHashSet<>();
     }
-    long rest = Math.min(Integer.getInteger("rest", 1) * longestRest.toNanos(), REST_A_UNIT_OF_WORK * spentNanos.getAndSet(0));
+    long rest = Math.min(longestRest.toNanos(), REST_A_UNIT_OF_WORK * spentNanos.getAndSet(0));
     woken.forEach(ApplyLoop::wake);
     if (rest >= SHORTEST_REST.toNanos()) {
       scheduler.sleep(Duration.ofNanos(rest));

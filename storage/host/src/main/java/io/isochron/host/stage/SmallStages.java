@@ -1,7 +1,5 @@
 package io.isochron.host.stage;
 
-import java.util.Set;
-import java.time.Duration;
 import io.isochron.catalog.Catalog;
 import io.isochron.core.error.SqlState;
 import io.isochron.core.run.MemoryBudget;
@@ -18,13 +16,7 @@ public final class SmallStages {
   /** Roughly what the heap spends on a waiting chunk, beyond its rows. */
   private static final long CHUNK_BYTES = 256;
 
-  /**
- * The holders that a commit does not need wait this long before they sync. One sync then serves
- * many writes, and a disk that they share is left to the sealers and the catalog.
- */
-private static final Duration HEAD_START = Duration.ofMillis(Integer.getInteger("head", 20));
-
-private final Catalog catalog;
+  private final Catalog catalog;
   private final Scheduler scheduler;
   private final Stages stages;
   private final StageFetcher fetcher;
@@ -59,8 +51,7 @@ private final Catalog catalog;
     stages.admit();
     Stage stage = stages.obtain(request.write());
     stage.store(request.chunks(), fetcher::isOwn);
-    if (request.chunks().stream().noneMatch(it -> Sealers.isLikely(catalog, it.shard(), Set.of())) && !HEAD_START.isZero()) { scheduler.sleep(HEAD_START); }
-stage.seal();
+    stage.seal();
     return new StageCalls.Sealed(
         catalog.boot(), request.chunks().stream().map(StagedChunk::shard).toList());
   }

@@ -100,7 +100,7 @@ public final class StageServer {
     List<StagedChunk> toWrite = new ArrayList<>();
     boolean willSeal = false;
     for (StagedChunk chunk : request.chunks()) {
-      boolean isSealer = Sealers.isLikely(catalog, chunk.shard(), Set.of());
+      boolean isSealer = isLikelySealer(chunk.shard(), Set.of());
       willSeal |= isSealer;
       if (isSealer || !stage.hold(chunk)) {
         toWrite.add(chunk);
@@ -112,6 +112,22 @@ public final class StageServer {
     }
     stage.noteArrival();
     return Done.DONE;
+  }
+
+  /** Whether this node is a shard's first live holder in one of its first two failure domains. */
+  private boolean isLikelySealer(CopyId shard, Set<String> silent) {
+    CatalogState state = catalog.state();
+    FailureDomains domains = FailureDomains.of(state);
+    Set<String> earlier = new HashSet<>();
+    for (Node holder : Peers.holders(state, shard)) {
+      if (holder.name().equals(catalog.boot().node())) {
+        return earlier.size() < FailureDomains.NEEDED && !earlier.contains(domains.of(holder));
+      }
+      if (holder.up() && holder.durable() && !silent.contains(holder.name())) {
+        earlier.add(domains.of(holder));
+      }
+    }
+    return true; // It stands in.
   }
 
   /** A shard is confirmed only after it was seen whole and a later sync has ended. */
@@ -161,7 +177,7 @@ public final class StageServer {
       return asked;
     }
     List<Staged> likely =
-        asked.stream().filter(it -> Sealers.isLikely(catalog, shard(it), request.silent())).toList();
+        asked.stream().filter(it -> isLikelySealer(shard(it), request.silent())).toList();
     if (!likely.isEmpty() || !stages.obtain(request.write()).takeHeadStart()) {
       return likely.isEmpty() ? asked : likely;
     }
