@@ -121,3 +121,30 @@ What is left is flat: no step takes a tenth of the leader's CPU. One row wakes a
 writing to sockets past Netty, which TLS rules out. At 100 and 1,000 rows the cluster keeps 17 cores busy, since a write is a change to most of 64 shards in each of four engines, and every node replays it.
 
 Beside the main job, 300 one-row commits a second had a median of 8 ms, and a p99 of 104 and 141 in two runs.
+
+## A third look
+
+1,000 rows had once run at 0.95 of PostgreSQL's rate, so we looked for a regression. Our own rate has been 350 to 500 a second in every quiet run since, that release's included. It is PostgreSQL's that varies, from 500 to 1,080.
+
+One run each on an idle machine of 32 cores, after 25 s of writes. Writes a second:
+
+| | 1 row | 100 | 1,000 |
+| --- | --: | --: | --: |
+| PostgreSQL, over the six runs | 10,400 to 14,300 | 3,360 to 3,830 | 900 to 1,080 |
+| As it is, on a busy host | 1,478 | 969 | 393 |
+| All files in memory, so that no sync costs anything, on a busy host | 1,851 | 1,233 | 485 |
+| Holders that the commit does not need sync 20 ms later. This leaves 1 and 100 rows as they are | 2,327 | 1,193 | 316 |
+| That, and rests of up to 1.2 s between applies | 2,646 | 1,336 | 365 |
+| That, and engine nodes poll the feed every 25 ms | 2,551 | 1,398 | 366 |
+| That, and 1,000 rows in the commit, which also leaves the others as they are | 2,348 | 1,404 | 438 |
+
+None was kept; the code is in the commit "Try nicer compilers, and four ways to quicker small commits". We had guessed that the disk was saturated with syncs. But free syncs give a quarter more,
+so no sharing of them can reach the goals, which need three to five times as much.
+
+| Rows | Goal | Now | Floor of this design |
+| --: | --: | --: | --- |
+| 1 | 0.5 | 0.18 | 0.42: the 1.4 ms above |
+| 100 | 1 | 0.37 | About 0.9: that, and 1 ms to bind, pack and replay 50 shards' changes |
+| 1,000 | 2 | 0.37 | About 1: three synced round trips of 1.4 ms, and 3.8 ms to send, parse and pack |
+
+So the goals lie beyond the floors. Reaching them takes a commit that needs no hop from gateway to leader, or far fewer shards for each write.
