@@ -55,6 +55,16 @@ made the engines' ordered scans cheaper. So each is credited only with the proce
 With those, the 25 reports took 34 s. DuckDB's 18 s was taken a quarter of an hour earlier, under a like load.
 Killing a column node in the largest join gave the same rows.
 
+A later profile at 5 million rows, on three cores, had the 28 reports at 2.6 times DuckDB's total, with equal rows. Two of its tops were removed. The figures are
+the CPU milliseconds of the gateway's report threads, the mean of four runs; a join on integers stayed at 430.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Long keys are probed a batch at a time, so that their cache misses overlap, and compared by words | Join on the reference 3,215; its distinct count 1,220 | 2,610; 995 |
+| Sort keys that are all longs without NULLs are encoded a column at a time | Running balance 1,640; latest of each customer 1,270; whole-table sort 930 | 970; 800; 765 |
+
+What remains on the engine nodes is led by the merge of runs into key order, 18%, which a hash aggregation does not need.
+
 Sixteen reports at once all finished, in 25 s, with up to 1 GB of scratch files; a small aggregate took 0.2 s meanwhile.
 
 ## What went wrong

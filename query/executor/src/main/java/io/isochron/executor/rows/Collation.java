@@ -1,5 +1,8 @@
 package io.isochron.executor.rows;
 
+import io.isochron.core.bytes.Bytes;
+import io.isochron.executor.value.Doubles;
+import java.util.stream.IntStream;
 import io.isochron.core.batch.BytesVector;
 import io.isochron.core.batch.KeySort;
 import io.isochron.core.batch.LongVector;
@@ -106,6 +109,9 @@ public final class Collation {
 
   /** The bytes of each row. */
   public BytesVector encode(Rows rows) {
+    if (IntStream.range(0, orders.length).allMatch(i -> rows.column(i) instanceof LongVector && !rows.column(i).mayHaveNulls())) {
+      return encodeLongs(rows);
+    }
     ByteSink out = new ByteSink();
     int[] offsets = new int[rows.count() + 1];
     for (int row = 0; row < rows.count(); row++) {
@@ -124,5 +130,25 @@ public final class Collation {
       offsets[row + 1] = out.size();
     }
     return new BytesVector(out.array(), offsets, rows.count());
+  }
+
+  /** The same bytes, a column at a time, where every row is as long as the others. */
+  private BytesVector encodeLongs(Rows rows) {
+    int width = orders.length * (1 + Long.BYTES);
+    byte[] bytes = new byte[Math.addExact(Math.multiplyExact(width, rows.count()), Long.BYTES)];
+    for (int i = 0; i < orders.length; i++) {
+      long[] values = ((LongVector) rows.column(i)).values();
+      long flipped = keys.get(i).descending() ? Long.MAX_VALUE : Long.MIN_VALUE;
+      boolean doubles = isDouble(i);
+      for (int row = 0, at = i * (1 + Long.BYTES); row < rows.count(); row++, at += width) {
+        bytes[at] = PRESENT;
+        Bytes.setBigEndian(bytes, at + 1, (doubles ? Doubles.sortable(values[row]) : values[row]) ^ flipped);
+      }
+    }
+    int[] offsets = new int[rows.count() + 1];
+    for (int row = 0; row < offsets.length; row++) {
+      offsets[row] = row * width;
+    }
+    return new BytesVector(bytes, offsets, rows.count());
   }
 }

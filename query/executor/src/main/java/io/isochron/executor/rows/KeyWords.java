@@ -81,6 +81,8 @@ final class KeyWords {
   private void strings(long[] words, BytesVector strings, int first, boolean add) {
     byte[] data = ShortStrings.readable(strings);
     int[] offsets = strings.offsets();
+    int[] longRows = null;
+    int longCount = 0;
     for (int row = 0, at = first; row < strings.size(); row++, at += width) {
       int start = offsets[row];
       int length = offsets[row + 1] - start;
@@ -88,7 +90,14 @@ final class KeyWords {
         words[at] = ShortStrings.low(data, start, length);
         words[at + 1] = ShortStrings.high(data, start, length);
       } else {
-        set(words, row, first, longStrings.number(strings, row, add), NUMBERED);
+        longRows = longRows == null ? new int[strings.size() - row] : longRows;
+        longRows[longCount++] = row;
+      }
+    }
+    if (longRows != null) {
+      int[] numbers = longStrings.numbers(strings, longRows, longCount, add);
+      for (int i = 0; i < longCount; i++) {
+        set(words, longRows[i], first, numbers[i], NUMBERED);
       }
     }
   }
